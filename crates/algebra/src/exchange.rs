@@ -1,0 +1,96 @@
+//! Operators that move rows between nodes.
+//!
+//! Every rank of a job evaluates the same plan. An operator is *active* on a set of ranks, and has
+//! no rows on the others. The root is active on the coordinator; `At` and the `senders` of an
+//! exchange set the active ranks of their input; every other operator passes its own down.
+//! Exchanges run on every rank, active or not, because any rank may be a relay.
+
+use cutwise_expression::Expr;
+use cutwise_topology::Route;
+use cutwise_types::{NodeSet, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{AggregateFunction, Plan, Scan, SortKey};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DistributedPlan {
+    pub root: Plan,
+    /// `routes[0]` is the control route: one shallow tree, rooted at the coordinator, that spans
+    /// every scanned home and every member of the other routes.
+    pub routes: Vec<Route>,
+}
+
+/// An index into [`DistributedPlan::routes`].
+pub type RouteIndex = usize;
+
+/// Outputs the columns of `input`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exchange {
+    pub input: Plan,
+    pub senders: NodeSet,
+    pub kind: ExchangeKind,
+    /// The predicted bytes that reach or leave the root of the route, over all its trees, rounded
+    /// up to a power of two. It sets the number of pipelined stripes.
+    pub estimated_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExchangeKind {
+    /// Moves all rows to the root of `route`, combining them at every hop. With one sender, this is
+    /// a transfer over the paths of a cut.
+    Reduce { route: RouteIndex, combine: Combine },
+    /// Copies the rows of the only sender, the root of `route`, to every member of the route.
+    Broadcast { route: RouteIndex },
+    /// Copies each row to every node of `receivers` on which `target` has the row's `keys`. A
+    /// sender that is a receiver also keeps all its rows. NULL keys match nothing.
+    ///
+    /// Precondition: `source` has the row's `keys` on the node that the row is on.
+    ToHolders { keys: Vec<Expr>, source: KeySource, target: KeySource, receivers: NodeSet },
+    /// Moves each row to one sender, the same for all rows with equal `keys`, NULLs included. That
+    /// sender holds the key in `source`. The precondition of `ToHolders` applies.
+    ToOwner { keys: Vec<Expr>, source: KeySource, combine: Combine },
+    /// Moves each row to the one of `receivers` that a hash of its `keys` selects.
+    Shuffle { keys: Vec<Expr>, receivers: NodeSet },
+}
+
+/// How rows that meet on a node are reduced. The exchange's output is fully combined.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Combine {
+    Concatenate,
+    /// Groups by the first `key_count` columns, and merges each other column with its function:
+    /// `Sum`, `Min` or `Max`. No input rows give no output rows, even with no keys.
+    Merge {
+        key_count: usize,
+        functions: Vec<AggregateFunction>,
+    },
+    /// Keeps the first `limit` rows in the order of `keys`. The output is unordered.
+    Top {
+        keys: Vec<SortKey>,
+        limit: u64,
+    },
+}
+
+/// The values that a tuple of expressions takes over all rows of a table's fragment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeySource {
+    pub table: TableId,
+    /// `ColumnId(i)` is stored column `i` of the table.
+    pub keys: Vec<Expr>,
+}
+
+/// Gives each of `requesters` the rows of a table with one home that it may join with.
+///
+/// The output has the columns of `scan`. On a requester it holds, once each, every row whose
+/// `scan_keys` equal the `keys` of some local row of `input`, and possibly other rows of the table.
+/// A requester keeps its slice between queries, so only new keys and changed rows cross links.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookup {
+    /// Active on `requesters`.
+    pub input: Plan,
+    pub requesters: NodeSet,
+    pub keys: Vec<Expr>,
+    pub scan: Scan,
+    pub scan_keys: Vec<Expr>,
+    /// Rooted at the home of `scan`.
+    pub route: RouteIndex,
+}

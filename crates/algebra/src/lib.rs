@@ -1,0 +1,18 @@
+//! The relational plan that is bound, optimized, distributed and executed.
+
+mod aggregate;
+mod exchange;
+mod plan;
+mod statistics;
+mod window;
+
+pub use aggregate::{AggregateCall, AggregateFunction};
+pub use exchange::{
+    Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex,
+};
+pub use plan::{
+    Aggregate, Join, JoinKey, JoinKind, Marginals, Plan, Recursive, RelationId, Scan, ScanColumn,
+    SortKey,
+};
+pub use statistics::{ColumnStatistics, HolderStatistics, Statistics, TableStatistics};
+pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -1,0 +1,1 @@
+//! The replicated catalog of tables, roles and membership.

@@ -1,0 +1,1 @@
+//! Messages and collective operations between the ranks of a job.

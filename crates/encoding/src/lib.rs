@@ -1,0 +1,1 @@
+//! Compact encodings of batches and integer sets for links.

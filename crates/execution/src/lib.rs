@@ -1,0 +1,1 @@
+//! Jobs, snapshots and the interpreter of distributed plans.

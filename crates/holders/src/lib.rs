@@ -1,0 +1,1 @@
+//! The index of which nodes hold each join value.

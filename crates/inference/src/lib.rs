@@ -1,0 +1,1 @@
+//! Exact marginals by variable elimination in the network.

@@ -1,0 +1,1 @@
+//! Relational operators that run on one node.

@@ -1,0 +1,1 @@
+//! Decomposition, placement and routing of queries.

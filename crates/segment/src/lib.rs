@@ -1,0 +1,1 @@
+//! Immutable column segments and table snapshots.

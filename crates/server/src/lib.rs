@@ -1,0 +1,1 @@
+//! The PostgreSQL protocol and HTTP front ends.

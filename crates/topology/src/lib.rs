@@ -1,0 +1,5 @@
+//! The mesh graph, its generators, cuts and tree packing.
+
+mod tree;
+
+pub use tree::{Route, Tree};

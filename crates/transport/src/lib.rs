@@ -1,0 +1,1 @@
+//! Authenticated, shaped links and hop-by-hop forwarding.

@@ -1,0 +1,103 @@
+//! The error type that crosses crates, links and the client protocol.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A PostgreSQL error code.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState(pub [u8; 5]);
+
+macro_rules! define_states {
+    ($($name:ident = $code:literal,)*) => {
+        impl SqlState {
+            $(pub const $name: Self = Self(*$code);)*
+        }
+    };
+}
+
+define_states! {
+    PROTOCOL_VIOLATION = b"08P01",
+    UNSUPPORTED = b"0A000",
+    CARDINALITY_VIOLATION = b"21000",
+    DATA_EXCEPTION = b"22000",
+    STRING_TOO_LONG = b"22001",
+    OUT_OF_RANGE = b"22003",
+    INVALID_DATETIME_FORMAT = b"22007",
+    DATETIME_OVERFLOW = b"22008",
+    DIVISION_BY_ZERO = b"22012",
+    INVALID_PARAMETER = b"22023",
+    INVALID_TEXT = b"22P02",
+    BAD_COPY_FORMAT = b"22P04",
+    NOT_NULL_VIOLATION = b"23502",
+    UNIQUE_VIOLATION = b"23505",
+    IN_FAILED_TRANSACTION = b"25P02",
+    INVALID_PASSWORD = b"28P01",
+    SERIALIZATION_FAILURE = b"40001",
+    OUTCOME_UNKNOWN = b"40003",
+    INSUFFICIENT_PRIVILEGE = b"42501",
+    SYNTAX_ERROR = b"42601",
+    DUPLICATE_COLUMN = b"42701",
+    AMBIGUOUS_COLUMN = b"42702",
+    UNDEFINED_COLUMN = b"42703",
+    UNDEFINED_OBJECT = b"42704",
+    DUPLICATE_OBJECT = b"42710",
+    GROUPING_ERROR = b"42803",
+    DATATYPE_MISMATCH = b"42804",
+    CANNOT_COERCE = b"42846",
+    UNDEFINED_FUNCTION = b"42883",
+    UNDEFINED_TABLE = b"42P01",
+    DUPLICATE_TABLE = b"42P07",
+    INVALID_COLUMN_REFERENCE = b"42P10",
+    OVERLOADED = b"53000",
+    DISK_FULL = b"53100",
+    OUT_OF_MEMORY = b"53200",
+    TOO_MANY_CONNECTIONS = b"53300",
+    LIMIT_EXCEEDED = b"54000",
+    CANCELLED = b"57014",
+    UNAVAILABLE = b"57P03",
+    IO_ERROR = b"58030",
+    CONFIGURATION_ERROR = b"F0000",
+    INTERNAL = b"XX000",
+    DATA_CORRUPTED = b"XX001",
+}
+
+impl SqlState {
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl std::fmt::Debug for SqlState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// Invalid input, a refusal or a bug. `state` tells which, and `message` names the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub state: SqlState,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        Self { state, message: message.into() }
+    }
+
+    /// A violated invariant.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INTERNAL, message)
+    }
+
+    pub fn unsupported(feature: impl std::fmt::Display) -> Self {
+        Self::new(SqlState::UNSUPPORTED, format!("{feature} is not supported"))
+    }
+
+    /// Malformed bytes from a disk or a link.
+    pub fn corrupted(message: impl Into<String>) -> Self {
+        Self::new(SqlState::DATA_CORRUPTED, message)
+    }
+}

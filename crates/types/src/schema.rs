@@ -1,0 +1,43 @@
+//! Table definitions.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DataType, Interval, NodeSet, TableId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSchema {
+    pub id: TableId,
+    pub name: String,
+    /// Columns are only appended. Rows stored before a column was added read it as NULL.
+    pub columns: Vec<ColumnSchema>,
+    /// Column indexes; empty if the table has no primary key.
+    pub primary_key: Vec<usize>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// `None` if the table has a fragment on every node.
+    pub pinned_nodes: Option<NodeSet>,
+    pub retention: Option<Retention>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnSchema {
+    pub name: String,
+    pub data_type: DataType,
+    pub is_nullable: bool,
+    /// The SQL text of the `DEFAULT` expression.
+    pub default_sql: Option<String>,
+}
+
+/// An unenforced `REFERENCES` clause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub columns: Vec<usize>,
+    pub referenced_table: String,
+    pub referenced_columns: Vec<usize>,
+}
+
+/// A row expires when its value in `column` is older than `period`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub column: usize,
+    pub period: Interval,
+}

@@ -1,0 +1,74 @@
+//! A single SQL value.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ExactFloat, Numeric};
+
+/// The physical form of a value. Its [`DataType`](crate::DataType) is known from the plan.
+///
+/// `Eq` and `Hash` compare representations, so `1.0` differs from `1.00` and `-0` from `0`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Value {
+    Null,
+    Boolean(bool),
+    /// Any integer type, a date in days, or a timestamp in microseconds, both since 1970-01-01.
+    Integer(i64),
+    /// `DOUBLE PRECISION`, or a `REAL` widened without loss.
+    Float(f64),
+    Numeric(Numeric),
+    Text(Arc<str>),
+    Interval(Interval),
+    Array(Arc<[Value]>),
+    ExactFloat(ExactFloat),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Interval {
+    pub months: i32,
+    pub days: i32,
+    pub microseconds: i64,
+}
+
+impl Value {
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Null, Self::Null) => true,
+            (Self::Boolean(left), Self::Boolean(right)) => left == right,
+            (Self::Integer(left), Self::Integer(right)) => left == right,
+            (Self::Float(left), Self::Float(right)) => left.to_bits() == right.to_bits(),
+            (Self::Numeric(left), Self::Numeric(right)) => left == right,
+            (Self::Text(left), Self::Text(right)) => left == right,
+            (Self::Interval(left), Self::Interval(right)) => left == right,
+            (Self::Array(left), Self::Array(right)) => left == right,
+            (Self::ExactFloat(left), Self::ExactFloat(right)) => left == right,
+            _ => false,
+        }
+    }
+}
+
+impl Eq for Value {}
+
+impl std::hash::Hash for Value {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        std::mem::discriminant(self).hash(hasher);
+        match self {
+            Self::Null => {}
+            Self::Boolean(value) => value.hash(hasher),
+            Self::Integer(value) => value.hash(hasher),
+            Self::Float(value) => value.to_bits().hash(hasher),
+            Self::Numeric(value) => value.hash(hasher),
+            Self::Text(value) => value.hash(hasher),
+            Self::Interval(value) => value.hash(hasher),
+            Self::Array(value) => value.hash(hasher),
+            Self::ExactFloat(value) => value.hash(hasher),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Grid data generators, the centralized oracle and the benchmark driver.
