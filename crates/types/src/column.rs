@@ -1,16 +1,17 @@
 //! A vector of values of one type.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Value;
+use crate::{Numeric, Value};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
     pub data: ColumnData,
     /// `true` marks a NULL row, whose slot in `data` is arbitrary but in bounds. `None` means that
-    /// no row is NULL.
+    /// no row is NULL. A `Value::Null` in `Generic` data must be marked too.
     pub nulls: Option<Vec<bool>>,
 }
 
@@ -32,4 +33,164 @@ pub enum ColumnData {
         codes: Vec<u32>,
     },
     Generic(Vec<Value>),
+}
+
+/// The index that makes [`Column::take_or_null`] output NULL.
+pub const NULL_INDEX: u32 = u32::MAX;
+
+/// Applies one expression to the row vector of any representation.
+macro_rules! map_rows {
+    ($data:expr, |$rows:ident| $body:expr) => {
+        match $data {
+            ColumnData::Boolean($rows) => ColumnData::Boolean($body),
+            ColumnData::Integer($rows) => ColumnData::Integer($body),
+            ColumnData::Float($rows) => ColumnData::Float($body),
+            ColumnData::Decimal { scale, mantissas: $rows } => {
+                ColumnData::Decimal { scale: *scale, mantissas: $body }
+            }
+            ColumnData::Text { dictionary, codes: $rows } => {
+                ColumnData::Text { dictionary: dictionary.clone(), codes: $body }
+            }
+            ColumnData::Generic($rows) => ColumnData::Generic($body),
+        }
+    };
+}
+
+/// Applies one expression to both the row vector and the NULL mask.
+macro_rules! map_column {
+    ($column:expr, |$rows:ident| $body:expr) => {
+        Column::new(
+            map_rows!(&$column.data, |$rows| $body),
+            $column.nulls.as_ref().map(|$rows| $body),
+        )
+    };
+}
+
+impl From<ColumnData> for Column {
+    fn from(data: ColumnData) -> Self {
+        Self { data, nulls: None }
+    }
+}
+
+impl Column {
+    /// Drops `nulls` if it marks no row.
+    pub fn new(data: ColumnData, nulls: Option<Vec<bool>>) -> Self {
+        Self { data, nulls: nulls.filter(|nulls| nulls.contains(&true)) }
+    }
+
+    /// A column of any type in which every row is NULL.
+    pub fn nulls(row_count: usize) -> Self {
+        Self::new(ColumnData::Generic(vec![Value::Null; row_count]), Some(vec![true; row_count]))
+    }
+
+    pub fn repeat(value: &Value, row_count: usize) -> Self {
+        let single = Self::from_values([value.clone()]);
+        map_column!(single, |rows| std::iter::repeat_n(&rows[0], row_count).cloned().collect())
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        match &self.data {
+            ColumnData::Boolean(values) => values.len(),
+            ColumnData::Integer(values) => values.len(),
+            ColumnData::Float(values) => values.len(),
+            ColumnData::Decimal { mantissas, .. } => mantissas.len(),
+            ColumnData::Text { codes, .. } => codes.len(),
+            ColumnData::Generic(values) => values.len(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls[row])
+    }
+
+    pub fn count_nulls(&self) -> usize {
+        self.nulls.iter().flatten().filter(|&&is_null| is_null).count()
+    }
+
+    #[inline]
+    pub fn get_value(&self, row: usize) -> Value {
+        if self.is_null(row) {
+            return Value::Null;
+        }
+        match &self.data {
+            ColumnData::Boolean(values) => Value::Boolean(values[row]),
+            ColumnData::Integer(values) => Value::Integer(values[row]),
+            ColumnData::Float(values) => Value::Float(values[row]),
+            ColumnData::Decimal { scale, mantissas } => {
+                Value::Numeric(Numeric::new(mantissas[row], *scale))
+            }
+            ColumnData::Text { dictionary, codes } => {
+                Value::Text(dictionary[codes[row] as usize].clone())
+            }
+            ColumnData::Generic(values) => values[row].clone(),
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Value> + '_ {
+        (0..self.len()).map(|row| self.get_value(row))
+    }
+
+    pub fn to_values(&self) -> Vec<Value> {
+        self.iter().collect()
+    }
+
+    pub fn take(&self, indexes: &[u32]) -> Self {
+        map_column!(self, |rows| take_rows(rows, indexes))
+    }
+
+    /// As `take`, but outputs NULL for each [`NULL_INDEX`].
+    pub fn take_or_null(&self, indexes: &[u32]) -> Self {
+        if self.is_empty() {
+            return Self::nulls(indexes.len());
+        }
+        let is_null = |&index: &u32| index == NULL_INDEX || self.is_null(index as usize);
+        let nulls = indexes.iter().map(is_null).collect();
+        let valid_indexes: Vec<u32> =
+            indexes.iter().map(|&index| if index == NULL_INDEX { 0 } else { index }).collect();
+        Self::new(map_rows!(&self.data, |rows| take_rows(rows, &valid_indexes)), Some(nulls))
+    }
+
+    pub fn filter(&self, mask: &[bool]) -> Self {
+        self.take(&find_set_indexes(mask))
+    }
+
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        map_column!(self, |rows| rows[range.clone()].to_vec())
+    }
+
+    /// The approximate heap size. A shared dictionary counts only up to one entry per row.
+    pub fn estimate_bytes(&self) -> usize {
+        let data_bytes = match &self.data {
+            ColumnData::Boolean(values) => values.len(),
+            ColumnData::Text { dictionary, codes } => {
+                let entries = dictionary.iter().take(codes.len());
+                4 * codes.len() + entries.map(|text| 32 + text.len()).sum::<usize>()
+            }
+            ColumnData::Generic(values) => values.iter().map(Value::estimate_bytes).sum(),
+            _ => 8 * self.len(),
+        };
+        data_bytes + self.nulls.as_ref().map_or(0, Vec::len)
+    }
+}
+
+fn take_rows<T: Clone>(rows: &[T], indexes: &[u32]) -> Vec<T> {
+    indexes.iter().map(|&index| rows[index as usize].clone()).collect()
+}
+
+/// Returns the indexes at which `mask` is true, in ascending order, without branching on it.
+pub fn find_set_indexes(mask: &[bool]) -> Vec<u32> {
+    let mut indexes = vec![0; mask.iter().filter(|&&is_set| is_set).count() + 1];
+    let mut count = 0;
+    for (index, &is_set) in mask.iter().enumerate() {
+        indexes[count] = index as u32;
+        count += usize::from(is_set);
+    }
+    indexes.truncate(count);
+    indexes
 }

@@ -24,3 +24,79 @@ pub enum DataType {
     /// An unrounded sum of products of floating-point numbers. Only the planner creates it.
     ExactFloat,
 }
+
+impl DataType {
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Self::SmallInt | Self::Integer | Self::BigInt)
+    }
+
+    pub fn is_float(&self) -> bool {
+        matches!(self, Self::Real | Self::Double)
+    }
+
+    pub fn is_number(&self) -> bool {
+        self.is_integer() || self.is_float() || matches!(self, Self::Numeric(_))
+    }
+
+    pub fn is_text(&self) -> bool {
+        matches!(self, Self::Text | Self::Varchar(_))
+    }
+
+    pub fn is_datetime(&self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp | Self::TimestampTz)
+    }
+
+    pub fn get_element_type(&self) -> Option<&Self> {
+        if let Self::Array(element_type) = self { Some(element_type) } else { None }
+    }
+
+    pub fn to_array(&self) -> Self {
+        Self::Array(Box::new(self.clone()))
+    }
+
+    /// Removes a declared precision, scale or length.
+    pub fn strip_modifiers(&self) -> Self {
+        match self {
+            Self::Numeric(_) => Self::Numeric(None),
+            Self::Varchar(_) => Self::Varchar(None),
+            Self::Array(element_type) => element_type.strip_modifiers().to_array(),
+            _ => self.clone(),
+        }
+    }
+
+    /// The values of an integer type. Any other type gets the range of `BIGINT`.
+    pub fn get_integer_range(&self) -> std::ops::RangeInclusive<i64> {
+        match self {
+            Self::SmallInt => i16::MIN.into()..=i16::MAX.into(),
+            Self::Integer => i32::MIN.into()..=i32::MAX.into(),
+            _ => i64::MIN..=i64::MAX,
+        }
+    }
+}
+
+/// The name that PostgreSQL's `format_type` returns.
+impl std::fmt::Display for DataType {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Numeric(Some((precision, scale))) => {
+                return write!(formatter, "numeric({precision},{scale})");
+            }
+            Self::Varchar(Some(length)) => return write!(formatter, "character varying({length})"),
+            Self::Array(element_type) => return write!(formatter, "{element_type}[]"),
+            Self::Boolean => "boolean",
+            Self::SmallInt => "smallint",
+            Self::Integer => "integer",
+            Self::BigInt => "bigint",
+            Self::Numeric(None) => "numeric",
+            Self::Real => "real",
+            Self::Double => "double precision",
+            Self::Text => "text",
+            Self::Varchar(None) => "character varying",
+            Self::Date => "date",
+            Self::Timestamp => "timestamp without time zone",
+            Self::TimestampTz => "timestamp with time zone",
+            Self::Interval => "interval",
+            Self::ExactFloat => "exact_float",
+        })
+    }
+}

@@ -96,6 +96,19 @@ impl Error {
         Self::new(SqlState::UNSUPPORTED, format!("{feature} is not supported"))
     }
 
+    pub fn division_by_zero() -> Self {
+        Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    }
+
+    /// A result that `type_name` cannot represent.
+    pub fn out_of_range(type_name: impl std::fmt::Display) -> Self {
+        Self::new(SqlState::OUT_OF_RANGE, format!("{type_name} out of range"))
+    }
+
+    pub fn invalid_parameter(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INVALID_PARAMETER, message)
+    }
+
     /// Malformed bytes from a disk or a link.
     pub fn corrupted(message: impl Into<String>) -> Self {
         Self::new(SqlState::DATA_CORRUPTED, message)

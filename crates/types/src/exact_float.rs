@@ -1,7 +1,13 @@
 //! Floating-point sums and products without rounding.
 
-use dashu_int::IBig;
+use std::cmp::Ordering;
+use std::ops::{Add, Mul, Neg, Sub};
+
+use dashu_base::{BitTest, DivRem, Sign, UnsignedAbs};
+use dashu_int::{IBig, UBig};
 use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ExactFloat {
@@ -14,4 +20,199 @@ pub enum ExactFloat {
         is_negative: bool,
     },
     NotANumber,
+}
+
+/// An IEEE 754 binary format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FloatFormat {
+    precision_bits: i64,
+    /// The exponent of the smallest subnormal.
+    min_exponent: i64,
+    /// The exponent of the first power of two that overflows.
+    overflow_exponent: i64,
+}
+
+impl FloatFormat {
+    pub const REAL: Self = Self { precision_bits: 24, min_exponent: -149, overflow_exponent: 128 };
+    pub const DOUBLE: Self =
+        Self { precision_bits: 53, min_exponent: -1074, overflow_exponent: 1024 };
+
+    /// Rounds `magnitude * 2^exponent` to nearest, ties to even. Overflow gives infinity.
+    pub fn round_magnitude(self, magnitude: &UBig, exponent: i64) -> f64 {
+        let top_exponent = exponent + magnitude.bit_len() as i64;
+        if magnitude.is_zero() || top_exponent < self.min_exponent {
+            return 0.0;
+        }
+        let unit_exponent =
+            (top_exponent - self.precision_bits).max(self.min_exponent).max(exponent);
+        let shift = (unit_exponent - exponent) as usize;
+        let mut units = u64::try_from(magnitude >> shift).expect("at most precision_bits remain");
+        if shift > 0 && magnitude.bit(shift - 1) {
+            let is_tie = magnitude.trailing_zeros() == Some(shift - 1);
+            units += if is_tie { units & 1 } else { 1 };
+        }
+        if unit_exponent + i64::from(64 - units.leading_zeros()) > self.overflow_exponent {
+            return f64::INFINITY;
+        }
+        // Two factors keep each power of two normal, and both products are exact.
+        let power = |exponent: i64| f64::from_bits(((exponent + 1023) as u64) << 52);
+        units as f64 * power(unit_exponent / 2) * power(unit_exponent - unit_exponent / 2)
+    }
+
+    /// Rounds `numerator / denominator * 2^exponent` once. `denominator` is nonzero.
+    pub fn round_ratio(self, numerator: &IBig, denominator: &IBig, exponent: i64) -> f64 {
+        if numerator.is_zero() {
+            return 0.0;
+        }
+        let (dividend, divisor) = (numerator.unsigned_abs(), denominator.unsigned_abs());
+        let shift = (divisor.bit_len() + 56).saturating_sub(dividend.bit_len());
+        let (quotient, remainder) = (dividend << shift).div_rem(divisor);
+        let with_sticky_bit = (quotient << 1) + u8::from(!remainder.is_zero());
+        let magnitude = self.round_magnitude(&with_sticky_bit, exponent - shift as i64 - 1);
+        if numerator.sign() == denominator.sign() { magnitude } else { -magnitude }
+    }
+}
+
+/// Returns `(mantissa, exponent)` with `value == mantissa * 2^exponent`, for a finite `value`.
+#[inline]
+pub fn decompose_float(value: f64) -> (i64, i32) {
+    let bits = value.to_bits();
+    let biased_exponent = (bits >> 52 & 0x7ff) as i32;
+    let magnitude = (bits & ((1 << 52) - 1) | u64::from(biased_exponent > 0) << 52) as i64;
+    (if value < 0.0 { -magnitude } else { magnitude }, biased_exponent.max(1) - 1075)
+}
+
+pub fn create_float_overflow_error() -> Error {
+    Error::new(SqlState::OUT_OF_RANGE, "value out of range: overflow")
+}
+
+impl From<f64> for ExactFloat {
+    fn from(value: f64) -> Self {
+        if value.is_nan() {
+            Self::NotANumber
+        } else if value.is_infinite() {
+            Self::Infinite { is_negative: value < 0.0 }
+        } else {
+            let (mantissa, exponent) = decompose_float(value);
+            Self::new(mantissa.into(), exponent)
+        }
+    }
+}
+
+impl ExactFloat {
+    pub const ZERO: Self = Self::Finite { mantissa: IBig::ZERO, exponent: 0 };
+
+    /// Returns `mantissa * 2^exponent`.
+    pub fn new(mantissa: IBig, exponent: i32) -> Self {
+        match mantissa.trailing_zeros() {
+            None => Self::ZERO,
+            Some(zero_count) => Self::Finite {
+                mantissa: mantissa >> zero_count,
+                exponent: exponent + zero_count as i32,
+            },
+        }
+    }
+
+    pub fn is_finite(&self) -> bool {
+        matches!(self, Self::Finite { .. })
+    }
+
+    /// The mantissa and exponent of a finite value.
+    pub fn get_parts(&self) -> Option<(&IBig, i32)> {
+        if let Self::Finite { mantissa, exponent } = self {
+            Some((mantissa, *exponent))
+        } else {
+            None
+        }
+    }
+
+    /// The nearest double, which is infinite on overflow.
+    pub fn round_to_double(&self) -> f64 {
+        match self.get_parts() {
+            Some((mantissa, exponent)) => {
+                FloatFormat::DOUBLE.round_ratio(mantissa, &IBig::ONE, exponent.into())
+            }
+            None => self.get_class(),
+        }
+    }
+
+    /// Rounds once to nearest, ties to even. Overflow of a finite value is an error.
+    pub fn round(&self, format: FloatFormat) -> Result<f64> {
+        self.divide(&Self::Finite { mantissa: IBig::ONE, exponent: 0 }, format)
+    }
+
+    /// Rounds the exact quotient as [`Self::round`] does.
+    pub fn divide(&self, divisor: &Self, format: FloatFormat) -> Result<f64> {
+        if *divisor == Self::ZERO {
+            return Err(Error::division_by_zero());
+        }
+        let (Some(left), Some(right)) = (self.get_parts(), divisor.get_parts()) else {
+            return Ok(self.get_class() / divisor.get_class());
+        };
+        let quotient = format.round_ratio(left.0, right.0, i64::from(left.1) - i64::from(right.1));
+        if quotient.is_finite() { Ok(quotient) } else { Err(create_float_overflow_error()) }
+    }
+
+    pub fn compare(&self, other: &Self) -> Ordering {
+        if self.is_finite() && other.is_finite() {
+            return crate::compare_floats((self - other).get_class(), 0.0);
+        }
+        crate::compare_floats(self.get_class(), other.get_class())
+    }
+
+    /// The sign of a finite value, or the infinity or NaN. IEEE 754 arithmetic on classes gives
+    /// the result of any operation with a non-finite operand.
+    fn get_class(&self) -> f64 {
+        match self {
+            Self::Finite { mantissa, .. } => f64::from(mantissa.cmp(&IBig::ZERO) as i8),
+            Self::Infinite { is_negative: true } => f64::NEG_INFINITY,
+            Self::Infinite { is_negative: false } => f64::INFINITY,
+            Self::NotANumber => f64::NAN,
+        }
+    }
+}
+
+impl Add for &ExactFloat {
+    type Output = ExactFloat;
+
+    fn add(self, other: Self) -> ExactFloat {
+        let (Some(left), Some(right)) = (self.get_parts(), other.get_parts()) else {
+            return (self.get_class() + other.get_class()).into();
+        };
+        let exponent = left.1.min(right.1);
+        let align = |parts: (&IBig, i32)| parts.0 << (parts.1 - exponent) as usize;
+        ExactFloat::new(align(left) + align(right), exponent)
+    }
+}
+
+impl Sub for &ExactFloat {
+    type Output = ExactFloat;
+
+    fn sub(self, other: Self) -> ExactFloat {
+        self + &-other
+    }
+}
+
+impl Mul for &ExactFloat {
+    type Output = ExactFloat;
+
+    fn mul(self, other: Self) -> ExactFloat {
+        match (self.get_parts(), other.get_parts()) {
+            (Some(left), Some(right)) => {
+                ExactFloat::new(left.0 * right.0, left.1.strict_add(right.1))
+            }
+            _ => (self.get_class() * other.get_class()).into(),
+        }
+    }
+}
+
+impl Neg for &ExactFloat {
+    type Output = ExactFloat;
+
+    fn neg(self) -> ExactFloat {
+        match self.get_parts() {
+            Some((mantissa, exponent)) => ExactFloat::Finite { mantissa: -mantissa, exponent },
+            None => (-self.get_class()).into(),
+        }
+    }
 }

@@ -2,20 +2,25 @@
 
 mod batch;
 mod column;
+mod column_builder;
+mod compare;
 mod data_type;
 mod error;
 mod exact_float;
+mod hash;
 mod identifiers;
 mod numeric;
 mod schema;
 mod value;
 
 pub use batch::Batch;
-pub use column::{Column, ColumnData};
+pub use column::{Column, ColumnData, NULL_INDEX, find_set_indexes};
+pub use compare::{canonicalize_float, compare_floats, compare_rows};
 pub use data_type::DataType;
 pub use error::{Error, Result, SqlState};
-pub use exact_float::ExactFloat;
+pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, decompose_float};
+pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
 pub use identifiers::{NodeId, NodeSet, TableId};
-pub use numeric::Numeric;
+pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema};
-pub use value::{Interval, Value};
+pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

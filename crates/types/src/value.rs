@@ -31,9 +31,84 @@ pub struct Interval {
     pub microseconds: i64,
 }
 
+pub const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
+impl Interval {
+    /// The length by which intervals are ordered, with 30-day months and 24-hour days.
+    pub fn get_total_microseconds(self) -> i128 {
+        let days = 30 * i128::from(self.months) + i128::from(self.days);
+        days * i128::from(MICROSECONDS_PER_DAY) + i128::from(self.microseconds)
+    }
+}
+
 impl Value {
+    #[inline]
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
+    }
+
+    #[inline]
+    pub fn as_boolean(&self) -> Option<bool> {
+        if let Self::Boolean(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_integer(&self) -> Option<i64> {
+        if let Self::Integer(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_float(&self) -> Option<f64> {
+        if let Self::Float(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_numeric(&self) -> Option<&Numeric> {
+        if let Self::Numeric(value) = self { Some(value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_text(&self) -> Option<&str> {
+        if let Self::Text(value) = self { Some(value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_interval(&self) -> Option<Interval> {
+        if let Self::Interval(value) = self { Some(*value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_array(&self) -> Option<&[Self]> {
+        if let Self::Array(value) = self { Some(value) } else { None }
+    }
+
+    #[inline]
+    pub fn as_exact_float(&self) -> Option<&ExactFloat> {
+        if let Self::ExactFloat(value) = self { Some(value) } else { None }
+    }
+
+    /// The approximate size in memory.
+    pub fn estimate_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Text(text) => 16 + text.len(),
+                Self::Array(elements) => {
+                    16 + elements.iter().map(Self::estimate_bytes).sum::<usize>()
+                }
+                _ => 0,
+            }
+    }
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl From<String> for Value {
+    fn from(text: String) -> Self {
+        Self::Text(text.into())
     }
 }
 
