@@ -1,0 +1,163 @@
+//! A [`Disk`] that is one directory of the file system.
+
+use std::collections::HashMap;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
+
+use crate::Disk;
+
+const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// Smaller files are copied, because a process has a limited number of mappings.
+const MIN_MAPPED_BYTES: u64 = 16 * 1024;
+
+pub struct FileSystemDisk {
+    path: PathBuf,
+    /// Holds an exclusive lock, so that two processes never share a data directory.
+    directory: File,
+    append_handles: Mutex<HashMap<String, Arc<File>>>,
+}
+
+impl FileSystemDisk {
+    /// Creates the directory if necessary, and locks it until the disk is dropped.
+    pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
+        let path = path.into();
+        let directory = lock_directory(&path).map_err(convert_error("open", &path))?;
+        Ok(Self { path, directory, append_handles: Mutex::default() })
+    }
+
+    fn get_append_handle(&self, name: &str) -> io::Result<Arc<File>> {
+        if let Some(handle) = self.append_handles.lock().get(name) {
+            return Ok(handle.clone());
+        }
+        let path = self.path.join(name);
+        let is_new = !path.try_exists()?;
+        let handle = Arc::new(File::options().append(true).create(true).open(path)?);
+        if is_new {
+            self.directory.sync_all()?;
+        }
+        self.append_handles.lock().insert(name.to_owned(), handle.clone());
+        Ok(handle)
+    }
+}
+
+impl Disk for FileSystemDisk {
+    fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
+        let path = self.path.join(name);
+        allow_missing(fs::read(&path).map(Bytes::from)).map_err(convert_error("read", &path))
+    }
+
+    fn map_file(&self, name: &str) -> Result<Option<Bytes>> {
+        let path = self.path.join(name);
+        allow_missing(map_path(&path)).map_err(convert_error("map", &path))
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let path = self.path.join(name);
+        let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
+        self.append_handles.lock().remove(name);
+        let result = File::create(&temporary_path).and_then(|mut file| {
+            file.write_all(content)?;
+            file.sync_data()?;
+            fs::rename(&temporary_path, &path)?;
+            self.directory.sync_all()
+        });
+        if result.is_err() {
+            // The first error is the one to report; `open` removes what remains.
+            let _ = fs::remove_file(&temporary_path);
+        }
+        result.map_err(convert_error("write", &path))
+    }
+
+    fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        self.get_append_handle(name)
+            .and_then(|handle| handle.as_ref().write_all(content))
+            .map_err(convert_error("append to", &self.path.join(name)))
+    }
+
+    fn sync_file(&self, name: &str) -> Result<()> {
+        self.get_append_handle(name)
+            .and_then(|handle| handle.sync_data())
+            .map_err(convert_error("sync", &self.path.join(name)))
+    }
+
+    fn remove_file(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
+        self.append_handles.lock().remove(name);
+        allow_missing(fs::remove_file(&path)).map(drop).map_err(convert_error("remove", &path))
+    }
+
+    fn list_files(&self) -> Result<Vec<String>> {
+        let mut names = list_directory(&self.path).map_err(convert_error("list", &self.path))?;
+        names.retain(|name| !name.ends_with(TEMPORARY_SUFFIX));
+        names.sort();
+        Ok(names)
+    }
+}
+
+/// Opens and locks the directory, and removes the temporary files of an earlier process.
+fn lock_directory(path: &Path) -> io::Result<File> {
+    fs::create_dir_all(path)?;
+    let directory = File::open(path)?;
+    directory.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => io::Error::other("another process is using this directory"),
+        TryLockError::Error(error) => error,
+    })?;
+    for name in list_directory(path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)) {
+        fs::remove_file(path.join(name))?;
+    }
+    Ok(directory)
+}
+
+fn list_directory(path: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn map_path(path: &Path) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    if file.metadata()?.len() < MIN_MAPPED_BYTES {
+        let mut content = Vec::new();
+        file.read_to_end(&mut content)?;
+        return Ok(content.into());
+    }
+    // SAFETY: the directory lock excludes other nodes, and `Disk` has no operation that truncates
+    // a file or overwrites its bytes.
+    let mapping = unsafe { memmap2::Mmap::map(&file)? };
+    Ok(Bytes::from_owner(mapping))
+}
+
+fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn convert_error(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| {
+        let state = match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+            _ => SqlState::IO_ERROR,
+        };
+        Error::new(state, format!("cannot {action} {}: {error}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_in_use_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let _disk = FileSystemDisk::open(directory.path()).unwrap();
+        let error = FileSystemDisk::open(directory.path()).err().unwrap();
+        assert!(error.message.contains("another process"), "{error}");
+    }
+}

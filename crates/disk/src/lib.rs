@@ -1,0 +1,79 @@
+//! The files of a node, behind a trait that a simulation can replace.
+
+mod file_system;
+mod memory;
+
+use bytes::Bytes;
+use cutwise_types::Result;
+
+pub use file_system::FileSystemDisk;
+pub use memory::{DiskImage, MemoryDisk};
+
+/// A flat set of named files. Every method may block, so asynchronous code calls it through
+/// `cutwise_runtime::run_blocking`.
+///
+/// Components that share a disk prefix their file names. Errors have the state `DISK_FULL` or
+/// `IO_ERROR`, and name the file.
+pub trait Disk: Send + Sync + 'static {
+    /// Returns a copy of the content, or `None` if the file does not exist.
+    fn read_file(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// Like [`read_file`](Self::read_file), without a copy. The content stays valid after the file
+    /// is replaced or removed.
+    fn map_file(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// Creates or replaces a file, atomically and durably.
+    fn replace_file(&self, name: &str, content: &[u8]) -> Result<()>;
+
+    /// Appends to a file, creating it if necessary. After an error, any prefix of `content` may
+    /// have been appended.
+    fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()>;
+
+    /// Makes earlier appends durable. After an error they may be lost even if a later sync
+    /// succeeds, so the caller must replace the file.
+    fn sync_file(&self, name: &str) -> Result<()>;
+
+    /// Removes a file if it exists. The file may reappear after a power loss.
+    fn remove_file(&self, name: &str) -> Result<()>;
+
+    /// Returns the names of all files in ascending order.
+    fn list_files(&self) -> Result<Vec<String>>;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_file_operations(disk: &dyn Disk) {
+        assert_eq!(disk.read_file("log").unwrap(), None);
+        assert_eq!(disk.map_file("log").unwrap(), None);
+        disk.append_to_file("log", b"ab").unwrap();
+        disk.append_to_file("log", b"c").unwrap();
+        disk.sync_file("log").unwrap();
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "abc");
+
+        disk.replace_file("log", b"x").unwrap();
+        disk.append_to_file("log", b"y").unwrap();
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "xy");
+
+        let content = vec![7; 1 << 20];
+        disk.replace_file("data", &content).unwrap();
+        assert_eq!(disk.list_files().unwrap(), ["data", "log"]);
+        let mapped = disk.map_file("data").unwrap().unwrap();
+        disk.remove_file("data").unwrap();
+        disk.remove_file("data").unwrap();
+        assert_eq!(mapped, content);
+        assert_eq!(disk.list_files().unwrap(), ["log"]);
+    }
+
+    #[test]
+    fn file_system_disk_implements_the_contract() {
+        let directory = tempfile::tempdir().unwrap();
+        check_file_operations(&FileSystemDisk::open(directory.path().join("node")).unwrap());
+    }
+
+    #[test]
+    fn memory_disk_implements_the_contract() {
+        check_file_operations(&MemoryDisk::new());
+    }
+}

@@ -1,0 +1,182 @@
+//! A [`Disk`] in memory, with fault injection.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
+
+use crate::Disk;
+
+#[derive(Default)]
+pub struct MemoryDisk {
+    state: Mutex<State>,
+}
+
+/// A copy of all files of a [`MemoryDisk`]. The default image is an empty disk.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    files: BTreeMap<String, MemoryFile>,
+}
+
+#[derive(Default)]
+struct State {
+    image: DiskImage,
+    is_full: bool,
+    fails_syncs: bool,
+}
+
+#[derive(Clone, Default)]
+struct MemoryFile {
+    content: Vec<u8>,
+    synced_length: usize,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Simulates a power loss.
+    pub fn lose_unsynced_writes(&self) {
+        self.tear_unsynced_writes(|_| 0);
+    }
+
+    /// Simulates a power loss that keeps a prefix of each file's unsynced bytes.
+    /// `choose_kept_length` maps the number of unsynced bytes to the length of that prefix.
+    pub fn tear_unsynced_writes(&self, mut choose_kept_length: impl FnMut(usize) -> usize) {
+        for file in self.state.lock().image.files.values_mut() {
+            let kept_length = choose_kept_length(file.content.len() - file.synced_length);
+            file.truncate(file.synced_length + kept_length);
+        }
+    }
+
+    /// Inverts the byte at `offset` modulo the file's length. Ignores missing and empty files.
+    pub fn corrupt_file(&self, name: &str, offset: usize) {
+        if let Some(file) = self.state.lock().image.files.get_mut(name)
+            && let Some(index) = offset.checked_rem(file.content.len())
+        {
+            file.content[index] ^= 0xff;
+        }
+    }
+
+    /// While the disk is full, an append writes half of its bytes and fails, and a replacement
+    /// fails.
+    pub fn set_full(&self, is_full: bool) {
+        self.state.lock().is_full = is_full;
+    }
+
+    /// While syncs fail, each discards the file's unsynced bytes, and a replacement fails.
+    pub fn set_sync_failure(&self, fails_syncs: bool) {
+        self.state.lock().fails_syncs = fails_syncs;
+    }
+
+    pub fn take_image(&self) -> DiskImage {
+        self.state.lock().image.clone()
+    }
+
+    pub fn restore_image(&self, image: DiskImage) {
+        self.state.lock().image = image;
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.state.lock().image.files.values().map(|file| file.content.len()).sum()
+    }
+}
+
+impl MemoryFile {
+    fn truncate(&mut self, length: usize) {
+        self.content.truncate(length);
+        self.synced_length = self.content.len();
+    }
+}
+
+impl State {
+    fn check_space(&self, name: &str) -> Result<()> {
+        if self.is_full {
+            return Err(Error::new(SqlState::DISK_FULL, format!("cannot write {name}: disk full")));
+        }
+        Ok(())
+    }
+
+    fn check_sync(&self, name: &str) -> Result<()> {
+        if self.fails_syncs {
+            return Err(Error::new(SqlState::IO_ERROR, format!("cannot sync {name}: I/O error")));
+        }
+        Ok(())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(self.state.lock().image.files.get(name).map(|file| file.content.clone().into()))
+    }
+
+    fn map_file(&self, name: &str) -> Result<Option<Bytes>> {
+        self.read_file(name)
+    }
+
+    fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let mut state = self.state.lock();
+        state.check_space(name)?;
+        state.check_sync(name)?;
+        let file = MemoryFile { content: content.to_vec(), synced_length: content.len() };
+        state.image.files.insert(name.to_owned(), file);
+        Ok(())
+    }
+
+    fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let mut state = self.state.lock();
+        let written_length = if state.is_full { content.len() / 2 } else { content.len() };
+        let file = state.image.files.entry(name.to_owned()).or_default();
+        file.content.extend_from_slice(&content[..written_length]);
+        state.check_space(name)
+    }
+
+    fn sync_file(&self, name: &str) -> Result<()> {
+        let mut state = self.state.lock();
+        let result = state.check_sync(name);
+        let file = state.image.files.entry(name.to_owned()).or_default();
+        file.truncate(if result.is_ok() { file.content.len() } else { file.synced_length });
+        result
+    }
+
+    fn remove_file(&self, name: &str) -> Result<()> {
+        self.state.lock().image.files.remove(name);
+        Ok(())
+    }
+
+    fn list_files(&self) -> Result<Vec<String>> {
+        Ok(self.state.lock().image.files.keys().cloned().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_disk_with_unsynced_tail() -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        disk.append_to_file("log", b"synced").unwrap();
+        disk.sync_file("log").unwrap();
+        disk.append_to_file("log", b"tail").unwrap();
+        disk
+    }
+
+    #[test]
+    fn power_loss_keeps_synced_bytes_and_a_prefix_of_the_rest() {
+        let disk = create_disk_with_unsynced_tail();
+        disk.tear_unsynced_writes(|length| length / 2);
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "syncedta");
+    }
+
+    #[test]
+    fn failed_sync_loses_the_tail_although_a_later_sync_succeeds() {
+        let disk = create_disk_with_unsynced_tail();
+        disk.set_sync_failure(true);
+        assert_eq!(disk.sync_file("log").unwrap_err().state, SqlState::IO_ERROR);
+        disk.set_sync_failure(false);
+        disk.sync_file("log").unwrap();
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "synced");
+    }
+}
