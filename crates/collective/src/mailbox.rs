@@ -1,0 +1,124 @@
+//! The messages that a rank has received and not yet consumed.
+
+use std::collections::BTreeMap;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use cutwise_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// The labels that lead from a job's root channel to a stage, stripe or iteration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChannelId(pub(crate) Vec<u32>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub source: NodeId,
+    pub channel: ChannelId,
+    /// Counts the messages from `source` to one destination on `channel`.
+    pub sequence: u32,
+    /// The logical time of the message: when it was sent, and after the [`Outbox`](crate::Outbox)
+    /// has added the path's cost, when it arrives.
+    pub logical_time: u32,
+    pub payload: Bytes,
+}
+
+/// Yields each source's messages on a channel in sequence order, and each at most once.
+#[derive(Default)]
+pub struct Mailbox {
+    channels: Mutex<BTreeMap<ChannelId, Channel>>,
+}
+
+#[derive(Default)]
+struct Channel {
+    messages: BTreeMap<(NodeId, u32), Message>,
+    next_sequences: BTreeMap<NodeId, u32>,
+    wakers: Vec<Waker>,
+}
+
+impl Channel {
+    fn get_next_sequence(&self, source: NodeId) -> u32 {
+        self.next_sequences.get(&source).copied().unwrap_or(0)
+    }
+
+    fn take_message(&mut self, source: Option<NodeId>) -> Option<Message> {
+        let source = source.or_else(|| {
+            let mut keys = self.messages.keys();
+            keys.find(|(source, sequence)| *sequence == self.get_next_sequence(*source))
+                .map(|(source, _)| *source)
+        })?;
+        let message = self.messages.remove(&(source, self.get_next_sequence(source)))?;
+        self.next_sequences.insert(source, message.sequence + 1);
+        Some(message)
+    }
+}
+
+impl Mailbox {
+    pub fn deliver_message(&self, message: Message) {
+        let mut channels = self.channels.lock();
+        let channel = channels.entry(message.channel.clone()).or_default();
+        if message.sequence >= channel.get_next_sequence(message.source) {
+            channel.messages.insert((message.source, message.sequence), message);
+            channel.wakers.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    /// Takes the next message from `source`, or from any source if it is `None`.
+    pub(crate) fn poll_message(
+        &self,
+        channel: &ChannelId,
+        source: Option<NodeId>,
+        context: &Context<'_>,
+    ) -> Poll<Message> {
+        let mut channels = self.channels.lock();
+        let channel = channels.entry(channel.clone()).or_default();
+        if let Some(message) = channel.take_message(source) {
+            return Poll::Ready(message);
+        }
+        if !channel.wakers.iter().any(|waker| waker.will_wake(context.waker())) {
+            channel.wakers.push(context.waker().clone());
+        }
+        Poll::Pending
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn deliver_sequence(mailbox: &Mailbox, sequence: u32) {
+        mailbox.deliver_message(Message {
+            source: NodeId(1),
+            channel: ChannelId::default(),
+            sequence,
+            logical_time: 0,
+            payload: Bytes::new(),
+        });
+    }
+
+    fn poll_sequence(mailbox: &Mailbox) -> Poll<u32> {
+        let context = Context::from_waker(Waker::noop());
+        mailbox.poll_message(&ChannelId::default(), None, &context).map(|message| message.sequence)
+    }
+
+    #[test]
+    fn message_after_a_gap_is_withheld_until_the_gap_is_filled() {
+        let mailbox = Mailbox::default();
+        deliver_sequence(&mailbox, 1);
+        assert_eq!(poll_sequence(&mailbox), Poll::Pending);
+        deliver_sequence(&mailbox, 0);
+        assert_eq!(poll_sequence(&mailbox), Poll::Ready(0));
+        assert_eq!(poll_sequence(&mailbox), Poll::Ready(1));
+    }
+
+    #[test]
+    fn duplicate_message_is_consumed_once() {
+        let mailbox = Mailbox::default();
+        deliver_sequence(&mailbox, 0);
+        deliver_sequence(&mailbox, 0);
+        assert_eq!(poll_sequence(&mailbox), Poll::Ready(0));
+        deliver_sequence(&mailbox, 0);
+        assert_eq!(poll_sequence(&mailbox), Poll::Pending);
+    }
+}

@@ -1,0 +1,112 @@
+//! Collective operations over a tree. Every member of the tree must call them in the same order.
+
+use bytes::Bytes;
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_topology::Tree;
+use cutwise_types::{Error, NodeId, Result};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Communicator;
+
+/// A relay forwards a broadcast in pieces of this size, so that a hop adds one frame of delay.
+const PIECE_BYTES: usize = 1100;
+
+impl Communicator {
+    /// Receives one value from each child, in ascending order of the children.
+    pub async fn receive_from_children<T: DeserializeOwned>(
+        &self,
+        tree: &Tree,
+    ) -> Result<Vec<(NodeId, T)>> {
+        let mut values = Vec::new();
+        for child in tree.list_children(self.rank()) {
+            values.push((child, self.receive(child).await?));
+        }
+        Ok(values)
+    }
+
+    /// Merges every member's `value` toward the root. Returns the result on the root only.
+    pub async fn reduce<T: Serialize + DeserializeOwned>(
+        &self,
+        tree: &Tree,
+        mut value: T,
+        mut merge: impl FnMut(&mut T, T),
+    ) -> Result<Option<T>> {
+        for (_, child_value) in self.receive_from_children(tree).await? {
+            merge(&mut value, child_value);
+        }
+        let Some(parent) = tree.get_parent(self.rank()) else { return Ok(Some(value)) };
+        self.send(parent, &value);
+        Ok(None)
+    }
+
+    /// Returns the root's `payload` on every member. The other members pass `None`.
+    pub async fn broadcast_bytes(&self, tree: &Tree, payload: Option<Bytes>) -> Result<Bytes> {
+        let children = tree.list_children(self.rank());
+        let forward_piece = |piece: Bytes| {
+            children.iter().for_each(|&child| self.send_bytes(child, piece.clone()));
+        };
+        let Some(parent) = tree.get_parent(self.rank()) else {
+            let payload = payload.ok_or_else(|| Error::internal("a broadcast has no payload"))?;
+            for start in (0..payload.len().max(1)).step_by(PIECE_BYTES) {
+                let end = payload.len().min(start + PIECE_BYTES);
+                forward_piece(encode_message(&(end == payload.len(), payload.slice(start..end))));
+            }
+            return Ok(payload);
+        };
+        let mut payload = Vec::new();
+        loop {
+            let piece = self.receive_bytes(parent).await;
+            forward_piece(piece.clone());
+            let (is_last, bytes): (bool, Bytes) = decode_message(&piece)?;
+            payload.extend_from_slice(&bytes);
+            if is_last {
+                return Ok(payload.into());
+            }
+        }
+    }
+
+    /// Returns the root's `value` on every member. The other members pass `None`.
+    pub async fn broadcast<T: Serialize + DeserializeOwned>(
+        &self,
+        tree: &Tree,
+        value: Option<T>,
+    ) -> Result<T> {
+        let payload = self.broadcast_bytes(tree, value.as_ref().map(encode_message)).await?;
+        value.map_or_else(|| decode_message(&payload), Ok)
+    }
+
+    /// Merges every member's `value` and returns the result on every member.
+    pub async fn all_reduce<T: Serialize + DeserializeOwned>(
+        &self,
+        tree: &Tree,
+        value: T,
+        merge: impl FnMut(&mut T, T),
+    ) -> Result<T> {
+        let total = self.reduce(tree, value, merge).await?;
+        self.broadcast(tree, total).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::try_join_all;
+
+    use super::*;
+    use crate::LocalNetwork;
+
+    #[tokio::test]
+    async fn all_reduce_delivers_a_result_of_several_pieces_to_every_rank() {
+        let parents = (0..7u16).map(|index| index.checked_sub(1).map(|index| NodeId(index / 2)));
+        let tree = &Tree { root: NodeId(0), parents: parents.collect() };
+        let network = &LocalNetwork::new(7);
+        let results = try_join_all((0..7u16).map(|rank| async move {
+            let communicator = network.create_communicator(NodeId(rank));
+            communicator.all_reduce(tree, vec![rank; 1000], Extend::extend).await
+        }));
+        let expected: Vec<u16> = (0..7000).map(|index| index / 1000).collect();
+        for mut result in results.await.unwrap() {
+            result.sort_unstable();
+            assert_eq!(result, expected);
+        }
+    }
+}
