@@ -1,12 +1,18 @@
 //! The relational plan that is bound, optimized, distributed and executed.
 
 mod aggregate;
+mod builder;
+mod columns;
+mod display;
 mod exchange;
 mod plan;
 mod statistics;
+mod traversal;
 mod window;
 
 pub use aggregate::{AggregateCall, AggregateFunction};
+pub use builder::pass_fields;
+pub use columns::{ColumnAllocator, rename_columns};
 pub use exchange::{
     Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex,
 };

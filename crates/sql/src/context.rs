@@ -1,0 +1,65 @@
+//! What the binder needs to know about the catalog and the session.
+
+use std::sync::Arc;
+
+use cutwise_expression::Expr;
+use cutwise_types::{DataType, NodeId, NodeSet, Result, TableSchema, Value};
+
+use crate::OutputColumn;
+
+pub trait BindContext {
+    /// Looks up `schema.name`. Both are already case-folded, and `schema` is `None` for an
+    /// unqualified name.
+    fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>>;
+
+    /// Returns every node of the topology, reachable or not.
+    fn get_nodes(&self) -> NodeSet;
+
+    fn get_node_name(&self, node: NodeId) -> &str;
+
+    fn get_current_node(&self) -> NodeId;
+
+    fn get_current_user(&self) -> &str;
+
+    /// Whether `cutwise.scope` is `local`.
+    fn is_local_scope(&self) -> bool;
+
+    /// The value of `now()`, in microseconds since 1970-01-01 UTC.
+    fn get_transaction_time(&self) -> i64;
+
+    /// The value of `current_setting(name)`.
+    fn get_setting(&self, _name: &str) -> Option<String> {
+        None
+    }
+
+    /// Resolves a function that is not built in, such as `format_type` or `pg_get_userbyid`.
+    fn resolve_catalog_function(&self, _name: &str, _arguments: &[Expr]) -> Option<Result<Expr>> {
+        None
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum CatalogRelation {
+    Table(Arc<TableSchema>),
+    /// The text of a query.
+    View(String),
+    /// A system table with its current rows.
+    Virtual {
+        columns: Vec<OutputColumn>,
+        rows: Vec<Vec<Value>>,
+    },
+}
+
+/// The value of `$n`, with the type that [`describe`](crate::describe) reported.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parameter {
+    pub value: Value,
+    pub data_type: DataType,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub parameter_types: Vec<DataType>,
+    /// `None` if the statement returns no rows.
+    pub columns: Option<Vec<OutputColumn>>,
+}

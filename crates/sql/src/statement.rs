@@ -1,0 +1,215 @@
+//! Bound statements, which the engine executes.
+
+use std::sync::Arc;
+
+use cutwise_algebra::Plan;
+use cutwise_expression::Expr;
+use cutwise_types::{ColumnSchema, DataType, TableSchema};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statement {
+    Query(Query),
+    Explain {
+        query: Query,
+        is_analyze: bool,
+    },
+    Insert(Insert),
+    Update(Modification),
+    Delete(Modification),
+    /// An unconditional `Delete` for each table.
+    Truncate(Vec<Modification>),
+    CopyIn(CopyIn),
+    CopyOut {
+        query: Query,
+        options: CopyOptions,
+    },
+    /// `schema.id` is a placeholder for the id that the catalog assigns.
+    CreateTable {
+        schema: TableSchema,
+        if_not_exists: bool,
+    },
+    DropTable {
+        names: Vec<String>,
+        if_exists: bool,
+        is_cascade: bool,
+    },
+    /// `column` is nullable and has no default.
+    AddColumn {
+        table: Arc<TableSchema>,
+        column: ColumnSchema,
+        if_not_exists: bool,
+    },
+    /// `sql` is a query with the view's column names. It reads the relations in `dependencies`.
+    CreateView {
+        name: String,
+        sql: String,
+        dependencies: Vec<String>,
+        or_replace: bool,
+    },
+    DropView {
+        names: Vec<String>,
+        if_exists: bool,
+        is_cascade: bool,
+    },
+    CreateRole {
+        name: String,
+        options: RoleOptions,
+    },
+    AlterRole {
+        name: String,
+        options: RoleOptions,
+    },
+    DropRole {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Begin(TransactionModes),
+    /// `SET TRANSACTION`, or `SET SESSION CHARACTERISTICS AS TRANSACTION` if `is_session`.
+    SetTransaction {
+        modes: TransactionModes,
+        is_session: bool,
+    },
+    Commit,
+    Rollback,
+    /// `name` is in lower case. `value` is `None` for `DEFAULT`.
+    Set {
+        name: String,
+        value: Option<String>,
+        is_local: bool,
+    },
+    /// The name is `None` for `ALL`, as in `Show` and `Deallocate`.
+    Reset(Option<String>),
+    Show(Option<String>),
+    Deallocate(Option<String>),
+    DiscardAll,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Query {
+    /// A normalized plan whose output columns correspond to `columns` by position.
+    pub plan: Plan,
+    pub columns: Vec<OutputColumn>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: String,
+    pub data_type: DataType,
+}
+
+/// The executor enforces `NOT NULL` and the primary key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Insert {
+    /// Has a fragment on the current node.
+    pub table: Arc<TableSchema>,
+    /// Outputs every column of `table`, in order and with its declared type. A constant `VALUES`
+    /// list is a `Plan::Values`.
+    pub source: Plan,
+    pub on_conflict: Option<OnConflict>,
+    pub returning: Option<Returning>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum OnConflict {
+    DoNothing,
+    /// In a table of `n` columns, `ColumnId(i)` is column `i` of the existing row and
+    /// `ColumnId(n + i)` that of the proposed row. `new_row` has `n` expressions.
+    DoUpdate {
+        new_row: Vec<Expr>,
+        predicate: Option<Expr>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Returning {
+    /// `ColumnId(i)` is column `i` of the inserted, updated or deleted row.
+    pub exprs: Vec<Expr>,
+    pub columns: Vec<OutputColumn>,
+}
+
+/// An `UPDATE` or `DELETE` that is confined to the current node's fragment.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Modification {
+    pub table: Arc<TableSchema>,
+    /// Outputs the row id of each affected row once, followed by every column of the new row for
+    /// an `UPDATE`, or of the old row for a `DELETE` with `returning`. Subqueries may read other
+    /// nodes' fragments.
+    pub plan: Plan,
+    pub returning: Option<Returning>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyIn {
+    /// Has a fragment on the current node.
+    pub table: Arc<TableSchema>,
+    /// The table's column index for each input field.
+    pub column_indexes: Vec<usize>,
+    /// A value for each column of `table`, for the columns that the input leaves out.
+    pub default_row: Vec<cutwise_types::Value>,
+    pub options: CopyOptions,
+}
+
+/// The options of `COPY`, with the format's defaults filled in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyOptions {
+    pub format: CopyFormat,
+    pub delimiter: u8,
+    pub quote: u8,
+    pub escape: u8,
+    pub null_text: String,
+    pub has_header: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    Text,
+    Csv,
+    Binary,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RoleOptions {
+    /// `Some(None)` for `PASSWORD NULL`.
+    pub password: Option<Option<String>>,
+    /// The other keywords in lower case, such as `login` or `superuser`. The executor checks them.
+    pub attributes: Vec<String>,
+    /// The names after `IN ROLE`.
+    pub parent_roles: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionModes {
+    pub isolation_level: Option<IsolationLevel>,
+    pub is_read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IsolationLevel {
+    /// Also `READ UNCOMMITTED`, as in PostgreSQL.
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+impl Statement {
+    /// Returns the result columns, or `None` if the statement returns no rows.
+    pub fn get_columns(&self) -> Option<Vec<OutputColumn>> {
+        let create_text_columns = |names: &[&str]| {
+            let create_column =
+                |name: &&str| OutputColumn { name: name.to_string(), data_type: DataType::Text };
+            Some(names.iter().map(create_column).collect())
+        };
+        match self {
+            Self::Query(query) => Some(query.columns.clone()),
+            Self::Explain { .. } => create_text_columns(&["QUERY PLAN"]),
+            Self::Show(Some(name)) => create_text_columns(&[name]),
+            Self::Show(None) => create_text_columns(&["name", "setting", "description"]),
+            Self::Insert(Insert { returning, .. })
+            | Self::Update(Modification { returning, .. })
+            | Self::Delete(Modification { returning, .. }) => {
+                returning.as_ref().map(|returning| returning.columns.clone())
+            }
+            _ => None,
+        }
+    }
+}
