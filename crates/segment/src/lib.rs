@@ -1,1 +1,20 @@
-//! Immutable column segments and table snapshots.
+//! Immutable column segments, and the snapshots of a fragment that are made of them.
+//!
+//! This crate performs no I/O. docs/storage-format.md describes the bytes.
+
+mod builder;
+mod column_reader;
+mod column_writer;
+mod layout;
+mod packing;
+mod segment;
+mod sketch;
+mod snapshot;
+mod zone;
+
+pub use builder::SegmentBuilder;
+pub use column_reader::ColumnReader;
+pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
+pub use sketch::DistinctSketch;
+pub use snapshot::{Part, PartRows, SnapshotVersion, TableSnapshot};
+pub use zone::Zone;

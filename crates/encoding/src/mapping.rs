@@ -1,0 +1,200 @@
+//! Lossless mappings from columns to integers, shared by the link and segment formats.
+
+use std::sync::Arc;
+
+use cutwise_types::{Column, ColumnData};
+use serde::{Deserialize, Serialize};
+
+/// The powers of ten that are tried as denominators of floats. Each is an exact double.
+const POWERS_OF_TEN: [f64; 16] =
+    [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
+
+/// How an `i64` represents a fixed-width value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IntegerMapping {
+    Boolean,
+    Integer,
+    Decimal {
+        scale: u16,
+    },
+    /// The double nearest to the integer over `10^scale`.
+    DecimalDouble {
+        scale: u8,
+    },
+    /// A `DecimalDouble` rounded to single precision.
+    DecimalReal {
+        scale: u8,
+    },
+    RealBits,
+    DoubleBits,
+}
+
+impl IntegerMapping {
+    /// Maps a fixed-width column to integers. A NULL row repeats a neighbouring value, which
+    /// widens no range and ends no run. Returns `None` for text and generic columns.
+    pub fn map_column(column: &Column) -> Option<(Self, Vec<i64>)> {
+        let nulls = column.nulls.as_deref();
+        Some(match &column.data {
+            ColumnData::Boolean(values) => {
+                (Self::Boolean, fill_nulls(values, nulls).into_iter().map(i64::from).collect())
+            }
+            ColumnData::Integer(values) => (Self::Integer, fill_nulls(values, nulls)),
+            ColumnData::Decimal { scale, mantissas } => {
+                (Self::Decimal { scale: *scale }, fill_nulls(mantissas, nulls))
+            }
+            ColumnData::Float(values) => map_floats(&fill_nulls(values, nulls)),
+            ColumnData::Text { .. } | ColumnData::Generic(_) => return None,
+        })
+    }
+
+    /// The inverse of [`Self::map_column`].
+    #[inline]
+    pub fn restore_values(self, integers: Vec<i64>) -> ColumnData {
+        #[inline(always)]
+        fn to_floats(integers: Vec<i64>, convert: impl Fn(i64) -> f64) -> ColumnData {
+            ColumnData::Float(integers.into_iter().map(convert).collect())
+        }
+        match self {
+            Self::Boolean => ColumnData::Boolean(integers.iter().map(|&bit| bit != 0).collect()),
+            Self::Integer => ColumnData::Integer(integers),
+            Self::Decimal { scale } => ColumnData::Decimal { scale, mantissas: integers },
+            Self::DecimalDouble { scale } => to_floats(integers, |value| unscale(value, scale)),
+            Self::DecimalReal { scale } => {
+                to_floats(integers, |value| round_to_real(unscale(value, scale)))
+            }
+            Self::RealBits => to_floats(integers, |bits| f32::from_bits(bits as u32).into()),
+            Self::DoubleBits => to_floats(integers, |bits| f64::from_bits(bits as u64)),
+        }
+    }
+}
+
+#[inline(always)]
+fn unscale(mantissa: i64, scale: u8) -> f64 {
+    mantissa as f64 / POWERS_OF_TEN[usize::from(scale) % POWERS_OF_TEN.len()]
+}
+
+#[inline(always)]
+fn round_to_real(value: f64) -> f64 {
+    f64::from(value as f32)
+}
+
+fn map_floats(values: &[f64]) -> (IntegerMapping, Vec<i64>) {
+    // A cast need not preserve the payload of a NaN, so a NaN is never narrowed.
+    let are_reals = values.iter().all(|&value| round_to_real(value) == value);
+    let scale_count = if are_reals { 7 } else { POWERS_OF_TEN.len() as u8 };
+    for scale in 0..scale_count {
+        let to_mantissa = |&value: &f64| {
+            let scaled = value * POWERS_OF_TEN[usize::from(scale)];
+            let mantissa = (scaled + 0.5f64.copysign(scaled)) as i64;
+            let restored = unscale(mantissa, scale);
+            let restored = if are_reals { round_to_real(restored) } else { restored };
+            (restored.to_bits() == value.to_bits()).then_some(mantissa)
+        };
+        match values.iter().map(to_mantissa).collect() {
+            Some(mantissas) if are_reals => {
+                return (IntegerMapping::DecimalReal { scale }, mantissas);
+            }
+            Some(mantissas) => return (IntegerMapping::DecimalDouble { scale }, mantissas),
+            None => {}
+        }
+    }
+    if are_reals {
+        let bits = values.iter().map(|&value| i64::from((value as f32).to_bits()));
+        return (IntegerMapping::RealBits, bits.collect());
+    }
+    (IntegerMapping::DoubleBits, values.iter().map(|value| value.to_bits() as i64).collect())
+}
+
+fn fill_nulls<T: Copy + Default>(values: &[T], nulls: Option<&[bool]>) -> Vec<T> {
+    let Some(nulls) = nulls else { return values.to_vec() };
+    let first_row = nulls.iter().position(|is_null| !is_null);
+    let mut previous = first_row.map_or_else(T::default, |row| values[row]);
+    let fill = |(&value, &is_null): (&T, &bool)| {
+        previous = if is_null { previous } else { value };
+        previous
+    };
+    values.iter().zip(nulls).map(fill).collect()
+}
+
+/// Returns the distinct strings of a text column in ascending order, and each row's index into
+/// them. NULL rows are filled as in [`IntegerMapping::map_column`].
+pub fn sort_dictionary(
+    dictionary: &[Arc<str>],
+    codes: &[u32],
+    nulls: Option<&[bool]>,
+) -> (Vec<Arc<str>>, Vec<i64>) {
+    let codes: Vec<i64> = fill_nulls(codes, nulls).into_iter().map(i64::from).collect();
+    let (used_codes, mut indexes) =
+        rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");
+    let get_text = |index: usize| &dictionary[used_codes[index] as usize];
+    let mut order: Vec<usize> = (0..used_codes.len()).collect();
+    order.sort_unstable_by_key(|&index| get_text(index));
+    let mut texts: Vec<Arc<str>> = Vec::with_capacity(order.len());
+    let mut ranks = vec![0; order.len()];
+    for index in order {
+        if texts.last() != Some(get_text(index)) {
+            texts.push(get_text(index).clone());
+        }
+        ranks[index] = texts.len() as i64 - 1;
+    }
+    indexes.iter_mut().for_each(|index| *index = ranks[*index as usize]);
+    (texts, indexes)
+}
+
+/// Returns the distinct `values` in ascending order and each value's index into them, or `None`
+/// if there are more than `max_distinct_count`.
+pub fn rank_integers(values: &[i64], max_distinct_count: usize) -> Option<(Vec<i64>, Vec<i64>)> {
+    let mut first_indexes = hashbrown::HashMap::with_capacity(values.len().min(256));
+    let mut indexes = Vec::with_capacity(values.len());
+    for &value in values {
+        let next_index = first_indexes.len() as i64;
+        indexes.push(*first_indexes.entry(value).or_insert(next_index));
+        if first_indexes.len() > max_distinct_count {
+            return None;
+        }
+    }
+    let mut entries: Vec<(i64, i64)> = first_indexes.into_iter().collect();
+    entries.sort_unstable_by_key(|entry| entry.0);
+    let mut ranks = vec![0; entries.len()];
+    for (rank, &(_, index)) in entries.iter().enumerate() {
+        ranks[index as usize] = rank as i64;
+    }
+    indexes.iter_mut().for_each(|index| *index = ranks[*index as usize]);
+    Some((entries.into_iter().map(|entry| entry.0).collect(), indexes))
+}
+
+/// A frame of reference: every value is `base + step * offset` with `offset <= max_offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub base: i64,
+    pub step: u64,
+    pub max_offset: u64,
+}
+
+impl Frame {
+    #[inline]
+    pub fn get_offset(self, value: i64) -> u64 {
+        let distance = value.wrapping_sub(self.base) as u64;
+        if self.step == 1 { distance } else { distance / self.step }
+    }
+}
+
+/// Returns the frame of `values` with the greatest step.
+pub fn find_frame(values: &[i64]) -> Frame {
+    let base = values.iter().copied().min().unwrap_or(0);
+    let span = values.iter().copied().max().unwrap_or(0).abs_diff(base);
+    let mut step = span;
+    let mut previous = base;
+    for &value in values {
+        if step <= 1 {
+            break;
+        }
+        let distance = value.abs_diff(std::mem::replace(&mut previous, value));
+        let mut remainder = if distance == 0 { 0 } else { distance % step };
+        while remainder != 0 {
+            (step, remainder) = (remainder, step % remainder);
+        }
+    }
+    let step = step.max(1);
+    Frame { base, step, max_offset: span / step }
+}

@@ -1,0 +1,72 @@
+//! What the operators of one rank of one query read and share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cutwise_algebra::RelationId;
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
+
+use crate::{MemoryBudget, PartialCache, Relation};
+
+const DEFAULT_MEMORY_BYTES: usize = 1536 << 20;
+const DEFAULT_CACHE_BYTES: usize = 384 << 20;
+
+/// The state that all queries on a node share. Cloning shares it.
+#[derive(Clone)]
+pub struct NodeResources {
+    pub memory: MemoryBudget,
+    pub cache: Arc<PartialCache>,
+}
+
+impl NodeResources {
+    pub fn new(memory_bytes: usize, cache_bytes: usize) -> Self {
+        let cache = Arc::new(PartialCache::new(cache_bytes));
+        Self { memory: MemoryBudget::new(memory_bytes), cache }
+    }
+}
+
+/// Sized for a node with 4 GiB.
+impl Default for NodeResources {
+    fn default() -> Self {
+        Self::new(DEFAULT_MEMORY_BYTES, DEFAULT_CACHE_BYTES)
+    }
+}
+
+/// Cloning is cheap, and the clone shares `is_cancelled`.
+#[derive(Clone)]
+pub struct LocalContext {
+    /// The home whose fragments `tables` holds. It may differ from the executing node.
+    pub rank: NodeId,
+    /// The value of `cutwise_node`.
+    pub rank_name: Arc<str>,
+    /// Must have every table that a scan reads on `rank`, also if its fragment is empty.
+    pub tables: BTreeMap<TableId, Arc<TableSnapshot>>,
+    /// The values of the enclosing `Let` and `Recursive` operators.
+    pub relations: BTreeMap<RelationId, Relation>,
+    pub resources: NodeResources,
+    /// Setting this fails the running operator with SQLSTATE 57014 at its next chunk.
+    pub is_cancelled: Arc<AtomicBool>,
+}
+
+impl LocalContext {
+    /// Returns a context without tables or relations.
+    pub fn new(rank: NodeId, rank_name: impl Into<Arc<str>>, resources: NodeResources) -> Self {
+        Self {
+            rank,
+            rank_name: rank_name.into(),
+            tables: BTreeMap::new(),
+            relations: BTreeMap::new(),
+            resources,
+            is_cancelled: Arc::default(),
+        }
+    }
+
+    pub fn check_cancellation(&self) -> Result<()> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(Error::new(SqlState::CANCELLED, "the query was cancelled"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Turns a bulk load into segments that are clustered by time.
+//!
+//! This is a merge sort whose sorted runs are themselves segments, held compressed in memory.
+//! Input that is already ordered is encoded once.
+
+use bytes::Bytes;
+use cutwise_types::{Batch, DataType, Result};
+
+use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, Zone};
+
+/// Rows are clustered within windows of this many compressed bytes.
+const MAX_RUN_BYTES: usize = 384 << 20;
+/// Wide rows end a run before it has [`SEGMENT_ROW_COUNT`] rows.
+const MAX_PENDING_BYTES: usize = 128 << 20;
+
+/// Orders rows by the first timestamp column, or else the first date column. Rows with equal
+/// times, and the rows of a table without such a column, keep their order.
+pub struct SegmentBuilder {
+    column_count: usize,
+    time_column: Option<usize>,
+    pending: Vec<Batch>,
+    pending_row_count: usize,
+    pending_bytes: usize,
+    runs: Vec<Segment>,
+}
+
+impl SegmentBuilder {
+    pub fn new(column_types: &[DataType]) -> Self {
+        let find_column = |types: &[DataType]| {
+            column_types.iter().position(|data_type| types.contains(data_type))
+        };
+        Self {
+            column_count: column_types.len(),
+            time_column: find_column(&[DataType::Timestamp, DataType::TimestampTz])
+                .or_else(|| find_column(&[DataType::Date])),
+            pending: Vec::new(),
+            pending_row_count: 0,
+            pending_bytes: 0,
+            runs: Vec::new(),
+        }
+    }
+
+    /// Adds rows, and returns the encoded segments that are complete, usually none.
+    pub fn push(&mut self, batch: Batch) -> Result<Vec<Bytes>> {
+        let mut first_row = 0;
+        while first_row < batch.row_count {
+            let end = batch.row_count.min(first_row + SEGMENT_ROW_COUNT - self.pending_row_count);
+            self.add_pending(batch.slice(first_row..end));
+            first_row = end;
+            if self.pending_row_count == SEGMENT_ROW_COUNT || self.pending_bytes > MAX_PENDING_BYTES
+            {
+                self.finish_run()?;
+            }
+        }
+        let run_bytes: usize = self.runs.iter().map(|run| run.bytes().len()).sum();
+        if run_bytes > MAX_RUN_BYTES { self.merge_runs() } else { Ok(Vec::new()) }
+    }
+
+    /// Returns the remaining encoded segments.
+    pub fn finish(mut self) -> Result<Vec<Bytes>> {
+        self.merge_runs()
+    }
+
+    fn add_pending(&mut self, batch: Batch) {
+        self.pending_row_count += batch.row_count;
+        self.pending_bytes += batch.estimate_bytes();
+        self.pending.push(batch);
+    }
+
+    fn finish_run(&mut self) -> Result<()> {
+        if self.pending_row_count > 0 {
+            let run = Segment::open(self.encode_earliest_rows(SEGMENT_ROW_COUNT))?;
+            self.runs.push(run);
+        }
+        Ok(())
+    }
+
+    /// Removes up to `row_count` of the earliest pending rows and encodes them.
+    fn encode_earliest_rows(&mut self, row_count: usize) -> Bytes {
+        let mut rows = Batch::concatenate(self.column_count, &std::mem::take(&mut self.pending));
+        (self.pending_row_count, self.pending_bytes) = (0, 0);
+        if let Some(time_column) = self.time_column {
+            rows = sort_by_time(rows, time_column);
+        }
+        let row_count = row_count.min(rows.row_count);
+        self.add_pending(rows.slice(row_count..rows.row_count));
+        Segment::encode(&rows.slice(0..row_count))
+    }
+
+    fn merge_runs(&mut self) -> Result<Vec<Bytes>> {
+        self.finish_run()?;
+        let runs = std::mem::take(&mut self.runs);
+        let Some(time_column) = self.time_column.filter(|&column| have_overlap(&runs, column))
+        else {
+            return Ok(runs.iter().map(|run| run.bytes().clone()).collect());
+        };
+        let mut blocks: Vec<(&Segment, usize)> = runs
+            .iter()
+            .flat_map(|run| (0..run.block_count()).map(move |index| (run, index)))
+            .collect();
+        blocks
+            .sort_by_key(|(run, index)| get_time_range(run.get_block_zone(time_column, *index)).0);
+
+        // At most one pending block of each run has rows later than the first unread row.
+        let lookahead_row_count = runs.len() * BLOCK_ROW_COUNT;
+        let segment_row_count = runs[0].row_count();
+        let columns: Vec<usize> = (0..self.column_count).collect();
+        let mut segments = Vec::new();
+        for (run, block_index) in blocks {
+            self.add_pending(run.read(&columns, run.get_block_rows(block_index))?);
+            if self.pending_row_count >= segment_row_count + lookahead_row_count {
+                segments.push(self.encode_earliest_rows(segment_row_count));
+            }
+        }
+        while self.pending_row_count > 0 {
+            segments.push(self.encode_earliest_rows(segment_row_count));
+        }
+        Ok(segments)
+    }
+}
+
+/// NULL sorts last.
+fn sort_by_time(rows: Batch, time_column: usize) -> Batch {
+    let times = rows.columns[time_column].iter().map(|time| time.as_integer().unwrap_or(i64::MAX));
+    let mut keys: Vec<(i64, u32)> = times.zip(0..).collect();
+    if keys.is_sorted() {
+        return rows;
+    }
+    keys.sort_by_key(|key| key.0);
+    rows.take(&keys.iter().map(|key| key.1).collect::<Vec<_>>())
+}
+
+fn get_time_range(zone: Option<&Zone>) -> (i64, i64) {
+    let range = zone.and_then(|zone| zone.range.as_ref());
+    range
+        .and_then(|(min, max)| min.as_integer().zip(max.as_integer()))
+        .unwrap_or((i64::MAX, i64::MAX))
+}
+
+/// Whether a run reaches past the middle of the next one.
+/// Slightly late rows do not justify encoding everything twice.
+fn have_overlap(runs: &[Segment], time_column: usize) -> bool {
+    runs.windows(2).any(|pair| {
+        let (next_min, next_max) = get_time_range(pair[1].get_zone(time_column));
+        get_time_range(pair[0].get_zone(time_column)).1 > next_min.midpoint(next_max)
+    })
+}

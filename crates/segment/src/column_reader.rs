@@ -1,0 +1,104 @@
+//! Decodes the blocks of one column of a segment.
+
+use std::sync::Arc;
+
+use cutwise_encoding::{decode_batch, decode_integer_set};
+use cutwise_types::{Column, ColumnData, Error, Result};
+
+use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
+use crate::packing::{Packing, unpack_integers};
+
+/// A larger dictionary is decoded for each reader, so that open segments hold little memory.
+const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
+
+/// All text blocks that one reader returns share one dictionary.
+pub struct ColumnReader<'a> {
+    segment_bytes: &'a [u8],
+    layout: &'a ColumnLayout,
+    dictionary: Option<Dictionary>,
+}
+
+impl<'a> ColumnReader<'a> {
+    pub(crate) fn new(segment_bytes: &'a [u8], layout: &'a ColumnLayout) -> Result<Self> {
+        let mut dictionary = layout.cached_dictionary.get().cloned();
+        if dictionary.is_none()
+            && let Some((decoded, byte_count)) = decode_dictionary(&layout.format, segment_bytes)?
+        {
+            dictionary = Some(if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
+                layout.cached_dictionary.get_or_init(|| decoded).clone()
+            } else {
+                decoded
+            });
+        }
+        Ok(Self { segment_bytes, layout, dictionary })
+    }
+
+    pub fn read_block(&self, block_index: usize) -> Result<Column> {
+        let block = &self.layout.blocks[block_index];
+        let bytes = block.extent.read(self.segment_bytes)?;
+        let row_count = block.zone.row_count as usize;
+        let Some(packing) = block.packing else {
+            let column = decode_single_column(bytes)?;
+            return if column.len() == row_count { Ok(column) } else { Err(create_format_error()) };
+        };
+        let bitmap_length = if block.zone.null_count == 0 { 0 } else { row_count.div_ceil(8) };
+        let (bitmap, packed) =
+            bytes.split_at_checked(bitmap_length).ok_or_else(create_format_error)?;
+        let nulls = (!bitmap.is_empty())
+            .then(|| (0..row_count).map(|row| bitmap[row / 8] >> (row % 8) & 1 == 1).collect());
+        Ok(Column { data: self.unpack_values(packing, packed, row_count)?, nulls })
+    }
+
+    fn unpack_values(&self, packing: Packing, bytes: &[u8], count: usize) -> Result<ColumnData> {
+        // A checksum covers the indexes. Clamping keeps them in bounds without a branch.
+        Ok(match (&self.layout.format, &self.dictionary) {
+            (ColumnFormat::Direct(mapping), _) => {
+                mapping.restore_values(unpack_integers(packing, bytes, count, |value| value)?)
+            }
+            (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
+                let entries = entries.as_slice();
+                let last_index = entries.len().checked_sub(1).ok_or_else(create_format_error)?;
+                let get_entry = move |index| entries[(index as usize).min(last_index)];
+                mapping.restore_values(unpack_integers(packing, bytes, count, get_entry)?)
+            }
+            (_, Some(Dictionary::Texts(texts))) if !texts.is_empty() => {
+                let last_code = texts.len() as u32 - 1;
+                let to_code = move |index| (index as u32).min(last_code);
+                let codes = unpack_integers(packing, bytes, count, to_code)?;
+                ColumnData::Text { dictionary: texts.clone(), codes }
+            }
+            _ => return Err(create_format_error()),
+        })
+    }
+}
+
+/// Returns the dictionary of a column, if it has one, with its size in memory.
+fn decode_dictionary(
+    format: &ColumnFormat,
+    segment_bytes: &[u8],
+) -> Result<Option<(Dictionary, usize)>> {
+    Ok(match format {
+        ColumnFormat::IntegerDictionary(_, extent) => {
+            let entries = decode_integer_set(extent.read(segment_bytes)?)?;
+            let byte_count = size_of_val(entries.as_slice());
+            Some((Dictionary::Integers(Arc::new(entries)), byte_count))
+        }
+        ColumnFormat::TextDictionary(extent) => {
+            let column = decode_single_column(extent.read(segment_bytes)?)?;
+            let ColumnData::Text { dictionary, codes } = &column.data else {
+                return Err(create_format_error());
+            };
+            let texts = codes.iter().map(|&code| dictionary[code as usize].clone()).collect();
+            Some((Dictionary::Texts(Arc::new(texts)), column.estimate_bytes()))
+        }
+        ColumnFormat::Direct(_) | ColumnFormat::Batches => None,
+    })
+}
+
+fn decode_single_column(bytes: &[u8]) -> Result<Column> {
+    decode_batch(bytes)?.columns.pop().map(Arc::unwrap_or_clone).ok_or_else(create_format_error)
+}
+
+fn create_format_error() -> Error {
+    Error::corrupted("a segment block does not match the format of its column")
+}

@@ -1,0 +1,97 @@
+//! Chooses the format of a column and writes its blocks.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use cutwise_encoding::{
+    IntegerMapping, encode_batch, encode_integer_set, find_frame, rank_integers, sort_dictionary,
+};
+use cutwise_types::{Batch, Column, ColumnData};
+
+use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Extent};
+use crate::packing::pack_integers;
+use crate::{BLOCK_ROW_COUNT, DistinctSketch, Zone};
+
+/// A reader decodes a whole dictionary to read any row, so its size is limited.
+const MAX_DICTIONARY_LENGTH: usize = 1 << 17;
+const MAX_DICTIONARY_BYTES: usize = 4 << 20;
+/// An integer dictionary costs a lookup per row, so it must save at least this many bits per row.
+const MIN_DICTIONARY_SAVING_BITS: u32 = 6;
+
+pub(crate) fn write_column(column: &Column, output: &mut Vec<u8>) -> ColumnLayout {
+    let specialized =
+        matches!(column.data, ColumnData::Generic(_)).then(|| column.iter().collect());
+    let column: &Column = specialized.as_ref().unwrap_or(column);
+    let start = output.len();
+    let sketch = DistinctSketch::from_column(column);
+    let (format, integers) = choose_format(column, sketch.estimate_count() as usize, output);
+    let blocks: Vec<BlockLayout> = (0..column.len())
+        .step_by(BLOCK_ROW_COUNT)
+        .map(|first_row| first_row..column.len().min(first_row + BLOCK_ROW_COUNT))
+        .map(|rows| write_block(column, integers.as_deref(), rows, output))
+        .collect();
+    let mut zone = Zone::default();
+    blocks.iter().for_each(|block| zone.merge(&block.zone));
+    let encoded_bytes = (output.len() - start) as u64;
+    ColumnLayout { format, zone, sketch, encoded_bytes, blocks, cached_dictionary: OnceLock::new() }
+}
+
+/// Writes the dictionary, if any. Returns the format and the integer to store for each row.
+fn choose_format(
+    column: &Column,
+    distinct_estimate: usize,
+    output: &mut Vec<u8>,
+) -> (ColumnFormat, Option<Vec<i64>>) {
+    let start = output.len();
+    if let Some((mapping, integers)) = IntegerMapping::map_column(column) {
+        if is_dictionary_smaller(&integers, distinct_estimate)
+            && let Some((entries, indexes)) = rank_integers(&integers, MAX_DICTIONARY_LENGTH)
+        {
+            output.extend(encode_integer_set(&entries));
+            let extent = Extent::from_suffix(output, start);
+            return (ColumnFormat::IntegerDictionary(mapping, extent), Some(indexes));
+        }
+        return (ColumnFormat::Direct(mapping), Some(integers));
+    }
+    if let ColumnData::Text { dictionary, codes } = &column.data
+        && (1..=MAX_DICTIONARY_LENGTH).contains(&distinct_estimate)
+    {
+        let (texts, indexes) = sort_dictionary(dictionary, codes, column.nulls.as_deref());
+        if texts.iter().map(|text| text.len()).sum::<usize>() <= MAX_DICTIONARY_BYTES {
+            let entry_count = texts.len();
+            let codes = (0..entry_count as u32).collect();
+            let entries = ColumnData::Text { dictionary: Arc::new(texts), codes };
+            output.extend(encode_batch(&Batch::new(vec![Arc::new(entries.into())], entry_count)));
+            let extent = Extent::from_suffix(output, start);
+            return (ColumnFormat::TextDictionary(extent), Some(indexes));
+        }
+    }
+    (ColumnFormat::Batches, None)
+}
+
+fn is_dictionary_smaller(integers: &[i64], distinct_estimate: usize) -> bool {
+    let first_block = &integers[..integers.len().min(BLOCK_ROW_COUNT)];
+    distinct_estimate <= MAX_DICTIONARY_LENGTH.min(integers.len() / 4)
+        && find_frame(first_block).max_offset >> MIN_DICTIONARY_SAVING_BITS
+            > distinct_estimate as u64
+}
+
+fn write_block(
+    column: &Column,
+    integers: Option<&[i64]>,
+    rows: Range<usize>,
+    output: &mut Vec<u8>,
+) -> BlockLayout {
+    let start = output.len();
+    let block = column.slice(rows.clone());
+    let zone = Zone::from_column(&block);
+    let packing = if let Some(integers) = integers {
+        let to_byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
+        output.extend(block.nulls.iter().flat_map(|nulls| nulls.chunks(8)).map(to_byte));
+        Some(pack_integers(&integers[rows], output))
+    } else {
+        output.extend(encode_batch(&Batch::new(vec![Arc::new(block)], rows.len())));
+        None
+    };
+    BlockLayout { zone, packing, extent: Extent::from_suffix(output, start) }
+}

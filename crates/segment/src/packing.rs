@@ -1,0 +1,126 @@
+//! Lightweight compression of one block of integers.
+//!
+//! Every scheme decodes without a branch per value. The `bitpacking` crate selects its vector
+//! instructions at run time, and its byte layout does not depend on them.
+
+use bitpacking::{BitPacker, BitPacker8x};
+use cutwise_encoding::find_frame;
+use cutwise_types::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+const GROUP_LENGTH: usize = BitPacker8x::BLOCK_LEN;
+/// A run is an `i64` value and a `u16` length.
+const RUN_BYTES: usize = 10;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Packing {
+    /// A value is `base + step * offset`. If `is_delta`, the differences between consecutive
+    /// offsets are packed instead of the offsets.
+    Bits {
+        base: i64,
+        step: u64,
+        width: u8,
+        is_delta: bool,
+    },
+    Runs,
+    Plain,
+}
+
+/// Appends the smallest form of `values`, of which there are at most `u16::MAX`, to `output`.
+pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
+    let frame = find_frame(values);
+    let run_count = 1 + values.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    let run_bytes = RUN_BYTES * run_count;
+    if let Ok(max_offset) = u32::try_from(frame.max_offset) {
+        let mut offsets: Vec<u32> =
+            values.iter().map(|&value| frame.get_offset(value) as u32).collect();
+        let last_offset = offsets.last().copied().unwrap_or(0);
+        offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), last_offset);
+        let is_delta = offsets.is_sorted();
+        let max_packed = if is_delta {
+            offsets.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+        } else {
+            max_offset
+        };
+        let width = (u32::BITS - max_packed.leading_zeros()) as u8;
+        if offsets.len() * usize::from(width) / 8 <= run_bytes.min(8 * values.len()) {
+            pack_offsets(&offsets, width, is_delta, output);
+            return Packing::Bits { base: frame.base, step: frame.step, width, is_delta };
+        }
+    }
+    if run_bytes >= 8 * values.len() {
+        output.extend(values.iter().flat_map(|value| value.to_le_bytes()));
+        return Packing::Plain;
+    }
+    for run in values.chunk_by(|left, right| left == right) {
+        output.extend(run[0].to_le_bytes());
+        output.extend((run.len() as u16).to_le_bytes());
+    }
+    Packing::Runs
+}
+
+fn pack_offsets(offsets: &[u32], width: u8, is_delta: bool, output: &mut Vec<u8>) {
+    let packer = BitPacker8x::new();
+    let mut buffer = [0; 4 * GROUP_LENGTH];
+    let mut previous = 0;
+    for group in offsets.chunks_exact(GROUP_LENGTH) {
+        let length = if is_delta {
+            packer.compress_sorted(previous, group, &mut buffer, width)
+        } else {
+            packer.compress(group, &mut buffer, width)
+        };
+        previous = group[GROUP_LENGTH - 1];
+        output.extend_from_slice(&buffer[..length]);
+    }
+}
+
+/// Decodes `row_count` integers and applies `convert` to each, in one pass.
+#[inline]
+pub(crate) fn unpack_integers<T: Copy>(
+    packing: Packing,
+    bytes: &[u8],
+    row_count: usize,
+    convert: impl Fn(i64) -> T,
+) -> Result<Vec<T>> {
+    let mut values = Vec::with_capacity(row_count);
+    match packing {
+        Packing::Bits { base, width: 0, .. } => values.resize(row_count, convert(base)),
+        Packing::Bits { base, step, width: width @ 1..=32, is_delta } => {
+            let packer = BitPacker8x::new();
+            let mut offsets = [0; GROUP_LENGTH];
+            for group in bytes.chunks_exact(GROUP_LENGTH * usize::from(width) / 8) {
+                if is_delta {
+                    packer.decompress_sorted(offsets[GROUP_LENGTH - 1], group, &mut offsets, width);
+                } else {
+                    packer.decompress(group, &mut offsets, width);
+                }
+                let offsets = offsets[..GROUP_LENGTH.min(row_count - values.len())].iter();
+                if step == 1 {
+                    values.extend(offsets.map(|&offset| convert(base.wrapping_add(offset.into()))));
+                } else {
+                    values.extend(offsets.map(|&offset| {
+                        convert(base.wrapping_add_unsigned(step.wrapping_mul(offset.into())))
+                    }));
+                }
+            }
+        }
+        Packing::Bits { .. } => {}
+        Packing::Runs => {
+            for &[value @ .., low, high] in bytes.as_chunks::<RUN_BYTES>().0 {
+                let end = values.len() + usize::from(u16::from_le_bytes([low, high]));
+                values.resize(end.min(row_count + 1), convert(i64::from_le_bytes(value)));
+            }
+        }
+        Packing::Plain => {
+            values
+                .extend(bytes.as_chunks().0.iter().map(|word| convert(i64::from_le_bytes(*word))));
+        }
+    }
+    if values.len() != row_count {
+        return Err(Error::corrupted(format!(
+            "a segment block has {} values, expected {row_count}",
+            values.len()
+        )));
+    }
+    Ok(values)
+}

@@ -1,0 +1,182 @@
+//! An immutable, compressed and checksummed batch of rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_types::{Batch, Column, Error, Result};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::column_writer::write_column;
+use crate::layout::{ColumnLayout, Footer};
+use crate::{ColumnReader, DistinctSketch, Zone};
+
+/// The rows of a block, which is the unit of decoding and of zone-map pruning.
+pub const BLOCK_ROW_COUNT: usize = 4096;
+/// The rows of a full segment. Compaction aims for this size.
+pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
+
+const MAGIC: &[u8; 4] = b"CWSG";
+const FORMAT_VERSION: u8 = 1;
+/// The footer's length (4 bytes), the content hash (16) and a CRC-32 of the footer and both (4).
+const TRAILER_BYTES: usize = 24;
+const HASH_OFFSET_FROM_END: usize = 20;
+
+/// The hash of the bytes of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u128);
+
+impl std::fmt::Display for SegmentId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+/// Cloning is cheap.
+#[derive(Clone)]
+pub struct Segment {
+    id: SegmentId,
+    bytes: Bytes,
+    footer: Arc<Footer>,
+}
+
+impl Segment {
+    /// Encodes a batch of at most `u32::MAX` rows.
+    pub fn encode(batch: &Batch) -> Bytes {
+        let row_count = u32::try_from(batch.row_count).expect("a segment has under 2^32 rows");
+        let mut output = [MAGIC.as_slice(), &[FORMAT_VERSION]].concat();
+        let columns = batch.columns.iter().map(|column| write_column(column, &mut output));
+        let footer = Footer { row_count, columns: columns.collect() };
+        let footer_start = output.len();
+        output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
+        output.extend(((output.len() - footer_start) as u32).to_le_bytes());
+        output.extend(xxh3_128(&output).to_le_bytes());
+        output.extend(crc32fast::hash(&output[footer_start..]).to_le_bytes());
+        output.into_boxed_slice().into()
+    }
+
+    /// Reads and verifies only the footer. Each block is verified when it is first read.
+    pub fn open(bytes: Bytes) -> Result<Self> {
+        let create_error =
+            |cause: &str| Error::corrupted(format!("a segment of {} bytes {cause}", bytes.len()));
+        match bytes.strip_prefix(MAGIC).and_then(<[u8]>::first) {
+            Some(&FORMAT_VERSION) => {}
+            Some(version) => {
+                let cause = format!("has format version {version}, expected {FORMAT_VERSION}");
+                return Err(create_error(&cause));
+            }
+            None => return Err(create_error("has no segment header")),
+        }
+        let (id, footer) =
+            parse_footer(&bytes).ok_or_else(|| create_error("has a corrupted footer"))?;
+        Ok(Self { id, bytes, footer: Arc::new(footer) })
+    }
+
+    /// Checks every byte against the content hash.
+    pub fn verify(&self) -> Result<()> {
+        if xxh3_128(&self.bytes[..self.bytes.len() - HASH_OFFSET_FROM_END]) == self.id.0 {
+            return Ok(());
+        }
+        Err(Error::corrupted(format!("segment {} does not match its content hash", self.id)))
+    }
+
+    pub fn id(&self) -> SegmentId {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.footer.row_count as usize
+    }
+
+    pub fn column_count(&self) -> usize {
+        self.footer.columns.len()
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.row_count().div_ceil(BLOCK_ROW_COUNT)
+    }
+
+    pub fn get_block_rows(&self, block_index: usize) -> Range<usize> {
+        block_index * BLOCK_ROW_COUNT..self.row_count().min((block_index + 1) * BLOCK_ROW_COUNT)
+    }
+
+    /// Like the other accessors of one column, returns `None` if the segment lacks the column.
+    pub fn get_zone(&self, column_index: usize) -> Option<&Zone> {
+        Some(&self.get_layout(column_index)?.zone)
+    }
+
+    pub fn get_block_zone(&self, column_index: usize, block_index: usize) -> Option<&Zone> {
+        Some(&self.get_layout(column_index)?.blocks[block_index].zone)
+    }
+
+    pub fn get_sketch(&self, column_index: usize) -> Option<&DistinctSketch> {
+        Some(&self.get_layout(column_index)?.sketch)
+    }
+
+    pub fn get_encoded_bytes(&self, column_index: usize) -> Option<u64> {
+        Some(self.get_layout(column_index)?.encoded_bytes)
+    }
+
+    pub fn open_column(&self, column_index: usize) -> Result<Option<ColumnReader<'_>>> {
+        let layout = self.get_layout(column_index);
+        layout.map(|layout| ColumnReader::new(&self.bytes, layout)).transpose()
+    }
+
+    /// Decodes `rows` of the given columns. A column that the segment lacks reads as NULL.
+    pub fn read(&self, column_indexes: &[usize], rows: Range<usize>) -> Result<Batch> {
+        assert!(rows.end <= self.row_count(), "rows {rows:?} exceed {}", self.row_count());
+        let read_column = |&index: &usize| self.read_column(index, &rows).map(Arc::new);
+        Ok(Batch::new(column_indexes.iter().map(read_column).collect::<Result<_>>()?, rows.len()))
+    }
+
+    fn read_column(&self, column_index: usize, rows: &Range<usize>) -> Result<Column> {
+        let Some(reader) = self.open_column(column_index)?.filter(|_| !rows.is_empty()) else {
+            return Ok(Column::nulls(rows.len()));
+        };
+        let mut blocks = Vec::new();
+        for block_index in rows.start / BLOCK_ROW_COUNT..rows.end.div_ceil(BLOCK_ROW_COUNT) {
+            let Range { start, end } = self.get_block_rows(block_index);
+            let overlap = rows.start.max(start) - start..rows.end.min(end) - start;
+            let block = reader.read_block(block_index)?;
+            blocks.push(if overlap.len() == block.len() { block } else { block.slice(overlap) });
+        }
+        if blocks.len() == 1 {
+            return Ok(blocks.swap_remove(0));
+        }
+        Ok(Column::concatenate(&blocks.iter().collect::<Vec<_>>()))
+    }
+
+    fn get_layout(&self, column_index: usize) -> Option<&ColumnLayout> {
+        self.footer.columns.get(column_index)
+    }
+}
+
+impl std::fmt::Debug for Segment {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Segment({}, {} rows)", self.id, self.row_count())
+    }
+}
+
+fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer)> {
+    let (checked_bytes, checksum) = bytes.split_last_chunk()?;
+    let (hashed_bytes, hash) = checked_bytes.split_last_chunk()?;
+    let footer_length = u32::from_le_bytes(*hashed_bytes.last_chunk()?) as usize;
+    let footer_start = (bytes.len() - TRAILER_BYTES).checked_sub(footer_length)?;
+    if crc32fast::hash(&checked_bytes[footer_start..]) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    let footer: Footer = postcard::from_bytes(&bytes[footer_start..][..footer_length]).ok()?;
+    let row_count = u64::from(footer.row_count);
+    let has_expected_blocks = |column: &ColumnLayout| {
+        let first_rows = (0..row_count).step_by(BLOCK_ROW_COUNT);
+        let lengths = first_rows.map(|first| (row_count - first).min(BLOCK_ROW_COUNT as u64));
+        column.blocks.iter().map(|block| block.zone.row_count).eq(lengths)
+    };
+    let is_valid = footer.columns.iter().all(has_expected_blocks);
+    is_valid.then_some((SegmentId(u128::from_le_bytes(*hash)), footer))
+}

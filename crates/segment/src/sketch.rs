@@ -1,0 +1,50 @@
+//! A HyperLogLog sketch of the number of distinct values, with a standard error of 6.5%.
+
+use cutwise_types::{Column, hash_column};
+use serde::{Deserialize, Serialize};
+
+const INDEX_BITS: u32 = 8;
+const REGISTER_COUNT: usize = 1 << INDEX_BITS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DistinctSketch {
+    /// Missing registers are zero, so the sketch of no values serializes to one byte.
+    registers: Vec<u8>,
+}
+
+impl DistinctSketch {
+    /// Sketches the non-NULL values of `column`.
+    pub fn from_column(column: &Column) -> Self {
+        let mut registers = vec![0; REGISTER_COUNT];
+        for (row, hash) in hash_column(column).into_iter().enumerate() {
+            if !column.is_null(row) {
+                let register = &mut registers[(hash >> (64 - INDEX_BITS)) as usize];
+                *register = (hash.trailing_zeros() as u8 + 1).max(*register);
+            }
+        }
+        Self { registers }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        if !other.registers.is_empty() {
+            self.registers.resize(REGISTER_COUNT, 0);
+        }
+        for (register, other_register) in self.registers.iter_mut().zip(&other.registers) {
+            *register = (*register).max(*other_register);
+        }
+    }
+
+    pub fn estimate_count(&self) -> u64 {
+        if self.registers.is_empty() {
+            return 0;
+        }
+        let count = REGISTER_COUNT as f64;
+        let harmonic_sum: f64 = self.registers.iter().map(|&rank| (-f64::from(rank)).exp2()).sum();
+        let estimate = 0.7213 / (1.0 + 1.079 / count) * count * count / harmonic_sum;
+        let zero_count = self.registers.iter().filter(|&&rank| rank == 0).count();
+        if estimate <= 2.5 * count && zero_count > 0 {
+            return (count * (count / zero_count as f64).ln()).round() as u64;
+        }
+        estimate.round() as u64
+    }
+}

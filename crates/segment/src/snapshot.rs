@@ -1,0 +1,154 @@
+//! The rows of one fragment at one log position.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cutwise_types::{Batch, Column, ColumnData, Result};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Segment;
+
+/// A 128-bit hash. Equal versions imply equal rows with equal row ids, also across nodes and
+/// restarts. The converse does not hold: a flush or a compaction changes the version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SnapshotVersion(pub u128);
+
+#[derive(Clone, Debug, Default)]
+pub struct TableSnapshot {
+    /// In ascending order of row ids, which may have gaps between parts.
+    pub parts: Vec<Part>,
+}
+
+/// Rows with consecutive row ids. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Part {
+    pub first_row_id: u64,
+    pub rows: PartRows,
+    /// The offsets of the deleted rows from `first_row_id`.
+    pub deleted: Option<Arc<RoaringBitmap>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum PartRows {
+    Segment(Segment),
+    Memory(Batch),
+}
+
+impl TableSnapshot {
+    /// The number of rows that are not deleted.
+    pub fn count_live_rows(&self) -> u64 {
+        self.parts.iter().map(|part| part.count_live_rows() as u64).sum()
+    }
+
+    /// A row id above every row id of the snapshot.
+    pub fn next_row_id(&self) -> u64 {
+        self.parts.last().map_or(0, Part::next_row_id)
+    }
+
+    /// Reads no segment: the time is linear in the in-memory rows and the delete markers.
+    pub fn compute_version(&self) -> SnapshotVersion {
+        let mut description = Vec::new();
+        self.parts.iter().for_each(|part| part.describe_contents(&mut description));
+        SnapshotVersion(xxh3_128(&description))
+    }
+
+    /// Returns the view that has only the rows whose row id is at least `first_row_id`.
+    pub fn select_rows_from(&self, first_row_id: u64) -> Self {
+        let later_parts = self.parts.iter().filter(|part| part.next_row_id() > first_row_id);
+        let mut parts: Vec<Part> = later_parts.cloned().collect();
+        if let Some(part) = parts.first_mut().filter(|part| part.first_row_id < first_row_id) {
+            let skipped_count = (first_row_id - part.first_row_id) as u32;
+            Arc::make_mut(part.deleted.get_or_insert_default()).insert_range(..skipped_count);
+        }
+        Self { parts }
+    }
+}
+
+impl Part {
+    /// Includes the deleted rows.
+    pub fn row_count(&self) -> usize {
+        match &self.rows {
+            PartRows::Segment(segment) => segment.row_count(),
+            PartRows::Memory(batch) => batch.row_count,
+        }
+    }
+
+    pub fn count_live_rows(&self) -> usize {
+        self.row_count() - self.count_deleted_rows(0..self.row_count())
+    }
+
+    pub fn count_deleted_rows(&self, rows: Range<usize>) -> usize {
+        let offsets = rows.start as u32..rows.end as u32;
+        self.deleted.as_ref().map_or(0, |deleted| deleted.range_cardinality(offsets) as usize)
+    }
+
+    pub fn next_row_id(&self) -> u64 {
+        self.first_row_id + self.row_count() as u64
+    }
+
+    /// Returns the offsets from `rows.start` of the live rows, or `None` if all `rows` are live.
+    pub fn find_live_rows(&self, rows: Range<usize>) -> Option<Vec<u32>> {
+        let deleted =
+            self.deleted.as_ref().filter(|_| self.count_deleted_rows(rows.clone()) > 0)?;
+        let mut is_live = vec![true; rows.len()];
+        for offset in deleted.range(rows.start as u32..rows.end as u32) {
+            is_live[offset as usize - rows.start] = false;
+        }
+        Some(cutwise_types::find_set_indexes(&is_live))
+    }
+
+    /// Reads `rows`, including deleted ones. A column that the part lacks reads as NULL.
+    pub fn read(&self, column_indexes: &[usize], rows: Range<usize>) -> Result<Batch> {
+        let batch = match &self.rows {
+            PartRows::Segment(segment) => return segment.read(column_indexes, rows),
+            PartRows::Memory(batch) => batch,
+        };
+        let read_column = |&index: &usize| match batch.columns.get(index) {
+            Some(column) if rows.len() == batch.row_count => column.clone(),
+            Some(column) => Arc::new(column.slice(rows.clone())),
+            None => Arc::new(Column::nulls(rows.len())),
+        };
+        Ok(Batch::new(column_indexes.iter().map(read_column).collect(), rows.len()))
+    }
+
+    /// As [`Self::read`], without the deleted rows.
+    pub fn read_live(&self, column_indexes: &[usize], rows: Range<usize>) -> Result<Batch> {
+        let batch = self.read(column_indexes, rows.clone())?;
+        Ok(self.find_live_rows(rows).map_or_else(|| batch.clone(), |live| batch.take(&live)))
+    }
+
+    /// The version of the snapshot that has only this part.
+    pub fn compute_version(&self) -> SnapshotVersion {
+        let mut description = Vec::new();
+        self.describe_contents(&mut description);
+        SnapshotVersion(xxh3_128(&description))
+    }
+
+    /// Appends a self-delimiting byte string that determines the live rows and their ids.
+    fn describe_contents(&self, output: &mut Vec<u8>) {
+        append_serialized(&(self.first_row_id, self.deleted.as_deref()), output);
+        match &self.rows {
+            PartRows::Segment(segment) => append_serialized(&(true, segment.id()), output),
+            PartRows::Memory(batch) => {
+                append_serialized(&(false, batch.row_count, batch.columns.len()), output);
+                batch.columns.iter().for_each(|column| describe_column(column, output));
+            }
+        }
+    }
+}
+
+fn describe_column(column: &Column, output: &mut Vec<u8>) {
+    if let ColumnData::Integer(values) = &column.data {
+        // Copying is several times faster than the variable-length integers of `postcard`.
+        append_serialized(&(true, &column.nulls), output);
+        output.extend(values.iter().flat_map(|value| value.to_le_bytes()));
+    } else {
+        append_serialized(&(false, column), output);
+    }
+}
+
+fn append_serialized(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("writing to a vector cannot fail");
+}
