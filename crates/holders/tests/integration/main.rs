@@ -1,0 +1,160 @@
+//! Compares the maps that the protocols compute with those computed from all keys in one place.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_collective::LocalNetwork;
+use cutwise_holders::{
+    HolderMap, Holders, KeyCode, KeySet, KnownKeys, RankKeys, Sides, Synchronization, build_index,
+    synchronize_keys,
+};
+use cutwise_topology::Tree;
+use cutwise_types::{NodeId, mix_bits};
+use futures::future::try_join_all;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const RANK_COUNT: u16 = 24;
+
+/// Dense, clustered but sparse, and hashed keys.
+const KEY_SHAPES: [fn(i64) -> KeyCode; 3] = [
+    |key| key,
+    |key| key * 100_003 + (mix_bits(key as u64) % 100_003) as i64,
+    |key| (mix_bits(key as u64) >> 16) as i64,
+];
+
+fn generate_tree(random: &mut ChaCha8Rng) -> Tree {
+    let choose_parent = |rank| (rank > 0).then(|| NodeId(random.random_range(0..rank)));
+    Tree { root: NodeId(0), parents: (0..RANK_COUNT).map(choose_parent).collect() }
+}
+
+/// Gives each rank `own_count` keys of its own, a few of other ranks, and one that all hold.
+fn generate_keys(
+    random: &mut ChaCha8Rng,
+    shape: fn(i64) -> KeyCode,
+    own_count: i64,
+) -> Vec<KeySet> {
+    let mut generate_side = |rank: i64| {
+        let foreign_keys = (0..5).map(|_| random.random_range(0..i64::from(RANK_COUNT) * 1000));
+        let own_keys = rank * 1000..rank * 1000 + own_count;
+        own_keys.chain(foreign_keys).chain([-own_count]).map(shape).collect()
+    };
+    (0..i64::from(RANK_COUNT))
+        .map(|rank| KeySet::from_sides(vec![generate_side(rank), generate_side(rank)]))
+        .collect()
+}
+
+fn assert_maps_are_exact(key_sets: &[KeySet], maps: &[&HolderMap]) {
+    let mut expected: BTreeMap<KeyCode, Vec<(NodeId, Sides)>> = BTreeMap::new();
+    for (rank, keys) in (0..).zip(key_sets) {
+        keys.iter().for_each(|(code, sides)| {
+            expected.entry(code).or_default().push((NodeId(rank), sides))
+        });
+    }
+    for (keys, map) in key_sets.iter().zip(maps) {
+        for (code, _) in keys.iter() {
+            match map.get(code) {
+                None => assert_eq!(expected[&code].len(), 1, "code {code} is shared"),
+                Some(Holders::Listed(holders)) => assert_eq!(holders, &expected[&code]),
+                Some(Holders::Widespread { .. }) => assert!(expected[&code].len() > 16),
+            }
+        }
+    }
+}
+
+/// Returns each rank's state at the new epoch, and the most bytes on one link.
+async fn build_epoch(
+    trees: &[Tree],
+    key_sets: &[KeySet],
+    direct_key_count: u64,
+) -> (Vec<RankKeys>, usize) {
+    let network = &LocalNetwork::new(key_sets.len());
+    let builds = (0..).zip(key_sets).map(|(rank, keys)| async move {
+        let communicator = network.create_communicator(NodeId(rank));
+        let holders = build_index(&communicator, trees, keys, direct_key_count).await?.unwrap();
+        let known = KnownKeys::default().with_keys(Arc::new(keys.clone()));
+        cutwise_types::Result::Ok(RankKeys {
+            holders: holders.into(),
+            known,
+            ..RankKeys::default()
+        })
+    });
+    let states: cutwise_types::Result<_> = try_join_all(builds).await;
+    (states.unwrap(), network.get_sent_bytes().into_values().max().unwrap())
+}
+
+async fn synchronize_ranks(
+    tree: &Tree,
+    states: &[RankKeys],
+    max_pending_count: usize,
+) -> Synchronization {
+    let network = &LocalNetwork::new(states.len());
+    let runs = (0..).zip(states).map(|(rank, state)| async move {
+        let communicator = network.create_communicator(NodeId(rank));
+        synchronize_keys(&communicator, tree, state, max_pending_count).await
+    });
+    let mut outcomes = try_join_all(runs).await.unwrap();
+    outcomes.dedup();
+    assert_eq!(outcomes.len(), 1, "ranks disagree");
+    outcomes.remove(0)
+}
+
+fn list_maps(states: &[RankKeys]) -> Vec<&HolderMap> {
+    states.iter().map(|state| &*state.holders).collect()
+}
+
+#[tokio::test]
+async fn filters_save_bytes_and_change_no_entry() {
+    for (seed, shape) in (0..).zip(KEY_SHAPES) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let trees = [generate_tree(&mut random), generate_tree(&mut random)];
+        let key_sets = generate_keys(&mut random, shape, 900);
+        let (filtered, filtered_bytes) = build_epoch(&trees, &key_sets, 0).await;
+        let (direct, direct_bytes) = build_epoch(&trees, &key_sets, u64::MAX).await;
+        assert_maps_are_exact(&key_sets, &list_maps(&filtered));
+        assert_maps_are_exact(&key_sets, &list_maps(&direct));
+        assert!(filtered_bytes < direct_bytes, "shape {seed}: {filtered_bytes} >= {direct_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
+    for seed in 0..30 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let shape = KEY_SHAPES[seed as usize % 3];
+        let trees = [generate_tree(&mut random)];
+        let mut key_sets = generate_keys(&mut random, shape, 300);
+        let (mut states, _) = build_epoch(&trees, &key_sets, 0).await;
+        let added_sets = generate_keys(&mut random, shape, 310);
+        for ((state, keys), added) in states.iter_mut().zip(&mut key_sets).zip(added_sets) {
+            if random.random_bool(0.1) {
+                *state = RankKeys { is_reset: true, ..RankKeys::default() };
+                *keys = KeySet::default();
+            }
+            state.pending = state.known.find_unknown(&added).into();
+            *keys = keys.union(&added);
+        }
+        let outcome = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
+        let Synchronization::Patched(patch) = outcome else { panic!("seed {seed}: {outcome:?}") };
+        states.iter_mut().for_each(|state| state.apply_patch(&patch));
+        assert_maps_are_exact(&key_sets, &list_maps(&states));
+    }
+}
+
+#[tokio::test]
+async fn private_pending_keys_need_no_patch_up_to_the_limit() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let trees = [generate_tree(&mut random)];
+    let (mut states, _) = build_epoch(&trees, &generate_keys(&mut random, |key| key, 10), 0).await;
+    for (index, state) in (0..).zip(&mut states) {
+        state.pending = KeySet::from_sides(vec![vec![1_000_000 + index]]).into();
+    }
+    assert_eq!(
+        synchronize_ranks(&trees[0], &states, 24).await,
+        Synchronization::Unchanged { pending_count: 24 }
+    );
+    assert_eq!(
+        synchronize_ranks(&trees[0], &states, 23).await,
+        Synchronization::TooManyPendingKeys
+    );
+}
