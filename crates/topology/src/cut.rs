@@ -53,7 +53,11 @@ impl Graph {
         let mut residuals: Vec<_> = edges.iter().map(|edge| edge.bytes_per_second).collect();
         let source_side = loop {
             match self.find_augmenting_path(&sources, targets, &residuals) {
-                Ok(path) => self.saturate_path(&path, &mut residuals),
+                Ok(path) => {
+                    let rate =
+                        path.iter().map(|&index| residuals[index]).fold(f64::INFINITY, f64::min);
+                    self.augment_flow(&path, rate, &mut residuals);
+                }
                 Err(reached) => break reached,
             }
         };
@@ -76,9 +80,7 @@ impl Graph {
         pairs.filter(|(source, target)| source < target).filter(is_bridge).collect()
     }
 
-    /// Sends as much flow along the edges of `path` as `residuals` allows.
-    pub(crate) fn saturate_path(&self, path: &[usize], residuals: &mut [f64]) {
-        let rate = path.iter().map(|&index| residuals[index]).fold(f64::INFINITY, f64::min);
+    pub(crate) fn augment_flow(&self, path: &[usize], rate: f64, residuals: &mut [f64]) {
         for &index in path {
             residuals[index] -= rate;
             residuals[self.get_edges()[index].reverse_index as usize] += rate;

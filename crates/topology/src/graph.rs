@@ -1,10 +1,11 @@
 //! The effective graph that the planner sees: live links, failed-over homes and link loads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use cutwise_types::{NodeId, NodeSet};
+use parking_lot::Mutex;
 
 use crate::Topology;
 use crate::search::grow_tree;
@@ -17,6 +18,8 @@ pub(crate) const VIRTUAL_BYTES_PER_SECOND: f64 = 1e14;
 
 /// The share of a saturated link that the scheduler still gives to one more query.
 const MIN_AVAILABLE_SHARE: f64 = 0.2;
+
+const MAX_CACHED_CUT_COUNT: usize = 1024;
 
 /// What a [`Graph`] leaves out of its topology.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,6 +59,8 @@ struct Structure {
     edge_offsets: Vec<usize>,
     hop_counts: Vec<OnceLock<Box<[u16]>>>,
     latencies: Vec<OnceLock<Box<[f32]>>>,
+    cut_capacities: Mutex<BTreeMap<(NodeId, NodeSet), f64>>,
+    median_rate: f64,
 }
 
 /// A directed view of the live mesh. Clones are cheap and share their distance caches.
@@ -153,6 +158,20 @@ impl Graph {
         self.get_edges()[edge_index].bytes_per_second * (1.0 - load * (1.0 - MIN_AVAILABLE_SHARE))
     }
 
+    pub(crate) fn get_median_rate(&self) -> f64 {
+        self.structure.median_rate
+    }
+
+    /// Returns the idle bytes per second of the minimum cut between `node` and `others`, cached.
+    pub fn get_cut_capacity(&self, node: NodeId, others: &NodeSet) -> f64 {
+        let mut cache = self.structure.cut_capacities.lock();
+        if cache.len() >= MAX_CACHED_CUT_COUNT {
+            cache.clear();
+        }
+        let compute = || self.find_min_cut(others, &NodeSet::single(node)).bytes_per_second;
+        *cache.entry((node, others.clone())).or_insert_with(compute)
+    }
+
     /// Returns the fewest physical links from `source` to each node, or [`UNREACHABLE`].
     pub fn get_hop_counts(&self, source: NodeId) -> &[u16] {
         self.structure.hop_counts[source.index()].get_or_init(|| self.compute_hop_counts(source))
@@ -166,9 +185,8 @@ impl Graph {
     /// Returns the least one-way latency in seconds from `source` to each node, or infinity.
     pub fn get_latencies(&self, source: NodeId) -> &[f32] {
         self.structure.latencies[source.index()].get_or_init(|| {
-            let edges = self.get_edges();
-            let lengths: Vec<_> = edges.iter().map(|edge| edge.latency_seconds as f32).collect();
-            grow_tree(self, source, self.get_nodes(), &lengths, None).distances.into()
+            let get_length = |index: usize| (self.get_edges()[index].latency_seconds as f32, 0.0);
+            grow_tree(self, source, self.get_nodes(), get_length).distances.into()
         })
     }
 
@@ -243,7 +261,13 @@ impl Structure {
         let edge_offsets = (0..=index_count)
             .map(|index| edges.partition_point(|edge| edge.source.index() < index))
             .collect();
+        let mut rates: Vec<_> = edges.iter().map(|edge| edge.bytes_per_second).collect();
+        rates.sort_by(f64::total_cmp);
         Self {
+            cut_capacities: Mutex::default(),
+            median_rate: rates
+                .get(rates.len().saturating_sub(1) / 2)
+                .map_or(f64::INFINITY, |&rate| rate),
             nodes,
             edges,
             edge_offsets,

@@ -4,18 +4,26 @@
 //! loads; it answers the planner's questions about distances, cuts and routes.
 
 mod bound;
+mod cost;
 mod cut;
+mod ears;
 mod file;
+mod generate;
 mod graph;
+mod mesh;
 mod packing;
+mod paths;
 mod search;
+mod shallow;
 mod topology;
 mod tree;
+mod tree_encoding;
 
 pub use bound::LowerBound;
+pub use cost::{Demand, Direction, RouteCost};
 pub use cut::Cut;
 pub use file::{LinkEntry, NodeEntry, REFERENCE_BANDWIDTH_BPS, REFERENCE_LATENCY, TopologyFile};
+pub use generate::{MAX_GENERATED_NODE_COUNT, TopologyKind};
 pub use graph::{Edge, Graph, Outages, UNREACHABLE};
-pub use packing::{Demand, Direction, RouteCost};
 pub use topology::{Link, MAX_NODE_COUNT, Topology};
 pub use tree::{Route, Tree};
