@@ -1,6 +1,7 @@
 //! SQL values, columns, identifiers and errors.
 
 mod batch;
+pub mod calendar;
 mod column;
 mod column_builder;
 mod compare;
@@ -11,6 +12,7 @@ mod hash;
 mod identifiers;
 mod numeric;
 mod schema;
+mod text;
 mod value;
 
 pub use batch::Batch;
@@ -23,4 +25,5 @@ pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash
 pub use identifiers::{NodeId, NodeSet, TableId};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema};
+pub use text::{format_value, parse_value, truncate_text};
 pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

@@ -1,0 +1,85 @@
+//! The text form of one-dimensional arrays.
+
+use std::str::Chars;
+
+use super::{format_value, parse_value};
+use crate::{DataType, Error, Result, SqlState, Value};
+
+pub fn parse_array(text: &str, element_type: &DataType) -> Result<Value> {
+    let create_error =
+        || Error::new(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
+    let trimmed = text.trim_ascii();
+    if trimmed.starts_with('[') && trimmed.contains("]=") {
+        return Err(Error::unsupported("an array with explicit bounds"));
+    }
+    let body = trimmed.strip_prefix('{').ok_or_else(create_error)?.trim_ascii_start();
+    if body.starts_with('{') {
+        return Err(Error::unsupported("a multidimensional array"));
+    }
+    let mut elements = Vec::new();
+    let mut characters = body.chars();
+    let mut is_closed = body == "}";
+    while !is_closed {
+        let (element, delimiter) = read_element(&mut characters).ok_or_else(create_error)?;
+        is_closed = delimiter == '}';
+        if is_closed && !characters.as_str().is_empty() {
+            return Err(create_error());
+        }
+        elements.push(element.map_or(Ok(Value::Null), |text| parse_value(&text, element_type))?);
+    }
+    Ok(Value::Array(elements.into()))
+}
+
+/// Returns the element's text (`None` for NULL) and the delimiter after it.
+fn read_element(characters: &mut Chars<'_>) -> Option<(Option<String>, char)> {
+    let remainder = characters.as_str().trim_ascii_start();
+    if let Some(quoted) = remainder.strip_prefix('"') {
+        *characters = quoted.chars();
+        let element = read_quoted_element(characters)?;
+        let delimiter = characters.find(|character| !character.is_ascii_whitespace())?;
+        return matches!(delimiter, ',' | '}').then_some((Some(element), delimiter));
+    }
+    *characters = remainder.chars();
+    let mut element = String::new();
+    let mut escaped_length = 0;
+    let delimiter = loop {
+        match characters.next()? {
+            '\\' => {
+                element.push(characters.next()?);
+                escaped_length = element.len();
+            }
+            '"' | '{' => return None,
+            delimiter @ (',' | '}') => break delimiter,
+            character => element.push(character),
+        }
+    };
+    element.truncate(element.trim_ascii_end().len().max(escaped_length));
+    let is_null = escaped_length == 0 && element.eq_ignore_ascii_case("null");
+    (!element.is_empty()).then_some(((!is_null).then_some(element), delimiter))
+}
+
+fn read_quoted_element(characters: &mut Chars<'_>) -> Option<String> {
+    let mut element = String::new();
+    loop {
+        match characters.next()? {
+            '\\' => element.push(characters.next()?),
+            '"' => return Some(element),
+            character => element.push(character),
+        }
+    }
+}
+
+pub fn format_array(elements: &[Value], element_type: &DataType) -> String {
+    let format_element = |element: &Value| {
+        let text = format_value(element, element_type);
+        let needs_quotes = text.is_empty()
+            || text.eq_ignore_ascii_case("null") && !element.is_null()
+            || text.contains(|character| "{},\"\\ \t\n\r\x0b\x0c".contains(character));
+        if needs_quotes {
+            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+        } else {
+            text
+        }
+    };
+    format!("{{{}}}", elements.iter().map(format_element).collect::<Vec<_>>().join(","))
+}

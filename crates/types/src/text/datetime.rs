@@ -1,0 +1,273 @@
+//! The text form of dates and timestamps.
+
+use super::create_syntax_error;
+use crate::calendar::{
+    CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, TimeZone,
+    WEEKDAY_NAMES, build_timestamp, split_timestamp,
+};
+use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState};
+
+const UNSUPPORTED_WORDS: [&str; 6] =
+    ["infinity", "-infinity", "now", "today", "tomorrow", "yesterday"];
+
+pub fn format_datetime(value: i64, data_type: &DataType) -> String {
+    let (days, time) =
+        if *data_type == DataType::Date { (value, 0) } else { split_timestamp(value) };
+    let date = CivilDate::from_days(days);
+    let time = match data_type {
+        DataType::Date => String::new(),
+        DataType::Timestamp => format!(" {}", format_time(time as u64)),
+        _ => format!(" {}+00", format_time(time as u64)),
+    };
+    let era = if date.year > 0 { "" } else { " BC" };
+    format!("{:04}-{:02}-{:02}{time}{era}", date.get_era_year(), date.month, date.day)
+}
+
+/// Writes `hh:mm:ss` and any nonzero fractional digits.
+pub fn format_time(microseconds: u64) -> String {
+    let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
+    let mut text =
+        format!("{:02}:{:02}:{:02}.{fraction:06}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    text.truncate(text.trim_end_matches('0').trim_end_matches('.').len());
+    text
+}
+
+/// Why a field of a date, time or interval is invalid.
+pub enum FieldError {
+    Syntax,
+    Range,
+    Other(Error),
+}
+
+pub type FieldResult<T> = Result<T, FieldError>;
+
+pub fn parse_datetime(text: &str, data_type: &DataType) -> Result<i64> {
+    let lowercase = text.trim_ascii().to_ascii_lowercase();
+    if lowercase == "epoch" {
+        return Ok(0);
+    }
+    let value = Fields::parse(&lowercase).and_then(|fields| fields.convert_to(data_type));
+    value.map_err(|error| match error {
+        FieldError::Syntax => create_syntax_error(text, data_type),
+        FieldError::Range => Error::new(
+            SqlState::DATETIME_OVERFLOW,
+            format!("date/time field value out of range: \"{text}\""),
+        ),
+        FieldError::Other(error) => error,
+    })
+}
+
+enum Zone {
+    /// Microseconds east of UTC.
+    Offset(i64),
+    Named(TimeZone),
+}
+
+#[derive(Default)]
+struct Fields<'a> {
+    /// The numbers of the date, in input order.
+    date_numbers: Vec<&'a str>,
+    /// Whether the date had no separators, which puts even a two-digit year first.
+    is_year_first: bool,
+    named_month: Option<i64>,
+    time: Option<i64>,
+    is_afternoon: Option<bool>,
+    is_before_christ: Option<bool>,
+    zone: Option<Zone>,
+}
+
+impl<'a> Fields<'a> {
+    fn parse(text: &'a str) -> FieldResult<Self> {
+        let mut fields = Self::default();
+        let words =
+            text.split(|character: char| character.is_ascii_whitespace() || character == ',');
+        for word in words {
+            fields.read_word(word)?;
+        }
+        Ok(fields)
+    }
+
+    fn read_word(&mut self, word: &'a str) -> FieldResult<()> {
+        let has_date = self.date_numbers.len() + usize::from(self.named_month.is_some()) >= 3;
+        let (first_part, remainder) = split_prefix(word, char::is_ascii_alphanumeric);
+        let starts_with_digit = word.starts_with(|character: char| character.is_ascii_digit());
+        match word {
+            "" | "t" | "at" | "on" => Ok(()),
+            "am" | "pm" => set_once(&mut self.is_afternoon, word == "pm"),
+            "ad" | "bc" => set_once(&mut self.is_before_christ, word == "bc"),
+            _ if UNSUPPORTED_WORDS.contains(&word) => Err(FieldError::Other(Error::unsupported(
+                format_args!("the date/time value \"{word}\""),
+            ))),
+            _ if word.starts_with(['+', '-']) => {
+                set_once(&mut self.zone, Zone::Offset(parse_offset(word)?))
+            }
+            _ if starts_with_digit
+                && (has_date || remainder.starts_with(':') && !first_part.contains('t')) =>
+            {
+                self.read_time(word)
+            }
+            _ if starts_with_digit || find_month(first_part).is_some() => self.read_date(word),
+            _ if find_name(&WEEKDAY_NAMES, word).is_some() => Ok(()),
+            _ => match TimeZone::from_name(word) {
+                Ok(zone) => set_once(&mut self.zone, Zone::Named(zone)),
+                Err(error) if word.contains('/') => Err(FieldError::Other(error)),
+                Err(_) => Err(FieldError::Syntax),
+            },
+        }
+    }
+
+    /// Reads all or part of a date, and a time that follows a `T`.
+    fn read_date(&mut self, word: &'a str) -> FieldResult<()> {
+        let is_separator = |pair: &[u8]| pair[0].is_ascii_digit() && pair[1] == b't';
+        let (date, time) = match word.as_bytes().windows(2).position(is_separator) {
+            Some(index) => (&word[..=index], Some(&word[index + 2..])),
+            None => (word, None),
+        };
+        if matches!(date.len(), 6 | 8) && self.date_numbers.is_empty() && parse_digits(date).is_ok()
+        {
+            let (year, month_and_day) = date.split_at(date.len() - 4);
+            self.date_numbers = vec![year, &month_and_day[..2], &month_and_day[2..]];
+            self.is_year_first = true;
+        } else {
+            for part in date.split(['-', '/', '.']) {
+                match find_month(part) {
+                    Some(month) => set_once(&mut self.named_month, month)?,
+                    None => self.date_numbers.push(part),
+                }
+            }
+        }
+        time.map_or(Ok(()), |time| self.read_time(time))
+    }
+
+    /// Reads a time, and a zone or meridiem that follows it without a space.
+    fn read_time(&mut self, word: &'a str) -> FieldResult<()> {
+        let (time, suffix) =
+            split_prefix(word, |character| matches!(character, '0'..='9' | ':' | '.'));
+        let microseconds = match time.find('.').unwrap_or(time.len()) {
+            _ if time.contains(':') => parse_time(time)?,
+            4 if time.len() == 4 => parse_time(&format!("{}:{}", &time[..2], &time[2..]))?,
+            6 => parse_time(&format!("{}:{}:{}", &time[..2], &time[2..4], &time[4..]))?,
+            _ => return Err(FieldError::Syntax),
+        };
+        set_once(&mut self.time, microseconds)?;
+        self.read_word(suffix)
+    }
+
+    fn compute_days(&self) -> FieldResult<i64> {
+        let (year_digits, month, day) = match (self.named_month, &self.date_numbers[..]) {
+            (Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
+            (Some(month), &[day, year]) => (year, month, day),
+            (None, &[year, month, day]) if year.len() > 2 || self.is_year_first => {
+                (year, parse_digits(month)?, day)
+            }
+            (None, &[month, day, year]) => (year, parse_digits(month)?, day),
+            _ => return Err(FieldError::Syntax),
+        };
+        let is_before_christ = self.is_before_christ == Some(true);
+        let year = match parse_digits(year_digits)? {
+            year if year_digits.len() <= 2 && !is_before_christ => 1970 + (year + 30) % 100,
+            0 => return Err(FieldError::Range),
+            year if is_before_christ => 1 - year,
+            year => year,
+        };
+        CivilDate { year, month, day: parse_digits(day)? }.to_valid_days().ok_or(FieldError::Range)
+    }
+
+    fn compute_time(&self) -> FieldResult<i64> {
+        let (time, half_day) = (self.time.unwrap_or(0), MICROSECONDS_PER_DAY / 2);
+        match self.is_afternoon {
+            None if time <= MICROSECONDS_PER_DAY => Ok(time),
+            Some(is_afternoon) if time < 13 * MICROSECONDS_PER_HOUR => {
+                Ok(time % half_day + i64::from(is_afternoon) * half_day)
+            }
+            _ => Err(FieldError::Range),
+        }
+    }
+
+    fn convert_to(&self, data_type: &DataType) -> FieldResult<i64> {
+        let (days, time) = (self.compute_days()?, self.compute_time()?);
+        match (data_type, &self.zone) {
+            (DataType::Date, _) => Ok(days),
+            (DataType::TimestampTz, Some(Zone::Offset(offset))) => {
+                build_timestamp(days, time - offset)
+            }
+            (DataType::TimestampTz, Some(Zone::Named(zone))) => {
+                build_timestamp(days, time).and_then(|local| zone.convert_to_utc(local))
+            }
+            _ => build_timestamp(days, time),
+        }
+        .map_err(FieldError::Other)
+    }
+}
+
+fn set_once<T>(field: &mut Option<T>, value: T) -> FieldResult<()> {
+    field.replace(value).map_or(Ok(()), |_| Err(FieldError::Syntax))
+}
+
+/// Splits `text` after its longest prefix of characters that satisfy `predicate`.
+pub fn split_prefix(text: &str, predicate: impl Fn(&char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|character| !predicate(&character)).unwrap_or(text.len()))
+}
+
+fn find_name(names: &[&str], word: &str) -> Option<usize> {
+    names
+        .iter()
+        .position(|name| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word))
+}
+
+fn find_month(word: &str) -> Option<i64> {
+    find_name(&MONTH_NAMES, if word == "sept" { "sep" } else { word }).map(|index| index as i64 + 1)
+}
+
+/// Parses an unsigned number below 2^31.
+pub fn parse_digits(digits: &str) -> FieldResult<i64> {
+    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(FieldError::Syntax);
+    }
+    digits.parse::<i32>().map(i64::from).map_err(|_| FieldError::Range)
+}
+
+/// Splits an unsigned decimal into its integer digits and the value of its fraction.
+pub fn split_fraction(number: &str) -> FieldResult<(&str, f64)> {
+    match split_prefix(number, char::is_ascii_digit) {
+        (integer, "" | ".") => Ok((integer, 0.0)),
+        (integer, fraction) if fraction.starts_with('.') => {
+            Ok((integer, fraction.parse().map_err(|_| FieldError::Syntax)?))
+        }
+        _ => Err(FieldError::Syntax),
+    }
+}
+
+/// Parses `h:m`, `h:m:s[.f]` or `m:s.f` to microseconds. The hours are not limited to a day.
+pub fn parse_time(text: &str) -> FieldResult<i64> {
+    let mut parts = text.splitn(3, ':');
+    let (hours, minutes, seconds) = match (parts.next(), parts.next(), parts.next()) {
+        (Some(hours), Some(minutes), Some(seconds)) => (hours, minutes, seconds),
+        (Some(minutes), Some(seconds), None) if seconds.contains('.') => ("0", minutes, seconds),
+        (Some(hours), Some(minutes), None) => (hours, minutes, "0"),
+        _ => return Err(FieldError::Syntax),
+    };
+    let (seconds, fraction) = split_fraction(seconds)?;
+    let (hours, minutes, seconds) =
+        (parse_digits(hours)?, parse_digits(minutes)?, parse_digits(seconds)?);
+    if minutes > 59 || seconds > 60 {
+        return Err(FieldError::Range);
+    }
+    let whole_seconds = (hours * 60 + minutes) * 60 + seconds;
+    Ok(whole_seconds * MICROSECONDS_PER_SECOND + (fraction * 1e6).round_ties_even() as i64)
+}
+
+/// Parses a sign followed by `h`, `hhmm` or `h:m[:s]` to microseconds.
+fn parse_offset(text: &str) -> FieldResult<i64> {
+    let (sign, digits) = text.split_at(1);
+    let offset = if digits.contains(':') && !digits.contains('.') {
+        parse_time(digits)?
+    } else {
+        let number = parse_digits(digits)? * if digits.len() > 2 { 1 } else { 100 };
+        parse_time(&format!("{}:{}", number / 100, number % 100))?
+    };
+    if offset >= 16 * MICROSECONDS_PER_HOUR {
+        return Err(FieldError::Range);
+    }
+    Ok(if sign == "-" { -offset } else { offset })
+}

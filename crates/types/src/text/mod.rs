@@ -1,0 +1,100 @@
+//! PostgreSQL's text formats, with `DateStyle` `ISO, MDY`, `IntervalStyle` `postgres` and UTC.
+
+mod array;
+mod datetime;
+mod float;
+mod interval;
+
+use std::num::IntErrorKind;
+
+use crate::{DataType, Error, Numeric, Result, SqlState, Value};
+
+/// The input function of `data_type`. It rounds to a declared scale, and rejects a value that
+/// exceeds a declared precision or length.
+pub fn parse_value(text: &str, data_type: &DataType) -> Result<Value> {
+    Ok(match data_type {
+        DataType::Boolean => Value::Boolean(parse_boolean(text)?),
+        DataType::SmallInt | DataType::Integer | DataType::BigInt => {
+            Value::Integer(parse_integer(text, data_type)?)
+        }
+        DataType::Numeric(None) => Value::Numeric(text.parse()?),
+        DataType::Numeric(Some((precision, scale))) => {
+            Value::Numeric(text.parse::<Numeric>()?.fit_precision(*precision, *scale)?)
+        }
+        DataType::Real | DataType::Double => Value::Float(float::parse_float(text, data_type)?),
+        DataType::ExactFloat => Value::ExactFloat(float::parse_float(text, data_type)?.into()),
+        DataType::Text | DataType::Varchar(_) => parse_text(text, data_type)?.into(),
+        DataType::Date | DataType::Timestamp | DataType::TimestampTz => {
+            Value::Integer(datetime::parse_datetime(text, data_type)?)
+        }
+        DataType::Interval => Value::Interval(interval::parse_interval(text)?),
+        DataType::Array(element_type) => array::parse_array(text, element_type)?,
+    })
+}
+
+/// The output function of `data_type`. NULL, which has no text form, gives `NULL`.
+pub fn format_value(value: &Value, data_type: &DataType) -> String {
+    match value {
+        Value::Null => "NULL".into(),
+        Value::Boolean(value) => if *value { "t" } else { "f" }.into(),
+        Value::Integer(value) if data_type.is_datetime() => {
+            datetime::format_datetime(*value, data_type)
+        }
+        Value::Integer(value) => value.to_string(),
+        Value::Float(value) => float::format_float(*value, *data_type == DataType::Real),
+        Value::ExactFloat(value) => float::format_float(value.round_to_double(), false),
+        Value::Numeric(value) => value.to_string(),
+        Value::Text(value) => value.to_string(),
+        Value::Interval(value) => interval::format_interval(*value),
+        Value::Array(elements) => {
+            array::format_array(elements, data_type.get_element_type().unwrap_or(data_type))
+        }
+    }
+}
+
+/// Returns the first `character_count` characters, or all of a shorter `text`.
+pub fn truncate_text(text: &str, character_count: usize) -> &str {
+    text.char_indices().nth(character_count).map_or(text, |(offset, _)| &text[..offset])
+}
+
+fn create_syntax_error(text: &str, data_type: &DataType) -> Error {
+    let is_temporal = data_type.is_datetime() || *data_type == DataType::Interval;
+    let state =
+        if is_temporal { SqlState::INVALID_DATETIME_FORMAT } else { SqlState::INVALID_TEXT };
+    Error::new(state, format!("invalid input syntax for type {data_type}: \"{text}\""))
+}
+
+fn parse_text<'a>(text: &'a str, data_type: &DataType) -> Result<&'a str> {
+    if text.contains('\0') {
+        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+        return Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message));
+    }
+    let DataType::Varchar(Some(max_length)) = data_type else { return Ok(text) };
+    let prefix = truncate_text(text, *max_length as usize);
+    if text[prefix.len()..].bytes().any(|byte| byte != b' ') {
+        let message = format!("value too long for type {data_type}");
+        return Err(Error::new(SqlState::STRING_TOO_LONG, message));
+    }
+    Ok(prefix)
+}
+
+fn parse_boolean(text: &str) -> Result<bool> {
+    match text.trim_ascii().to_ascii_lowercase().as_str() {
+        "t" | "tr" | "tru" | "true" | "y" | "ye" | "yes" | "on" | "1" => Ok(true),
+        "f" | "fa" | "fal" | "fals" | "false" | "n" | "no" | "of" | "off" | "0" => Ok(false),
+        _ => Err(create_syntax_error(text, &DataType::Boolean)),
+    }
+}
+
+fn parse_integer(text: &str, data_type: &DataType) -> Result<i64> {
+    match text.trim_ascii().parse::<i64>() {
+        Ok(value) if data_type.get_integer_range().contains(&value) => Ok(value),
+        Err(error) if matches!(error.kind(), IntErrorKind::Empty | IntErrorKind::InvalidDigit) => {
+            Err(create_syntax_error(text, data_type))
+        }
+        _ => Err(Error::new(
+            SqlState::OUT_OF_RANGE,
+            format!("value \"{text}\" is out of range for type {data_type}"),
+        )),
+    }
+}
