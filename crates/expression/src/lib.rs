@@ -1,7 +1,29 @@
 //! Scalar expressions with PostgreSQL semantics.
 
+mod analysis;
+mod coerce;
+mod display;
+mod evaluate;
 mod expr;
+mod fold;
 mod function;
+mod resolve;
+mod scalar;
+mod signature;
+mod vector;
 
+pub use coerce::{
+    Coercion, Operand, can_coerce, coerce, coerce_to_common_type, find_common_type,
+    is_identity_cast,
+};
+pub use evaluate::{evaluate, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
-pub use function::Function;
+pub use fold::fold_constants;
+pub use function::{
+    ArrayFunction, DatetimeFunction, ElementTest, Finalizer, Function, MathFunction,
+    PatternFunction, TextFunction,
+};
+pub use resolve::{
+    Signature, resolve_call, resolve_quantified, resolve_quantified_signature, resolve_signature,
+};
+pub use scalar::cast_value;

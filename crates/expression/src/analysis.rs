@@ -1,0 +1,138 @@
+//! Conservative properties of expressions, on which the validity of plan rewrites depends.
+
+use cutwise_types::{DataType, Value};
+
+use crate::coerce::is_identity_cast;
+use crate::{
+    ArrayFunction, ColumnId, DatetimeFunction, Expr, Function, PatternFunction, TextFunction,
+    evaluate_constant,
+};
+
+impl Expr {
+    /// Whether the result is certainly NULL when every column that satisfies `is_null` is NULL.
+    pub fn is_strict_in(&self, is_null: &impl Fn(ColumnId) -> bool) -> bool {
+        let is_strict = |argument: &Self| argument.is_strict_in(is_null);
+        match self {
+            Self::Column(field) => is_null(field.id),
+            Self::Literal { value, .. } => value.is_null(),
+            Self::Call { function, arguments, .. } => match function {
+                Function::And
+                | Function::Or
+                | Function::Coalesce
+                | Function::Greatest
+                | Function::Least => arguments.iter().all(is_strict),
+                Function::InList => arguments.len() > 1 && is_strict(&arguments[0]),
+                Function::Case => arguments.chunks(2).filter_map(<[Self]>::last).all(is_strict),
+                _ => function.is_strict() && arguments.iter().any(is_strict),
+            },
+        }
+    }
+
+    /// Whether this predicate is certainly not true when every column that satisfies `is_null` is
+    /// NULL.
+    pub fn rejects_nulls(&self, is_null: &impl Fn(ColumnId) -> bool) -> bool {
+        let rejects_nulls = |argument: &Self| argument.rejects_nulls(is_null);
+        match self.as_call() {
+            Some((Function::And, arguments)) => arguments.iter().any(rejects_nulls),
+            Some((Function::Or, arguments)) => arguments.iter().all(rejects_nulls),
+            Some((Function::IsNotNull | Function::Any(_), arguments)) => {
+                arguments.iter().any(|argument| argument.is_strict_in(is_null))
+            }
+            _ => *self == Self::boolean(false) || self.is_strict_in(is_null),
+        }
+    }
+
+    /// Whether evaluation may raise an error for some row.
+    pub fn can_fail(&self) -> bool {
+        self.get_arguments().iter().any(Self::can_fail) || !self.is_total_call()
+    }
+
+    /// Whether the outermost call succeeds for all values of its non-literal arguments.
+    fn is_total_call(&self) -> bool {
+        use Function::*;
+        let Some((function, arguments)) = self.as_call() else { return true };
+        match (function, arguments) {
+            (And | Or | Not | IsNull | IsNotNull | IsNotDistinctFrom | InList, _) => true,
+            (Case | Coalesce | Greatest | Least, _) => true,
+            (Any(test) | All(test), _) => test.to_function().is_comparison(),
+            (Cast, [argument]) => is_total_cast(argument.get_type(), self.get_type()),
+            (Divide | Modulo, [_, Self::Literal { value: Value::Integer(divisor), .. }]) => {
+                *divisor > 0
+            }
+            (Add | Subtract | Multiply | Negate, _) => self.is_bounded_numeric(),
+            (Text(function), _) => {
+                use TextFunction::*;
+                !matches!(
+                    function,
+                    Format
+                        | Substring
+                        | Overlay
+                        | PadLeft
+                        | PadRight
+                        | Repeat
+                        | Replace
+                        | SplitPart
+                        | Chr
+                )
+            }
+            (Array(function), _) => {
+                !matches!(function, ArrayFunction::GenerateSeries | ArrayFunction::Position)
+            }
+            (
+                Pattern(PatternFunction::Like | PatternFunction::LikeIgnoringCase),
+                [_, Self::Literal { value: Value::Text(pattern), .. }],
+            ) => !pattern.ends_with('\\'),
+            (
+                Datetime(
+                    DatetimeFunction::Extract
+                    | DatetimeFunction::DatePart
+                    | DatetimeFunction::DateTrunc,
+                ),
+                [unit @ Self::Literal { .. }, source],
+            ) if source.get_type().is_datetime() => {
+                // An invalid unit fails for every value.
+                let sample = Self::literal(Value::Integer(0), source.get_type().clone());
+                evaluate_constant(&Self::call(
+                    function,
+                    vec![unit.clone(), sample],
+                    self.get_type().clone(),
+                ))
+                .is_ok()
+            }
+            _ => function.is_comparison(),
+        }
+    }
+
+    /// Whether this is a numeric with too few integer digits to overflow.
+    fn is_bounded_numeric(&self) -> bool {
+        const SAFE_DIGIT_COUNT: i64 = 100_000;
+        matches!(self.get_type(), DataType::Numeric(_))
+            && self.bound_digit_count().is_some_and(|count| count < SAFE_DIGIT_COUNT)
+    }
+
+    fn bound_digit_count(&self) -> Option<i64> {
+        use Function::{Add, Cast, Multiply, Negate, Subtract};
+        match (self, self.get_type()) {
+            (_, DataType::Numeric(Some((precision, _)))) => Some((*precision).into()),
+            (_, data_type) if data_type.is_integer() => Some(19),
+            (Self::Literal { value: Value::Numeric(value), .. }, _) => {
+                Some(value.get_magnitude().max(0).into())
+            }
+            (
+                Self::Call {
+                    function: Add | Subtract | Multiply | Negate | Cast, arguments, ..
+                },
+                _,
+            ) => arguments.iter().map(|argument| Some(argument.bound_digit_count()? + 1)).sum(),
+            _ => None,
+        }
+    }
+}
+
+fn is_total_cast(source: &DataType, target: &DataType) -> bool {
+    is_identity_cast(source, target)
+        || target.is_text()
+        || source.is_integer() && (target.is_float() || *target == DataType::Numeric(None))
+        || (source.is_integer() || source.is_float()) && *target == DataType::ExactFloat
+        || source.is_datetime() && *target == DataType::Date
+}

@@ -1,0 +1,203 @@
+//! Which casts exist in which context, and the common type of several expressions.
+//!
+//! The rules are those of the chapter "Type Conversion" of the PostgreSQL manual.
+
+use std::sync::Arc;
+
+use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+
+use crate::scalar::cast_value;
+use crate::{Expr, Function};
+
+/// An expression whose type may still depend on its context.
+///
+/// To infer the type of a parameter, pass it as `Unknown(None)` and read the type of the NULL that
+/// replaces it. [`resolve_signature`](crate::resolve_signature) returns the same types.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Typed(Expr),
+    /// A string literal, or NULL.
+    Unknown(Option<Arc<str>>),
+}
+
+impl From<Expr> for Operand {
+    fn from(expr: Expr) -> Self {
+        Self::Typed(expr)
+    }
+}
+
+impl Operand {
+    pub fn get_type(&self) -> Option<&DataType> {
+        if let Self::Typed(expr) = self { Some(expr.get_type()) } else { None }
+    }
+
+    /// Resolves an unknown type to `TEXT`.
+    pub fn into_expr(self) -> Expr {
+        match self {
+            Self::Typed(expr) => expr,
+            Self::Unknown(text) => {
+                Expr::literal(text.map_or(Value::Null, Value::Text), DataType::Text)
+            }
+        }
+    }
+}
+
+/// Each context allows the casts of those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    /// Storing into a column. Text that exceeds a declared length is an error, not truncated.
+    Assignment,
+    Explicit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Category {
+    Boolean,
+    Number,
+    String,
+    Datetime,
+    Interval,
+    Array,
+    Internal,
+}
+
+pub(crate) fn get_category(data_type: &DataType) -> Category {
+    match data_type {
+        DataType::Boolean => Category::Boolean,
+        DataType::Interval => Category::Interval,
+        DataType::Array(_) => Category::Array,
+        DataType::ExactFloat => Category::Internal,
+        _ if data_type.is_text() => Category::String,
+        _ if data_type.is_datetime() => Category::Datetime,
+        _ => Category::Number,
+    }
+}
+
+pub(crate) fn is_preferred_type(data_type: &DataType) -> bool {
+    use DataType::*;
+    matches!(data_type, Boolean | Double | Text | TimestampTz | Interval)
+}
+
+/// Within a category, a cast is implicit unless it lowers this rank.
+fn get_rank(data_type: &DataType) -> u8 {
+    match data_type {
+        DataType::Integer | DataType::Timestamp => 1,
+        DataType::BigInt | DataType::TimestampTz => 2,
+        DataType::Numeric(_) => 3,
+        DataType::Real => 4,
+        DataType::Double => 5,
+        _ => 0,
+    }
+}
+
+pub fn can_coerce(source: &DataType, target: &DataType, context: Coercion) -> bool {
+    use DataType::*;
+    let required_context = match (source, target) {
+        (Array(source), Array(target)) => return can_coerce(source, target, context),
+        _ if get_category(source) == get_category(target) => {
+            if get_rank(source) <= get_rank(target) {
+                Coercion::Implicit
+            } else {
+                Coercion::Assignment
+            }
+        }
+        (_, Text | Varchar(_)) => Coercion::Assignment,
+        (Text | Varchar(_), _)
+        | (Integer, Boolean)
+        | (Boolean, Integer)
+        | (ExactFloat, Real | Double) => Coercion::Explicit,
+        (_, ExactFloat) if source.is_number() => Coercion::Explicit,
+        _ => return false,
+    };
+    context >= required_context
+}
+
+/// Whether the cast returns every [`Value`] of type `source` unchanged.
+pub fn is_identity_cast(source: &DataType, target: &DataType) -> bool {
+    use DataType::*;
+    match (source, target) {
+        (Array(source), Array(target)) => is_identity_cast(source, target),
+        (SmallInt, Integer | BigInt) | (Integer, BigInt) | (Real, Double) => true,
+        (Numeric(_), Numeric(None)) | (Text | Varchar(_), Text | Varchar(None)) => true,
+        (Timestamp, TimestampTz) | (TimestampTz, Timestamp) => true,
+        _ => source == target,
+    }
+}
+
+/// Converts `operand` to exactly the type `target`.
+pub fn coerce(operand: impl Into<Operand>, target: &DataType, context: Coercion) -> Result<Expr> {
+    let base_type = target.strip_modifiers();
+    let expr = match operand.into() {
+        Operand::Typed(expr) => expr,
+        Operand::Unknown(None) => return Ok(Expr::null(target.clone())),
+        Operand::Unknown(Some(text)) => {
+            Expr::literal(parse_value(&text, &base_type)?, base_type.clone())
+        }
+    };
+    let source = expr.get_type();
+    if source == target {
+        return Ok(expr);
+    }
+    if !can_coerce(source, target, context) {
+        return Err(match context {
+            Coercion::Explicit => Error::new(
+                SqlState::CANNOT_COERCE,
+                format!("cannot cast type {source} to {target}"),
+            ),
+            _ => Error::new(
+                SqlState::DATATYPE_MISMATCH,
+                format!("expected type {target}, but the expression is of type {source}"),
+            ),
+        });
+    }
+    let has_length =
+        matches!(target.get_element_type().unwrap_or(target), DataType::Varchar(Some(_)));
+    if has_length && context != Coercion::Explicit {
+        return Ok(Expr::call(
+            Function::CheckLength,
+            vec![expr.cast_to(base_type)],
+            target.clone(),
+        ));
+    }
+    // A cast that fails stays in the tree, because no row may reach it.
+    Ok(match expr.as_literal().map(|value| cast_value(value, source, target)) {
+        Some(Ok(value)) => Expr::literal(value, target.clone()),
+        _ => expr.cast_to(target.clone()),
+    })
+}
+
+/// The result type of `construct`, such as `UNION` or `CASE`. `None` is an unknown type.
+pub fn find_common_type<'a>(
+    construct: &str,
+    types: impl IntoIterator<Item = Option<&'a DataType>>,
+) -> Result<DataType> {
+    let types: Vec<Option<&DataType>> = types.into_iter().collect();
+    let Some(mut common) = types.iter().copied().flatten().next() else {
+        return Ok(DataType::Text);
+    };
+    if types.iter().all(|&data_type| data_type == Some(common)) {
+        return Ok(common.clone());
+    }
+    for data_type in types.into_iter().flatten() {
+        if can_coerce(data_type, common, Coercion::Implicit) {
+            continue;
+        }
+        if !can_coerce(common, data_type, Coercion::Implicit) {
+            let message = format!("{construct} types {common} and {data_type} cannot be matched");
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        common = data_type;
+    }
+    Ok(common.strip_modifiers())
+}
+
+/// Converts `operands` to their common type, and returns that type too.
+pub fn coerce_to_common_type(
+    construct: &str,
+    operands: Vec<Operand>,
+) -> Result<(Vec<Expr>, DataType)> {
+    let common = find_common_type(construct, operands.iter().map(Operand::get_type))?;
+    let exprs = operands.into_iter().map(|operand| coerce(operand, &common, Coercion::Implicit));
+    Ok((exprs.collect::<Result<_>>()?, common))
+}

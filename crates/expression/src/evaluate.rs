@@ -1,0 +1,237 @@
+//! Evaluates an expression over a batch, one operator at a time.
+//!
+//! `CASE`, `COALESCE`, `AND` and `OR` evaluate from left to right, and raise no error for a row
+//! that an earlier argument decides.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use cutwise_types::{Batch, Column, ColumnData, Error, Result, Value, find_set_indexes};
+
+use crate::scalar::Call;
+use crate::vector::{Datum, evaluate_call};
+use crate::{ColumnId, Expr, Function};
+
+/// `columns` has the id or the field of each column of `batch`.
+pub fn evaluate(
+    expr: &Expr,
+    columns: &[impl AsRef<ColumnId>],
+    batch: &Batch,
+) -> Result<Arc<Column>> {
+    with_all_rows(columns, batch, |rows| Ok(rows.evaluate(expr)?.into_column(batch.row_count)))
+}
+
+/// Returns the ascending indexes of the rows for which `predicate` is true.
+pub fn evaluate_predicate(
+    predicate: &Expr,
+    columns: &[impl AsRef<ColumnId>],
+    batch: &Batch,
+) -> Result<Vec<u32>> {
+    with_all_rows(columns, batch, |rows| match predicate.as_call() {
+        Some((Function::And, conjuncts)) => rows.select_rows(conjuncts),
+        _ => rows.select_rows(std::slice::from_ref(predicate)),
+    })
+}
+
+/// Evaluates an expression that references no column.
+pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
+    let rows = Rows { find_column: &|_| None, selection: None, row_count: 1 };
+    Ok(rows.evaluate(expr)?.get_value(0))
+}
+
+fn with_all_rows<T>(
+    columns: &[impl AsRef<ColumnId>],
+    batch: &Batch,
+    action: impl FnOnce(Rows<'_>) -> T,
+) -> T {
+    let find_column = |id: ColumnId| {
+        let index = columns.iter().position(|column| *column.as_ref() == id)?;
+        batch.columns.get(index).cloned()
+    };
+    action(Rows { find_column: &find_column, selection: None, row_count: batch.row_count })
+}
+
+/// A subset of the rows of a batch.
+struct Rows<'a> {
+    find_column: &'a dyn Fn(ColumnId) -> Option<Arc<Column>>,
+    /// Ascending indexes into the batch, or `None` for all rows.
+    selection: Option<Cow<'a, [u32]>>,
+    row_count: usize,
+}
+
+impl Rows<'_> {
+    /// `positions` are ascending indexes into this subset.
+    fn restrict_to<'b>(&'b self, positions: &'b [u32]) -> Rows<'b> {
+        let selection = match self.selection.as_deref() {
+            selection if positions.len() == self.row_count => selection.map(Cow::Borrowed),
+            Some(selection) => Some(Cow::Owned(compose_indexes(selection, positions))),
+            None => Some(Cow::Borrowed(positions)),
+        };
+        Rows { find_column: self.find_column, selection, row_count: positions.len() }
+    }
+
+    fn evaluate(&self, expr: &Expr) -> Result<Datum> {
+        match expr {
+            Expr::Literal { value, .. } => Ok(Datum::Scalar(value.clone())),
+            Expr::Column(field) => self.read_column(field.id),
+            Expr::Call { .. } if self.row_count == 0 => Ok(Column::nulls(0).into()),
+            Expr::Call { function: Function::And, arguments, .. } => {
+                self.evaluate_connective(arguments, false)
+            }
+            Expr::Call { function: Function::Or, arguments, .. } => {
+                self.evaluate_connective(arguments, true)
+            }
+            Expr::Call { function: Function::Case, arguments, .. } => self.evaluate_case(arguments),
+            Expr::Call { function: Function::Coalesce, arguments, .. } => {
+                self.evaluate_coalesce(arguments)
+            }
+            Expr::Call { function, arguments, data_type } => {
+                let mut inputs = Vec::with_capacity(arguments.len());
+                for argument in arguments {
+                    inputs.push(self.evaluate(argument)?);
+                }
+                evaluate_call(&Call::new(*function, arguments, data_type), &inputs, self.row_count)
+            }
+        }
+    }
+
+    fn read_column(&self, id: ColumnId) -> Result<Datum> {
+        let column = (self.find_column)(id).ok_or_else(|| {
+            Error::internal(format!("column {id} is not in the expression's input"))
+        })?;
+        Ok(match &self.selection {
+            Some(selection) => column.take(selection).into(),
+            None => Datum::Column(column),
+        })
+    }
+
+    /// Returns the positions of the rows for which all `conjuncts` are true.
+    fn select_rows(&self, conjuncts: &[Expr]) -> Result<Vec<u32>> {
+        /// Below one surviving row in this many, gathering the survivors is cheaper than
+        /// evaluating the next conjunct on every row.
+        const GATHER_RATIO: usize = 4;
+        let mut mask = vec![true; self.row_count];
+        for (index, conjunct) in conjuncts.iter().enumerate() {
+            if index > 0
+                && mask.iter().filter(|&&is_set| is_set).count() * GATHER_RATIO < self.row_count
+            {
+                let positions = find_set_indexes(&mask);
+                let selected = self.restrict_to(&positions).select_rows(&conjuncts[index..])?;
+                return Ok(compose_indexes(&positions, &selected));
+            }
+            let result = self.evaluate_where(conjunct, &mask)?;
+            for (is_set, is_true) in mask.iter_mut().zip(&*result.find_equal(true, self.row_count))
+            {
+                *is_set &= is_true;
+            }
+        }
+        Ok(find_set_indexes(&mask))
+    }
+
+    /// Evaluates `expr` with arbitrary results, but no error, where `is_needed` is false.
+    fn evaluate_where(&self, expr: &Expr, is_needed: &[bool]) -> Result<Datum> {
+        if !expr.can_fail() || !is_needed.contains(&false) {
+            return self.evaluate(expr);
+        }
+        let positions = find_set_indexes(is_needed);
+        let mut output = BranchMerger::new(self.row_count);
+        output.add_branch(&positions, self.restrict_to(&positions).evaluate(expr)?);
+        Ok(output.merge_branches())
+    }
+
+    /// `deciding_value` is false for `AND` and true for `OR`.
+    fn evaluate_connective(&self, arguments: &[Expr], deciding_value: bool) -> Result<Datum> {
+        let mut is_undecided = vec![true; self.row_count];
+        let mut nulls = vec![false; self.row_count];
+        for argument in arguments {
+            let result = self.evaluate_where(argument, &is_undecided)?;
+            let decisions = result.find_equal(deciding_value, self.row_count);
+            is_undecided.iter_mut().zip(&*decisions).for_each(|(flag, decides)| *flag &= !decides);
+            if let Some(result_nulls) = result.get_nulls(self.row_count) {
+                nulls.iter_mut().zip(&*result_nulls).for_each(|(flag, is_null)| *flag |= is_null);
+            }
+        }
+        nulls.iter_mut().zip(&is_undecided).for_each(|(flag, is_undecided)| *flag &= is_undecided);
+        let values = is_undecided.into_iter().map(|flag| flag != deciding_value).collect();
+        Ok(Column::new(ColumnData::Boolean(values), Some(nulls)).into())
+    }
+
+    fn evaluate_case(&self, arguments: &[Expr]) -> Result<Datum> {
+        let mut output = BranchMerger::new(self.row_count);
+        let mut remaining: Vec<u32> = (0..self.row_count as u32).collect();
+        for branch in arguments.chunks(2) {
+            let positions = if let [condition, _] = branch {
+                let result = self.restrict_to(&remaining).evaluate(condition)?;
+                let is_true = result.find_equal(true, remaining.len());
+                let is_not_true: Vec<bool> = is_true.iter().map(|is_true| !is_true).collect();
+                let positions = compose_indexes(&remaining, &find_set_indexes(&is_true));
+                remaining = compose_indexes(&remaining, &find_set_indexes(&is_not_true));
+                positions
+            } else {
+                std::mem::take(&mut remaining)
+            };
+            output.add_branch(
+                &positions,
+                self.restrict_to(&positions).evaluate(&branch[branch.len() - 1])?,
+            );
+        }
+        Ok(output.merge_branches())
+    }
+
+    fn evaluate_coalesce(&self, arguments: &[Expr]) -> Result<Datum> {
+        let mut output = BranchMerger::new(self.row_count);
+        let mut remaining: Vec<u32> = (0..self.row_count as u32).collect();
+        for argument in arguments {
+            let result = self.restrict_to(&remaining).evaluate(argument)?;
+            let null_indexes = result
+                .get_nulls(remaining.len())
+                .map_or(Vec::new(), |nulls| find_set_indexes(&nulls));
+            if null_indexes.is_empty() && remaining.len() == self.row_count {
+                return Ok(result);
+            }
+            output.add_branch(&remaining, result);
+            remaining = compose_indexes(&remaining, &null_indexes);
+        }
+        Ok(output.merge_branches())
+    }
+}
+
+fn compose_indexes(outer: &[u32], inner: &[u32]) -> Vec<u32> {
+    inner.iter().map(|&index| outer[index as usize]).collect()
+}
+
+/// Interleaves the results that branches computed for subsets of the rows.
+struct BranchMerger {
+    branches: Vec<Arc<Column>>,
+    /// For each row, an index into the concatenation of `branches`.
+    sources: Vec<u32>,
+    source_count: u32,
+}
+
+impl BranchMerger {
+    fn new(row_count: usize) -> Self {
+        Self { branches: Vec::new(), sources: vec![0; row_count], source_count: 0 }
+    }
+
+    /// Overrides earlier branches at `positions`.
+    fn add_branch(&mut self, positions: &[u32], result: Datum) {
+        if positions.is_empty() {
+            return;
+        }
+        let stride = u32::from(matches!(result, Datum::Column(_)));
+        for (index, &position) in positions.iter().enumerate() {
+            self.sources[position as usize] = self.source_count + stride * index as u32;
+        }
+        let column = result.into_column(1);
+        self.source_count += column.len() as u32;
+        self.branches.push(column);
+    }
+
+    fn merge_branches(self) -> Datum {
+        match &self.branches[..] {
+            [] => Datum::Scalar(Value::Null),
+            [branch] => branch.take(&self.sources).into(),
+            branches => Column::concatenate(branches).take(&self.sources).into(),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Conversions between types.
+
+use cutwise_types::calendar::{build_timestamp, split_timestamp};
+use cutwise_types::{
+    DataType, Error, ExactFloat, FloatFormat, Numeric, Result, SqlState, Value, format_value,
+    parse_value, truncate_text,
+};
+
+use super::arithmetic::{check_float, check_integer};
+
+/// Converts `value` by the rules of an explicit cast.
+pub fn cast_value(value: &Value, source: &DataType, target: &DataType) -> Result<Value> {
+    use DataType::{Array, Boolean, Date, Double, Real, Text, Timestamp, TimestampTz, Varchar};
+    let create_error =
+        || Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {source} to {target}"));
+    Ok(match (value, target) {
+        (Value::Null, _) | (Value::Text(_), Text | Varchar(None)) => value.clone(),
+        (_, Text | Varchar(None)) => convert_to_text(value, source).into(),
+        (_, Varchar(Some(length))) => {
+            truncate_text(&convert_to_text(value, source), *length as usize).into()
+        }
+        (Value::Text(text), Array(_)) => {
+            let base_type = target.strip_modifiers();
+            cast_value(&parse_value(text, &base_type)?, &base_type, target)?
+        }
+        (Value::Text(text), _) => parse_value(text, target)?,
+        (Value::Array(elements), Array(target)) => {
+            let source = source.get_element_type().ok_or_else(create_error)?;
+            Value::Array(
+                elements
+                    .iter()
+                    .map(|element| cast_value(element, source, target))
+                    .collect::<Result<_>>()?,
+            )
+        }
+        (Value::Integer(days), Timestamp | TimestampTz) if *source == Date => {
+            Value::Integer(build_timestamp(*days, 0)?)
+        }
+        (Value::Integer(timestamp), Date) if *source != Date => {
+            Value::Integer(split_timestamp(*timestamp).0)
+        }
+        (Value::Integer(_), Date | Timestamp | TimestampTz) => value.clone(),
+        (Value::Integer(value), Boolean) => Value::Boolean(*value != 0),
+        (Value::Integer(value), Real) => Value::Float((*value as f32).into()),
+        (Value::Integer(value), Double) => Value::Float(*value as f64),
+        (Value::Float(value), Real | Double) => {
+            check_float(*value, target, value.is_infinite(), *value == 0.0)?
+        }
+        (Value::Numeric(value), Real) => {
+            check_float(value.round_to_float(FloatFormat::REAL), target, false, value.is_zero())?
+        }
+        (Value::Numeric(value), Double) => {
+            check_float(value.to_f64(), target, false, value.is_zero())?
+        }
+        (Value::ExactFloat(value), Real) => Value::Float(value.round(FloatFormat::REAL)?),
+        (Value::ExactFloat(value), Double) => Value::Float(value.round(FloatFormat::DOUBLE)?),
+        (_, DataType::ExactFloat) => Value::ExactFloat(convert_to_exact_float(value)?),
+        (_, DataType::Numeric(modifiers)) => {
+            let numeric = convert_to_numeric(value, source)?;
+            Value::Numeric(match modifiers {
+                Some((precision, scale)) => numeric.fit_precision(*precision, *scale)?,
+                None => numeric,
+            })
+        }
+        _ if target.is_integer() => check_integer(convert_to_integer(value), target)?,
+        _ if source == target => value.clone(),
+        _ => return Err(create_error()),
+    })
+}
+
+/// See [`Function::CheckLength`](crate::Function::CheckLength).
+pub fn check_length(value: &Value, target: &DataType) -> Result<Value> {
+    match (value, target) {
+        (Value::Array(elements), DataType::Array(target)) => elements
+            .iter()
+            .map(|element| check_length(element, target))
+            .collect::<Result<_>>()
+            .map(Value::Array),
+        (Value::Text(text), _) => parse_value(text, target),
+        _ => Ok(value.clone()),
+    }
+}
+
+/// Differs from the output function only in spelling out Booleans.
+pub fn convert_to_text(value: &Value, source: &DataType) -> String {
+    value.as_boolean().map_or_else(|| format_value(value, source), |value| value.to_string())
+}
+
+/// Returns `None` on overflow.
+fn convert_to_integer(value: &Value) -> Option<i64> {
+    match value {
+        Value::Boolean(value) => Some((*value).into()),
+        Value::Float(value) => round_to_integer(*value),
+        Value::Numeric(value) => value.to_i64(),
+        _ => value.as_integer(),
+    }
+}
+
+/// Rounds ties to even. Returns `None` on overflow and for NaN.
+pub fn round_to_integer(value: f64) -> Option<i64> {
+    (i64::MIN as f64..i64::MAX as f64).contains(&value).then(|| value.round_ties_even() as i64)
+}
+
+/// A float keeps the decimal digits that its type guarantees: 6 or 15.
+pub fn convert_to_numeric(value: &Value, source: &DataType) -> Result<Numeric> {
+    match value {
+        Value::Integer(value) => Ok((*value).into()),
+        Value::Numeric(value) => Ok(value.clone()),
+        Value::Float(value) => {
+            let precision = if *source == DataType::Real { 5 } else { 14 };
+            Ok(format!("{value:.precision$e}").parse::<Numeric>()?.trim_scale())
+        }
+        _ => Err(Error::internal(format!("{value:?} is not a number"))),
+    }
+}
+
+pub fn convert_to_exact_float(value: &Value) -> Result<ExactFloat> {
+    match value {
+        Value::ExactFloat(value) => Ok(value.clone()),
+        Value::Float(value) => Ok((*value).into()),
+        Value::Integer(value) => Ok(ExactFloat::new((*value).into(), 0)),
+        Value::Numeric(value) if value.trim_scale().scale == 0 => {
+            Ok(ExactFloat::new(value.round(0).mantissa, 0))
+        }
+        _ => Err(Error::internal(format!("{value:?} is neither a float nor an integer"))),
+    }
+}

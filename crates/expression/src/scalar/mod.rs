@@ -1,0 +1,101 @@
+//! The result of every function for one row.
+
+mod arithmetic;
+mod cast;
+
+use cutwise_types::{DataType, Error, Result, Value};
+
+pub use self::cast::cast_value;
+use crate::{Expr, Function};
+
+/// A call whose function is applied to the values of many rows.
+pub struct Call<'a> {
+    pub function: Function,
+    pub arguments: &'a [Expr],
+    pub result_type: &'a DataType,
+}
+
+impl<'a> Call<'a> {
+    pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
+        Self { function, arguments, result_type }
+    }
+
+    pub fn get_argument_type(&self, index: usize) -> &DataType {
+        self.arguments[index].get_type()
+    }
+
+    pub fn apply(&self, values: &[Value]) -> Result<Value> {
+        self.apply_function(self.function, values)
+    }
+
+    fn apply_function(&self, function: Function, values: &[Value]) -> Result<Value> {
+        use Function::*;
+        if values.iter().any(Value::is_null) && function.is_strict() {
+            return Ok(Value::Null);
+        }
+        match (function, values) {
+            (Not, [Value::Boolean(value)]) => Ok(Value::Boolean(!value)),
+            (IsNull, [value]) => Ok(Value::Boolean(value.is_null())),
+            (IsNotNull, [value]) => Ok(Value::Boolean(!value.is_null())),
+            (
+                Equal | NotEqual | Less | LessOrEqual | Greater | GreaterOrEqual
+                | IsNotDistinctFrom,
+                [left, right],
+            ) => Ok(Value::Boolean(function.accepts_ordering(left.compare(right)))),
+            (InList, [value, list @ ..]) => self.test_elements(Equal, value, list, true),
+            (Any(_) | All(_), [_, Value::Null]) => Ok(Value::Null),
+            (Any(test), [value, Value::Array(elements)]) => {
+                self.test_elements(test.to_function(), value, elements, true)
+            }
+            (All(test), [value, Value::Array(elements)]) => {
+                self.test_elements(test.to_function(), value, elements, false)
+            }
+            (Cast, [value]) => cast_value(value, self.get_argument_type(0), self.result_type),
+            (CheckLength, [value]) => cast::check_length(value, self.result_type),
+            (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
+                arithmetic::apply_operator(self, left, right)
+            }
+            (Negate, [value]) => arithmetic::negate_value(self, value),
+            (Greatest, _) => Ok(select_extreme(Greater, values)),
+            (Least, _) => Ok(select_extreme(Less, values)),
+            //GROUPS
+            _ => Err(self.create_mismatch_error(values)),
+        }
+    }
+
+    /// Combines the results of `test` by `OR` if `deciding_value` is true, and otherwise by `AND`.
+    fn test_elements(
+        &self,
+        test: Function,
+        value: &Value,
+        elements: &[Value],
+        deciding_value: bool,
+    ) -> Result<Value> {
+        let mut outcome = Value::Boolean(!deciding_value);
+        for element in elements {
+            match self.apply_function(test, &[value.clone(), element.clone()])? {
+                Value::Null => outcome = Value::Null,
+                result if result == Value::Boolean(deciding_value) => return Ok(result),
+                _ => {}
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// The error for a call that matches no signature, which only a bug in a rewrite can build.
+    fn create_mismatch_error(&self, values: &[impl std::fmt::Debug]) -> Error {
+        Error::internal(format!(
+            "{:?} cannot compute type {} from {values:?}",
+            self.function, self.result_type
+        ))
+    }
+}
+
+/// Ignores NULLs, and keeps the first of equal values.
+fn select_extreme(comparison: Function, values: &[Value]) -> Value {
+    let candidates = values.iter().filter(|value| !value.is_null());
+    let extreme = candidates.reduce(|best, value| {
+        if comparison.accepts_ordering(value.compare(best)) { value } else { best }
+    });
+    extreme.cloned().unwrap_or(Value::Null)
+}

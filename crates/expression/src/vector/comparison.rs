@@ -1,0 +1,106 @@
+//! Kernels for comparisons and `IN` lists.
+
+use cutwise_types::{Column, ColumnData, Value, compare_floats};
+use foldhash::HashSet;
+
+use super::datum::{Datum, Primitives, align_decimals};
+use crate::Function;
+
+/// Up to this length, one vectorized pass for each list item is faster than hashing each row.
+const MAX_SCANNED_LIST_LENGTH: usize = 6;
+
+pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Option<Vec<bool>> {
+    let integers = left.as_integers().zip(right.as_integers());
+    if let Some((left, right)) =
+        integers.or_else(|| align_decimals(left, right).map(|(left, right, _)| (left, right)))
+    {
+        return Some(compare_primitives(
+            comparison,
+            &left,
+            &right,
+            |left, right| left == right,
+            |left, right| left < right,
+        ));
+    }
+    if let Some((left, right)) = left.as_floats().zip(right.as_floats()) {
+        let is_equal = |left: f64, right: f64| compare_floats(left, right).is_eq();
+        let is_less = |left: f64, right: f64| (left < right) | (right.is_nan() & !left.is_nan());
+        return Some(compare_primitives(comparison, &left, &right, is_equal, is_less));
+    }
+    match (left, right) {
+        (Datum::Column(left), Datum::Column(right)) => Some(
+            (0..left.len())
+                .map(|row| comparison.accepts_ordering(left.compare_at(row, right, row)))
+                .collect(),
+        ),
+        (Datum::Column(column), Datum::Scalar(Value::Text(constant))) => {
+            test_text(&column.data, |text| comparison.accepts_ordering(text.cmp(constant)))
+        }
+        (Datum::Scalar(_), Datum::Column(_)) => {
+            compare_inputs(comparison.commute_comparison()?, right, left)
+        }
+        _ => None,
+    }
+}
+
+fn compare_primitives<'a, T: Copy>(
+    comparison: Function,
+    left: &Primitives<'a, T>,
+    right: &Primitives<'a, T>,
+    is_equal: impl Fn(T, T) -> bool,
+    is_less: impl Fn(T, T) -> bool,
+) -> Vec<bool> {
+    use Function::*;
+    let is_negated = matches!(comparison, NotEqual | GreaterOrEqual | LessOrEqual);
+    let (left, right) =
+        if matches!(comparison, Greater | LessOrEqual) { (right, left) } else { (left, right) };
+    match comparison {
+        Equal | NotEqual => {
+            left.zip_with(right, move |left, right| is_equal(left, right) != is_negated)
+        }
+        _ => left.zip_with(right, move |left, right| is_less(left, right) != is_negated),
+    }
+}
+
+/// Tests each dictionary entry or each row, whichever are fewer.
+fn test_text(data: &ColumnData, test: impl Fn(&str) -> bool) -> Option<Vec<bool>> {
+    let ColumnData::Text { dictionary, codes } = data else { return None };
+    if codes.len() <= dictionary.len() {
+        return Some(codes.iter().map(|&code| test(&dictionary[code as usize])).collect());
+    }
+    let entry_results: Vec<bool> = dictionary.iter().map(|text| test(text)).collect();
+    Some(codes.iter().map(|&code| entry_results[code as usize]).collect())
+}
+
+/// Evaluates `column IN (list)` for a nonempty list of constants.
+pub fn test_membership(column: &Column, list: &[Datum]) -> Option<Column> {
+    let items: Vec<&Value> = list.iter().map(Datum::as_scalar).collect::<Option<_>>()?;
+    let integers = items.iter().filter_map(|item| item.as_integer());
+    let is_member: Vec<bool> = match &column.data {
+        _ if items.is_empty() => return None,
+        ColumnData::Integer(values) if items.len() <= MAX_SCANNED_LIST_LENGTH => {
+            let mut is_member = vec![false; values.len()];
+            for item in integers {
+                is_member.iter_mut().zip(values).for_each(|(flag, &value)| *flag |= value == item);
+            }
+            is_member
+        }
+        ColumnData::Integer(values) => {
+            let set: HashSet<i64> = integers.collect();
+            values.iter().map(|value| set.contains(value)).collect()
+        }
+        ColumnData::Text { .. } => {
+            let set: HashSet<&str> = items.iter().filter_map(|item| item.as_text()).collect();
+            test_text(&column.data, |text| set.contains(text))?
+        }
+        _ => {
+            let set: HashSet<Value> = items.iter().map(|item| item.to_key()).collect();
+            column.iter().map(|value| set.contains(&value.to_key())).collect()
+        }
+    };
+    let nulls = match items.contains(&&Value::Null) {
+        true => Some((0..column.len()).map(|row| column.is_null(row) || !is_member[row]).collect()),
+        false => column.nulls.clone(),
+    };
+    Some(Column::new(ColumnData::Boolean(is_member), nulls))
+}

@@ -1,0 +1,152 @@
+//! Applies one function to whole columns.
+//!
+//! The `scalar` module defines every result. A kernel here is only a faster way to the same
+//! result: it returns `None` for an input that it does not handle, including any that might be an
+//! error, and the call is then evaluated for each distinct value or each row.
+
+mod arithmetic;
+mod cast;
+mod comparison;
+mod datetime;
+mod datum;
+
+use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, Value};
+
+pub use self::datum::Datum;
+use crate::scalar::Call;
+use crate::{Function, is_identity_cast};
+
+pub fn evaluate_call(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {
+    if let Some(values) =
+        inputs.iter().map(|input| input.as_scalar().cloned()).collect::<Option<Vec<_>>>()
+    {
+        return call.apply(&values).map(Datum::Scalar);
+    }
+    if call.function.is_strict()
+        && inputs.iter().any(|input| input.as_scalar() == Some(&Value::Null))
+    {
+        return Ok(Datum::Scalar(Value::Null));
+    }
+    if call.function == Function::Cast
+        && is_identity_cast(call.get_argument_type(0), call.result_type)
+    {
+        return Ok(inputs[0].clone());
+    }
+    if let Some(column) = run_kernel(call, inputs, row_count) {
+        return Ok(column.into());
+    }
+    let mut columns = inputs.iter().filter_map(Datum::as_column);
+    if let (Some(column), None) = (columns.next(), columns.next())
+        && let Some((classes, class_count)) = classify_rows(call, column)
+    {
+        return Ok(apply_to_classes(call, inputs, classes, class_count)?.into());
+    }
+    Ok(apply_to_rows(call, inputs, 0..row_count)?.into())
+}
+
+fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Column> {
+    use Function::*;
+    let data = match (call.function, inputs) {
+        (IsNull | IsNotNull, [input]) => {
+            let is_negated = call.function == IsNotNull;
+            let values = match input.get_nulls(row_count) {
+                Some(nulls) => nulls.iter().map(|&is_null| is_null != is_negated).collect(),
+                None => vec![is_negated; row_count],
+            };
+            return Some(ColumnData::Boolean(values).into());
+        }
+        (InList, [Datum::Column(column), list @ ..]) => {
+            return comparison::test_membership(column, list);
+        }
+        (Not, [input]) => ColumnData::Boolean(input.find_equal(false, row_count).into_owned()),
+        (function, [left, right]) if function.is_comparison() => {
+            ColumnData::Boolean(comparison::compare_inputs(function, left, right)?)
+        }
+        (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
+            arithmetic::compute_binary(call, left, right)?
+        }
+        (Negate | Math(_), [Datum::Column(column)]) => {
+            arithmetic::compute_unary(call, &column.data)?
+        }
+        (Cast, [Datum::Column(column)]) => {
+            cast::cast_data(&column.data, call.get_argument_type(0), call.result_type)?
+        }
+        (Datetime(function), _) => datetime::compute_datetime(function, call, inputs)?,
+        _ => return None,
+    };
+    let mut masks = inputs.iter().filter_map(|input| input.get_nulls(row_count));
+    let nulls = masks.next().map(|first| {
+        masks.fold(first.into_owned(), |union, mask| {
+            union.iter().zip(&*mask).map(|(left, right)| left | right).collect()
+        })
+    });
+    Some(Column { data, nulls })
+}
+
+fn apply_to_rows(
+    call: &Call<'_>,
+    inputs: &[Datum],
+    rows: impl ExactSizeIterator<Item = usize>,
+) -> Result<Column> {
+    let mut values: Vec<Value> =
+        inputs.iter().map(|input| input.as_scalar().cloned().unwrap_or(Value::Null)).collect();
+    let mut results = Vec::with_capacity(rows.len());
+    for row in rows {
+        for (value, input) in values.iter_mut().zip(inputs) {
+            if let Datum::Column(column) = input {
+                *value = column.get_value(row);
+            }
+        }
+        results.push(call.apply(&values)?);
+    }
+    Ok(Column::from_values(results))
+}
+
+/// Numbers the rows so that rows with one number have one result, if that takes few numbers.
+/// Returns the numbers and their exclusive upper bound.
+fn classify_rows(call: &Call<'_>, column: &Column) -> Option<(Vec<u32>, usize)> {
+    let (mut classes, null_class) = match &column.data {
+        ColumnData::Text { dictionary, codes } if dictionary.len() <= 4 * codes.len() => {
+            (codes.clone(), dictionary.len())
+        }
+        ColumnData::Boolean(values) => (values.iter().map(|&value| value.into()).collect(), 2),
+        ColumnData::Integer(values) => match datetime::convert_to_days(call, values) {
+            Some(days) => classify_integers(&days)?,
+            None => classify_integers(values)?,
+        },
+        ColumnData::Decimal { mantissas, .. } => classify_integers(mantissas)?,
+        _ => return None,
+    };
+    for (class, &is_null) in classes.iter_mut().zip(column.nulls.as_deref().unwrap_or_default()) {
+        *class = if is_null { null_class as u32 } else { *class };
+    }
+    Some((classes, null_class + 1))
+}
+
+fn classify_integers(values: &[i64]) -> Option<(Vec<u32>, usize)> {
+    let (min, max) = values
+        .iter()
+        .fold((i64::MAX, i64::MIN), |(min, max), &value| (min.min(value), max.max(value)));
+    let span = usize::try_from(max.checked_sub(min)?).ok().filter(|&span| span < values.len())?;
+    Some((values.iter().map(|&value| (value - min) as u32).collect(), span + 1))
+}
+
+/// Evaluates the first row of each class. Unused dictionary entries therefore raise no error.
+fn apply_to_classes(
+    call: &Call<'_>,
+    inputs: &[Datum],
+    mut classes: Vec<u32>,
+    class_count: usize,
+) -> Result<Column> {
+    let mut result_indexes = vec![NULL_INDEX; class_count];
+    let mut first_rows = Vec::new();
+    for (row, class) in classes.iter_mut().enumerate() {
+        let result_index = &mut result_indexes[*class as usize];
+        if *result_index == NULL_INDEX {
+            *result_index = first_rows.len() as u32;
+            first_rows.push(row);
+        }
+        *class = *result_index;
+    }
+    Ok(apply_to_rows(call, inputs, first_rows.into_iter())?.take(&classes))
+}
