@@ -1,0 +1,80 @@
+//! One version of the catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_topology::Topology;
+use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogSnapshot {
+    /// 1 for the genesis, and one more for each committed change.
+    pub version: u64,
+    pub tables: BTreeMap<String, Arc<TableSchema>>,
+    pub views: BTreeMap<String, View>,
+    pub roles: BTreeMap<String, Role>,
+    pub topology: Arc<Topology>,
+    /// The catalog version that last changed `topology`.
+    pub topology_version: u64,
+    /// The ordered replica candidates of each home, indexed by node.
+    pub candidates: Arc<Vec<Vec<NodeId>>>,
+    /// The final log entries of homes that stay down.
+    pub seals: BTreeMap<NodeId, Seal>,
+    /// Nodes that stay down and must not be chosen as candidates or voters.
+    pub retired_nodes: NodeSet,
+    /// The nodes that should run consensus.
+    pub voters: NodeSet,
+    pub next_table_id: TableId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub name: String,
+    /// Overrides the leading output names of `query_sql`.
+    pub column_names: Vec<String>,
+    pub query_sql: String,
+    /// The tables and views that `query_sql` names. They cannot be dropped before this view.
+    pub dependencies: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    pub name: String,
+    pub verifier: ScramVerifier,
+    pub is_read_only: bool,
+}
+
+/// What a server stores for SCRAM-SHA-256 (RFC 5802, section 3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScramVerifier {
+    pub iteration_count: u32,
+    pub salt: Vec<u8>,
+    pub stored_key: Vec<u8>,
+    pub server_key: Vec<u8>,
+}
+
+/// The last entry of a home's log. Any copy that matches it is readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub incarnation: u64,
+    pub sequence: u64,
+    pub checksum: u64,
+}
+
+impl CatalogSnapshot {
+    /// Derives version 1. Equal arguments give equal snapshots. `tables` get new identifiers.
+    pub fn genesis(_topology: Arc<Topology>, _roles: Vec<Role>, _tables: Vec<TableSchema>) -> Result<Self> { todo!() }
+
+    pub fn get_table(&self, name: &str) -> Option<&Arc<TableSchema>> {
+        self.tables.get(name)
+    }
+
+    pub fn get_table_by_id(&self, id: TableId) -> Option<&Arc<TableSchema>> {
+        self.tables.values().find(|table| table.id == id)
+    }
+
+    pub fn get_candidates(&self, home: NodeId) -> &[NodeId] {
+        self.candidates.get(home.index()).map_or(&[], Vec::as_slice)
+    }
+}

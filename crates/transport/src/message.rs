@@ -1,0 +1,56 @@
+//! Messages, their services and their scheduling classes.
+
+use bytes::Bytes;
+use cutwise_types::NodeId;
+
+/// The largest payload of one message.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// Selects the subscriber that receives a message. Values are below [`Service::COUNT`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Service(pub u8);
+
+impl Service {
+    pub const COUNT: u8 = 64;
+
+    pub const CATALOG: Self = Self(0);
+    pub const CONSENSUS: Self = Self(1);
+    pub const STORAGE: Self = Self(2);
+    pub const COLLECTIVE: Self = Self(3);
+    pub const EXECUTION: Self = Self(4);
+    pub const HOLDERS: Self = Self(5);
+    pub const ENGINE: Self = Self(6);
+    pub const OPERATIONS: Self = Self(7);
+}
+
+/// The scheduling class of a message, in descending priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Class {
+    /// Small messages only: this class can starve writes and queries.
+    Control,
+    Write,
+    /// The flow that has sent the fewest bytes on a link goes first.
+    Query {
+        flow: u64,
+    },
+    /// Uses idle capacity, and a minimum share of a busy link.
+    Background,
+}
+
+/// A received message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub source: NodeId,
+    pub payload: Bytes,
+    /// Present if the source used [`Mesh::call`](crate::Mesh::call) and waits for a reply.
+    pub reply_address: Option<ReplyAddress>,
+}
+
+/// Identifies a pending call for [`Mesh::reply`](crate::Mesh::reply).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplyAddress {
+    pub(crate) caller: NodeId,
+    pub(crate) call_id: u64,
+    /// The class of the reply. It starts as the class of the request.
+    pub class: Class,
+}
