@@ -64,7 +64,13 @@ pub struct Seal {
 
 impl CatalogSnapshot {
     /// Derives version 1. Equal arguments give equal snapshots. `tables` get new identifiers.
-    pub fn genesis(_topology: Arc<Topology>, _roles: Vec<Role>, _tables: Vec<TableSchema>) -> Result<Self> { todo!() }
+    pub fn genesis(
+        _topology: Arc<Topology>,
+        _roles: Vec<Role>,
+        _tables: Vec<TableSchema>,
+    ) -> Result<Self> {
+        todo!()
+    }
 
     pub fn get_table(&self, name: &str) -> Option<&Arc<TableSchema>> {
         self.tables.get(name)

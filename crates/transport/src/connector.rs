@@ -1,12 +1,16 @@
 //! The boundary between the mesh and the network.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 
 use async_trait::async_trait;
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc;
 
 /// An ordered, reliable byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -30,6 +34,33 @@ pub trait Connector: Send + Sync {
     /// Supplies the names and addresses of the peers. The mesh calls it at start and on changes.
     fn set_topology(&self, _topology: &Arc<Topology>) {}
 
+    /// Stops listening. The mesh calls it at shutdown.
+    fn close(&self);
+
     /// Whether the links run on the operating system's clock and may use its timers.
     fn uses_system_clock(&self) -> bool;
+}
+
+/// Authenticated connections that wait for [`Connector::accept`].
+pub(crate) struct AcceptQueue(Mutex<Option<mpsc::UnboundedReceiver<Connection>>>);
+
+impl AcceptQueue {
+    pub fn new(receiver: mpsc::UnboundedReceiver<Connection>) -> Self {
+        Self(Mutex::new(Some(receiver)))
+    }
+
+    /// Never completes once the queue is closed.
+    pub async fn pop_connection(&self) -> Connection {
+        poll_fn(|context| {
+            match self.0.lock().as_mut().map(|receiver| receiver.poll_recv(context)) {
+                Some(Poll::Ready(Some(connection))) => Poll::Ready(connection),
+                _ => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    pub fn close(&self) {
+        self.0.lock().take();
+    }
 }

@@ -1,22 +1,207 @@
 //! The cluster's certificate authority and the nodes' certificates.
-#![allow(unused_variables)]
-use std::path::Path;
-use std::sync::Arc;
-use cutwise_topology::Topology;
-use cutwise_types::Result;
+//!
+//! One certificate identifies a node on its links and to its clients. Keys are ECDSA P-256.
 
-/// Creates `ca.pem`, `ca.key` and `nodes/<name>/{ca.pem,node.pem,node.key}` in `directory`.
-/// Existing files are kept, so a second call only adds new nodes.
-pub fn create_cluster_credentials(directory: &Path, topology: &Topology) -> Result<()> { todo!() }
+use std::fmt::Display;
+use std::fs::{DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cutwise_topology::Topology;
+use cutwise_types::{Error, Result, SqlState};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::client::Resumption;
+use rustls::crypto::ring::default_provider;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion, version::TLS13};
+
+const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca.key";
+const NODE_CERTIFICATE_FILE: &str = "node.pem";
+const NODE_KEY_FILE: &str = "node.key";
+
+fn describe_file_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
+    move |error| {
+        let message = format!("credentials at {}: {error}", path.display());
+        Error::new(SqlState::CONFIGURATION_ERROR, message)
+    }
+}
+
+/// Returns the DNS name that identifies a node on links. It is a hash because node names are case
+/// sensitive and need not be valid DNS labels.
+pub(crate) fn derive_link_identity(node_name: &str) -> ServerName<'static> {
+    let digest = ring::digest::digest(&ring::digest::SHA256, node_name.as_bytes());
+    let prefix = digest.as_ref().first_chunk().expect("a SHA-256 digest has 32 bytes");
+    let name = format!("n{:032x}.cutwise.invalid", u128::from_be_bytes(*prefix));
+    name.try_into().expect("the name has only letters, digits and dots")
+}
 
 /// Returns the directory with the files that the node `node_name` needs.
-pub fn get_node_directory(directory: &Path, node_name: &str) -> std::path::PathBuf { directory.join("nodes").join(node_name) }
+pub fn get_node_directory(directory: &Path, node_name: &str) -> PathBuf {
+    directory.join("nodes").join(node_name)
+}
 
-pub struct NodeCredentials {}
+/// Creates `ca.pem`, `ca.key` and `nodes/<name>/{ca.pem,node.pem,node.key}` in `directory`.
+/// Existing credentials are kept, so a second call only adds new nodes.
+pub fn create_cluster_credentials(directory: &Path, topology: &Topology) -> Result<()> {
+    let authority = Authority::load_or_create(directory)?;
+    for node in topology.list_nodes().iter() {
+        let name = topology.get_name(node);
+        let node_directory = get_node_directory(directory, name);
+        if !node_directory.join(NODE_CERTIFICATE_FILE).exists() {
+            authority.issue_certificate(&node_directory, name, topology.get_address(node))?;
+        }
+    }
+    Ok(())
+}
+
+fn write_private_file(directory: &Path, name: &str, content: &str) -> Result<()> {
+    let path = directory.join(name);
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    created
+        .and_then(|()| {
+            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)
+        })
+        .and_then(|mut file| file.write_all(content.as_bytes()))
+        .map_err(describe_file_error(&path))
+}
+
+struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate_pem: String,
+}
+
+impl Authority {
+    fn load_or_create(directory: &Path) -> Result<Self> {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, "cutwise cluster authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+
+        let certificate_path = directory.join(AUTHORITY_CERTIFICATE_FILE);
+        if !certificate_path.exists() {
+            let key = KeyPair::generate().map_err(describe_file_error(directory))?;
+            let certificate =
+                parameters.self_signed(&key).map_err(describe_file_error(directory))?;
+            write_private_file(directory, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
+            write_private_file(directory, AUTHORITY_CERTIFICATE_FILE, &certificate.pem())?;
+        }
+        let read_text =
+            |path: &Path| std::fs::read_to_string(path).map_err(describe_file_error(path));
+        let key_path = directory.join(AUTHORITY_KEY_FILE);
+        let key =
+            KeyPair::from_pem(&read_text(&key_path)?).map_err(describe_file_error(&key_path))?;
+        Ok(Self {
+            issuer: Issuer::new(parameters, key),
+            certificate_pem: read_text(&certificate_path)?,
+        })
+    }
+
+    fn issue_certificate(
+        &self,
+        directory: &Path,
+        node_name: &str,
+        address: Option<&str>,
+    ) -> Result<()> {
+        let identity = derive_link_identity(node_name).to_str().into_owned();
+        let mut names = vec![identity, "localhost".into(), "127.0.0.1".into(), "::1".into()];
+        if let Some((host, _port)) = address.and_then(|address| address.rsplit_once(':')) {
+            let host = host.trim_matches(['[', ']']).to_owned();
+            if !names.contains(&host) {
+                names.push(host);
+            }
+        }
+        let describe_error = describe_file_error(directory);
+        let mut parameters = CertificateParams::new(names).map_err(&describe_error)?;
+        parameters.distinguished_name.push(DnType::CommonName, node_name);
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate().map_err(&describe_error)?;
+        let certificate = parameters.signed_by(&key, &self.issuer).map_err(&describe_error)?;
+        write_private_file(directory, AUTHORITY_CERTIFICATE_FILE, &self.certificate_pem)?;
+        write_private_file(directory, NODE_KEY_FILE, &key.serialize_pem())?;
+        // This file comes last because its presence marks the directory as complete.
+        write_private_file(directory, NODE_CERTIFICATE_FILE, &certificate.pem())
+    }
+}
+
+/// One node's key and certificate, and the authority that it trusts.
+pub struct NodeCredentials {
+    directory: PathBuf,
+    authority: Arc<RootCertStore>,
+    certificate: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+}
+
+fn read_pem_file<T: PemObject>(directory: &Path, name: &str) -> Result<T> {
+    let path = directory.join(name);
+    T::from_pem_file(&path).map_err(describe_file_error(&path))
+}
 
 impl NodeCredentials {
     /// Reads `ca.pem`, `node.pem` and `node.key` from `node_directory`.
-    pub fn load(node_directory: &Path) -> Result<Self> { todo!() }
+    pub fn load(node_directory: &Path) -> Result<Self> {
+        let mut authority = RootCertStore::empty();
+        let authority_certificate = read_pem_file(node_directory, AUTHORITY_CERTIFICATE_FILE)?;
+        authority.add(authority_certificate).map_err(describe_file_error(node_directory))?;
+        Ok(Self {
+            directory: node_directory.to_owned(),
+            authority: Arc::new(authority),
+            certificate: read_pem_file(node_directory, NODE_CERTIFICATE_FILE)?,
+            key: read_pem_file(node_directory, NODE_KEY_FILE)?,
+        })
+    }
+
+    /// Returns the node's certificate, which SCRAM channel binding hashes.
+    pub fn get_certificate(&self) -> &CertificateDer<'static> {
+        &self.certificate
+    }
+
     /// Returns a TLS configuration for SQL and HTTP clients, which present no certificate.
-    pub fn build_client_facing_config(&self) -> Result<Arc<rustls::ServerConfig>> { todo!() }
+    pub fn build_client_facing_config(&self) -> Result<Arc<ServerConfig>> {
+        self.build_server_config(rustls::DEFAULT_VERSIONS, WebPkiClientVerifier::no_client_auth())
+    }
+
+    pub(crate) fn build_link_server_config(&self) -> Result<Arc<ServerConfig>> {
+        let (authority, provider) = (self.authority.clone(), default_provider().into());
+        let verifier = WebPkiClientVerifier::builder_with_provider(authority, provider).build();
+        self.build_server_config(&[&TLS13], verifier.map_err(describe_file_error(&self.directory))?)
+    }
+
+    fn build_server_config(
+        &self,
+        versions: &[&'static SupportedProtocolVersion],
+        verifier: Arc<dyn ClientCertVerifier>,
+    ) -> Result<Arc<ServerConfig>> {
+        let (chain, key) = (vec![self.certificate.clone()], self.key.clone_key());
+        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(versions)
+            .and_then(|builder| {
+                builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
+            })
+            .map_err(describe_file_error(&self.directory))?;
+        // Connections are long-lived, so resumption would only cost memory and bytes.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+
+    pub(crate) fn build_link_client_config(&self) -> Result<Arc<ClientConfig>> {
+        let (chain, key) = (vec![self.certificate.clone()], self.key.clone_key());
+        let mut config = ClientConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .map(|builder| builder.with_root_certificates(self.authority.clone()))
+            .and_then(|builder| builder.with_client_auth_cert(chain, key))
+            .map_err(describe_file_error(&self.directory))?;
+        config.resumption = Resumption::disabled();
+        Ok(Arc::new(config))
+    }
 }

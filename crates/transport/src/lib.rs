@@ -6,16 +6,32 @@
 
 mod connector;
 pub mod credentials;
+mod delivery;
+mod driver;
+mod failure_detector;
+mod flooding;
+mod frame;
+mod handshake;
+mod link;
 mod link_state;
 mod memory;
 mod mesh;
 mod message;
+mod reassembly;
+mod router;
+mod scheduler;
+mod shaper;
 mod tcp;
+mod timer;
 
 pub use connector::{Connection, Connector, Stream};
 pub use credentials::NodeCredentials;
+pub use delivery::{MeshEvent, Subscription};
+pub use frame::MAX_FRAME_PAYLOAD_BYTES;
+pub use link::LinkStatistics;
 pub use link_state::LinkState;
 pub use memory::MemoryNetwork;
-pub use mesh::{LinkStatistics, Mesh, MeshConfig, MeshEvent, Subscription};
+pub use mesh::{Mesh, MeshConfig};
 pub use message::{Class, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service};
+pub use scheduler::MAX_QUEUED_BYTES;
 pub use tcp::TcpConnector;

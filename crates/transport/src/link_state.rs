@@ -1,20 +1,214 @@
 //! One node's view of which links and nodes are up.
-#![allow(unused_variables)]
-use cutwise_types::{NodeId, NodeSet};
 
-pub struct LinkState {}
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use cutwise_topology::{Outages, Topology};
+use cutwise_types::{NodeId, NodeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::link::LinkParameters;
+
+/// The load level of a saturated link.
+pub(crate) const MAX_LOAD_LEVEL: u8 = 4;
+
+/// What a node says about itself. It lists only exceptions, so a healthy node's takes three bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct NodeStatus {
+    pub is_unreadable: bool,
+    pub down_neighbours: NodeSet,
+    /// The nonzero load levels of the node's outgoing links.
+    pub load_levels: Vec<(NodeId, u8)>,
+}
+
+/// An immutable snapshot. Its paths are computed on first use.
+#[derive(Clone)]
+pub struct LinkState {
+    node: NodeId,
+    version: u64,
+    topology: Arc<Topology>,
+    /// The nodes whose status is known. The links of other nodes count as down.
+    known_nodes: NodeSet,
+    unreadable_nodes: NodeSet,
+    down_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
+    load_levels: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
+    paths: Arc<OnceLock<ShortestPaths>>,
+}
+
+struct ShortestPaths {
+    reachable_nodes: NodeSet,
+    /// The first hop and the hop count, indexed by destination.
+    routes: Vec<Option<(NodeId, u16)>>,
+}
 
 impl LinkState {
-    /// Increases when a link or an unreadable flag changes, but not when only a load does.
-    pub fn get_version(&self) -> u64 { todo!() }
-    /// Whether the link works in both directions.
-    pub fn is_link_up(&self, first: NodeId, second: NodeId) -> bool { todo!() }
+    pub(crate) fn new(node: NodeId, topology: Arc<Topology>) -> Self {
+        Self {
+            node,
+            version: 0,
+            topology,
+            known_nodes: NodeSet::new(),
+            unreadable_nodes: NodeSet::new(),
+            down_neighbours: Arc::default(),
+            load_levels: Arc::default(),
+            paths: Arc::default(),
+        }
+    }
+
+    /// Increases when a link, an unreadable flag or the topology changes, but not when a load does.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get_topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// Whether the link exists and works in both directions. The answer can be stale if neither
+    /// end is reachable.
+    pub fn is_link_up(&self, first: NodeId, second: NodeId) -> bool {
+        self.is_reported_up(first, second) && self.topology.find_link(first, second).is_some()
+    }
+
     /// The nodes connected to this node by live links, itself included.
-    pub fn get_reachable_nodes(&self) -> &NodeSet { todo!() }
+    pub fn get_reachable_nodes(&self) -> &NodeSet {
+        &self.get_paths().reachable_nodes
+    }
+
     /// The nodes whose own fragments are not readable yet.
-    pub fn get_unreadable_nodes(&self) -> &NodeSet { todo!() }
-    /// The coarse utilization, 0 to 1, of the link from `source` to `target`, without background traffic.
-    pub fn get_load(&self, source: NodeId, target: NodeId) -> f64 { todo!() }
-    /// The hops of a shortest live path, or `None` if `node` is unreachable.
-    pub fn get_hop_count(&self, node: NodeId) -> Option<u16> { todo!() }
+    pub fn get_unreadable_nodes(&self) -> &NodeSet {
+        &self.unreadable_nodes
+    }
+
+    /// Returns the unreachable nodes and the dead links between reachable nodes.
+    pub fn list_outages(&self) -> Outages {
+        let reachable = self.get_reachable_nodes();
+        let pairs = self
+            .down_neighbours
+            .iter()
+            .flat_map(|(&node, down)| down.iter().map(move |other| (node, other)));
+        Outages {
+            dead_nodes: self.topology.list_nodes().difference(reachable),
+            dead_links: pairs
+                .filter(|pair| reachable.contains(pair.0) && reachable.contains(pair.1))
+                .collect(),
+            replica_hosts: Vec::new(),
+        }
+    }
+
+    /// The coarse utilization, 0 to 1, of the link from `source` to `target`, without background
+    /// traffic. It lags by a few seconds.
+    pub fn get_load(&self, source: NodeId, target: NodeId) -> f64 {
+        let mut levels = self.load_levels.get(&source).into_iter().flatten();
+        let level = levels.find(|(neighbour, _)| *neighbour == target).map_or(0, |entry| entry.1);
+        f64::from(level.min(MAX_LOAD_LEVEL)) / f64::from(MAX_LOAD_LEVEL)
+    }
+
+    /// The hops of the fastest live path, or `None` if `node` is unreachable.
+    pub fn get_hop_count(&self, node: NodeId) -> Option<u16> {
+        self.get_route(node).map(|(_, hop_count)| hop_count)
+    }
+
+    pub(crate) fn get_first_hop(&self, destination: NodeId) -> Option<NodeId> {
+        self.get_route(destination).map(|(first_hop, _)| first_hop)
+    }
+
+    pub(crate) fn get_known_nodes(&self) -> &NodeSet {
+        &self.known_nodes
+    }
+
+    pub(crate) fn get_status(&self, node: NodeId) -> NodeStatus {
+        NodeStatus {
+            is_unreadable: self.unreadable_nodes.contains(node),
+            down_neighbours: self.down_neighbours.get(&node).cloned().unwrap_or_default(),
+            load_levels: self.load_levels.get(&node).cloned().unwrap_or_default(),
+        }
+    }
+
+    /// Returns the previous status, if there was one.
+    pub(crate) fn set_status(&mut self, node: NodeId, status: &NodeStatus) -> Option<NodeStatus> {
+        let previous = self.get_status(node);
+        let is_new = self.known_nodes.insert(node);
+        if is_new || status.down_neighbours != previous.down_neighbours {
+            set_unless_default(&mut self.down_neighbours, node, &status.down_neighbours);
+            self.discard_paths();
+        }
+        self.version += u64::from(match status.is_unreadable {
+            true => self.unreadable_nodes.insert(node),
+            false => self.unreadable_nodes.remove(node),
+        });
+        if status.load_levels != previous.load_levels {
+            set_unless_default(&mut self.load_levels, node, &status.load_levels);
+        }
+        (!is_new).then_some(previous)
+    }
+
+    pub(crate) fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.topology = topology;
+        self.discard_paths();
+    }
+
+    fn discard_paths(&mut self) {
+        self.version += 1;
+        self.paths = Arc::default();
+    }
+
+    fn is_reported_up(&self, first: NodeId, second: NodeId) -> bool {
+        let reports_up = |node, neighbour| {
+            self.known_nodes.contains(node)
+                && !self.down_neighbours.get(&node).is_some_and(|down| down.contains(neighbour))
+        };
+        reports_up(first, second) && reports_up(second, first)
+    }
+
+    fn get_route(&self, destination: NodeId) -> Option<(NodeId, u16)> {
+        *self.get_paths().routes.get(destination.index())?
+    }
+
+    fn get_paths(&self) -> &ShortestPaths {
+        self.paths.get_or_init(|| self.compute_paths())
+    }
+
+    /// Runs Dijkstra's algorithm on the live links, weighted by the time of a full frame.
+    fn compute_paths(&self) -> ShortestPaths {
+        let mut routes = vec![None; self.topology.get_index_count()];
+        let mut reachable_nodes = NodeSet::single(self.node);
+        let mut frontier = BinaryHeap::from([Reverse((Duration::ZERO, self.node, self.node, 0))]);
+        while let Some(Reverse((time, node, first_hop, hop_count))) = frontier.pop() {
+            let Some(route @ None) = routes.get_mut(node.index()) else { continue };
+            *route = Some((first_hop, hop_count));
+            reachable_nodes.insert(node);
+            for (neighbour, parameters) in list_neighbours(&self.topology, node) {
+                if !reachable_nodes.contains(neighbour) && self.is_reported_up(node, neighbour) {
+                    let first_hop = if hop_count == 0 { neighbour } else { first_hop };
+                    let time = time + parameters.get_hop_time();
+                    frontier.push(Reverse((time, neighbour, first_hop, hop_count + 1)));
+                }
+            }
+        }
+        ShortestPaths { reachable_nodes, routes }
+    }
+}
+
+pub(crate) fn list_neighbours(
+    topology: &Topology,
+    node: NodeId,
+) -> impl Iterator<Item = (NodeId, LinkParameters)> {
+    topology.get_neighbours(node).iter().filter_map(move |&neighbour| {
+        Some((neighbour, LinkParameters::new(topology.find_link(node, neighbour)?)))
+    })
+}
+
+fn set_unless_default<T: Clone + Default + PartialEq>(
+    map: &mut Arc<BTreeMap<NodeId, T>>,
+    node: NodeId,
+    value: &T,
+) {
+    if *value != T::default() {
+        Arc::make_mut(map).insert(node, value.clone());
+    } else if map.contains_key(&node) {
+        Arc::make_mut(map).remove(&node);
+    }
 }

@@ -1,24 +1,236 @@
 //! An in-memory network with fault injection, for tests and simulation.
-#![allow(unused_variables)]
+//!
+//! It behaves like TCP: a blocked direction holds its bytes and its end of stream, and delivers
+//! them in order once it is unblocked.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, Read};
+use std::pin::Pin;
 use std::sync::Arc;
-use crate::*;
-use cutwise_types::NodeId;
+use std::task::{Context, Poll, Waker};
+
+use async_trait::async_trait;
+use cutwise_types::{NodeId, NodeSet};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
+
+use crate::connector::AcceptQueue;
+use crate::{Connection, Connector};
+
+/// Stands for the socket buffers of both ends.
+const PIPE_CAPACITY_BYTES: usize = 256 << 10;
 
 /// A crash is the cancellation of a node's token; call `isolate_node` first to make it silent.
 #[derive(Clone, Default)]
-pub struct MemoryNetwork {}
+pub struct MemoryNetwork {
+    state: Arc<Mutex<NetworkState>>,
+}
+
+#[derive(Default)]
+struct NetworkState {
+    listeners: BTreeMap<NodeId, mpsc::UnboundedSender<Connection>>,
+    /// A connection has the pipes `2n` and `2n + 1`. A pipe is removed when its reader closes.
+    pipes: BTreeMap<u64, Pipe>,
+    connection_count: u64,
+    faults: Faults,
+}
+
+#[derive(Default)]
+struct Faults {
+    blocked_directions: BTreeSet<(NodeId, NodeId)>,
+    isolated_nodes: NodeSet,
+}
+
+impl Faults {
+    fn is_blocked(&self, (source, destination): (NodeId, NodeId)) -> bool {
+        self.blocked_directions.contains(&(source, destination))
+            || self.isolated_nodes.contains(source)
+            || self.isolated_nodes.contains(destination)
+    }
+}
+
+/// One direction of a connection.
+struct Pipe {
+    direction: (NodeId, NodeId),
+    bytes: VecDeque<u8>,
+    is_closed: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+impl Pipe {
+    fn new(direction: (NodeId, NodeId)) -> Self {
+        Self { direction, bytes: VecDeque::new(), is_closed: false, reader: None, writer: None }
+    }
+
+    fn wake_ends(&mut self) {
+        self.reader.take().into_iter().chain(self.writer.take()).for_each(Waker::wake);
+    }
+}
+
+impl Drop for Pipe {
+    fn drop(&mut self) {
+        self.wake_ends();
+    }
+}
 
 impl MemoryNetwork {
-    pub fn new() -> Self { Self::default() }
+    pub fn new() -> Self {
+        Self::default()
+    }
+
     /// Returns the connector for a new run of `node`.
-    pub fn create_connector(&self, node: NodeId) -> Arc<dyn Connector> { todo!() }
+    pub fn create_connector(&self, node: NodeId) -> Arc<dyn Connector> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        // The previous listener may hold streams, which take the lock when they are dropped.
+        let _previous_listener = self.state.lock().listeners.insert(node, sender);
+        Arc::new(MemoryConnector {
+            network: self.clone(),
+            node,
+            accepted: AcceptQueue::new(receiver),
+        })
+    }
+
     /// Stops or resumes delivery from `source` to `destination`, in that direction only.
-    pub fn set_blocked(&self, source: NodeId, destination: NodeId, is_blocked: bool) { todo!() }
-    /// Stops delivery to and from `node` without closing its connections, as a pause or power loss does.
-    pub fn isolate_node(&self, node: NodeId) { todo!() }
-    pub fn reconnect_node(&self, node: NodeId) { todo!() }
-    /// Closes the connections between two nodes and discards the bytes in flight.
-    pub fn reset_link(&self, first: NodeId, second: NodeId) { todo!() }
+    pub fn set_blocked(&self, source: NodeId, destination: NodeId, is_blocked: bool) {
+        self.update_faults(|faults| match is_blocked {
+            true => faults.blocked_directions.insert((source, destination)),
+            false => faults.blocked_directions.remove(&(source, destination)),
+        });
+    }
+
+    /// Stops delivery to and from `node` without closing its connections, as a pause or a power
+    /// loss does.
+    pub fn isolate_node(&self, node: NodeId) {
+        self.update_faults(|faults| faults.isolated_nodes.insert(node));
+    }
+
+    pub fn reconnect_node(&self, node: NodeId) {
+        self.update_faults(|faults| faults.isolated_nodes.remove(node));
+    }
+
     /// Ends every block and isolation.
-    pub fn heal_all(&self) { todo!() }
+    pub fn heal_all(&self) {
+        self.update_faults(std::mem::take);
+    }
+
+    /// Closes the connections between two nodes and discards the bytes in flight.
+    pub fn reset_link(&self, first: NodeId, second: NodeId) {
+        let directions = [(first, second), (second, first)];
+        self.state.lock().pipes.retain(|_, pipe| !directions.contains(&pipe.direction));
+    }
+
+    fn update_faults<T>(&self, update: impl FnOnce(&mut Faults) -> T) {
+        let mut state = self.state.lock();
+        update(&mut state.faults);
+        let has_input = |pipe: &&mut Pipe| pipe.is_closed || !pipe.bytes.is_empty();
+        state.pipes.values_mut().filter(has_input).for_each(Pipe::wake_ends);
+    }
+}
+
+struct MemoryConnector {
+    network: MemoryNetwork,
+    node: NodeId,
+    accepted: AcceptQueue,
+}
+
+#[async_trait]
+impl Connector for MemoryConnector {
+    async fn connect(&self, peer: NodeId) -> io::Result<Connection> {
+        let mut state = self.network.state.lock();
+        let listener = state.listeners.get(&peer).cloned();
+        let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
+        let pipe_id = 2 * state.connection_count;
+        state.connection_count += 1;
+        state.pipes.insert(pipe_id, Pipe::new((peer, self.node)));
+        state.pipes.insert(pipe_id + 1, Pipe::new((self.node, peer)));
+        drop(state);
+
+        let create_end = |peer, input_id| {
+            let stream = MemoryStream { network: self.network.clone(), input_id };
+            Connection { peer, stream: Box::new(stream) }
+        };
+        let local_end = create_end(peer, pipe_id);
+        let remote_end = create_end(self.node, pipe_id + 1);
+        listener.send(remote_end).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+        Ok(local_end)
+    }
+
+    async fn accept(&self) -> Connection {
+        self.accepted.pop_connection().await
+    }
+
+    fn close(&self) {
+        self.accepted.close();
+    }
+
+    fn uses_system_clock(&self) -> bool {
+        false
+    }
+}
+
+struct MemoryStream {
+    network: MemoryNetwork,
+    /// The pipe that this end reads. It writes the pipe `input_id ^ 1`.
+    input_id: u64,
+}
+
+impl AsyncRead for MemoryStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let state = &mut *self.network.state.lock();
+        let pipe = state.pipes.get_mut(&self.input_id).ok_or(io::ErrorKind::ConnectionReset)?;
+        if (pipe.bytes.is_empty() && !pipe.is_closed) || state.faults.is_blocked(pipe.direction) {
+            pipe.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let byte_count = pipe.bytes.read(buffer.initialize_unfilled())?;
+        buffer.advance(byte_count);
+        pipe.wake_ends();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MemoryStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let state = &mut *self.network.state.lock();
+        let Some(pipe) = state.pipes.get_mut(&(self.input_id ^ 1)) else {
+            // The writer learns of the closure when it reads, unless that direction is blocked.
+            return Poll::Ready(Ok(bytes.len()));
+        };
+        if pipe.bytes.len() >= PIPE_CAPACITY_BYTES {
+            pipe.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        pipe.bytes.extend(bytes);
+        pipe.wake_ends();
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for MemoryStream {
+    fn drop(&mut self) {
+        let mut state = self.network.state.lock();
+        state.pipes.remove(&self.input_id);
+        if let Some(output) = state.pipes.get_mut(&(self.input_id ^ 1)) {
+            output.is_closed = true;
+            output.wake_ends();
+        }
+    }
 }

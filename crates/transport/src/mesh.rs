@@ -1,13 +1,27 @@
 //! The handle through which a node's components use the links.
-#![allow(unused_variables)]
+
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+
 use bytes::Bytes;
 use cutwise_topology::Topology;
-use cutwise_types::{NodeId, Result};
-use tokio::sync::{mpsc, watch};
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use crate::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::delivery::PendingCall;
+use crate::driver::Driver;
+use crate::frame::Envelope;
+use crate::link::Link;
+use crate::router::{OutgoingMessage, Router};
+use crate::{
+    Class, Connector, LinkState, LinkStatistics, MeshEvent, ReplyAddress, Service, Subscription,
+};
 
 pub struct MeshConfig {
     pub node: NodeId,
@@ -21,68 +35,221 @@ pub struct MeshConfig {
     pub seed: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MeshEvent {
-    LinkUp { neighbor: NodeId },
-    /// Frames to and from `neighbor` may be lost. A reset is `LinkDown` followed by `LinkUp`.
-    LinkDown { neighbor: NodeId },
-    /// This node, as a source or a relay, dropped or may have lost frames of `flow`.
-    FlowLost { flow: u64 },
+impl MeshConfig {
+    /// Returns where this run starts to number its calls and messages. It takes six bytes as a
+    /// variable-length integer.
+    pub(crate) fn derive_first_identifier(&self) -> u64 {
+        xxh3_64(&self.seed.to_le_bytes()) >> 23
+    }
 }
 
-/// The counters of the link to one neighbour since this node started.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LinkStatistics {
-    pub neighbor: NodeId,
-    pub is_up: bool,
-    /// Every byte that the shaper charged, including frame, TLS and TCP/IP headers.
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub sent_frames: u64,
-    pub forwarded_frames: u64,
-    pub queued_bytes: u64,
-    pub session_count: u64,
-    /// `None` if nothing was ever received.
-    pub time_since_contact: Option<Duration>,
+pub(crate) struct Shared {
+    pub node: NodeId,
+    pub connector: Arc<dyn Connector>,
+    pub router: Mutex<Router>,
+    pub driver_waker: AtomicWaker,
+    link_state: watch::Receiver<Arc<LinkState>>,
+    next_call_id: AtomicU64,
 }
 
-pub struct Subscription {}
-impl Subscription {
-    /// Returns the next message, or `None` after shutdown. Cancellation safe.
-    pub async fn recv(&mut self) -> Option<Message> { todo!() }
-}
-
+/// Sends messages to any node. A message is delivered at most once. Messages of one class and flow
+/// to a neighbour arrive in order while the link's session lasts.
 #[derive(Clone)]
-pub struct Mesh {}
+pub struct Mesh {
+    shared: Arc<Shared>,
+}
+
+/// Removes a call from the table when its future completes or is dropped.
+struct CallGuard<'a> {
+    shared: &'a Shared,
+    call_id: u64,
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.shared.router.lock().delivery.calls.remove(&self.call_id);
+    }
+}
 
 impl Mesh {
-    pub fn start(config: MeshConfig, shutdown: CancellationToken) -> Self { todo!() }
-    pub fn get_node(&self) -> NodeId { todo!() }
-    pub fn get_topology(&self) -> Arc<Topology> { todo!() }
-    pub fn set_topology(&self, topology: Arc<Topology>) { todo!() }
-    /// Queues a message. Fails with 57P03 without a route, 53000 on a full queue, 54000 above the size limit.
-    pub fn send(&self, destination: NodeId, service: Service, class: Class, payload: Bytes) -> Result<()> { todo!() }
-    /// Like `send`, but returns when the message has left this node's queue.
-    pub async fn send_and_wait(&self, destination: NodeId, service: Service, class: Class, payload: Bytes) -> Result<()> { todo!() }
-    /// Sends a request and waits for `reply`. Fails with 57P03 after `timeout`.
-    pub async fn call(&self, destination: NodeId, service: Service, class: Class, payload: Bytes, timeout: Duration) -> Result<Bytes> { todo!() }
+    /// Starts connecting to the neighbours. The links close when `shutdown` is cancelled.
+    pub fn start(config: MeshConfig, shutdown: CancellationToken) -> Self {
+        config.connector.set_topology(&config.topology);
+        let router = Router::new(&config, Instant::now());
+        let shared = Arc::new(Shared {
+            node: config.node,
+            link_state: router.database.watch_state(),
+            router: Mutex::new(router),
+            driver_waker: AtomicWaker::new(),
+            next_call_id: AtomicU64::new(config.derive_first_identifier()),
+            connector: config.connector,
+        });
+        tokio::spawn(Driver::new(shared.clone()).run(shutdown));
+        Self { shared }
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        self.shared.node
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.shared.router.lock().get_topology().clone()
+    }
+
+    /// Closes the links that `topology` lacks and opens those that it adds.
+    pub fn set_topology(&self, topology: Arc<Topology>) {
+        self.shared.connector.set_topology(&topology);
+        self.update_router(|router, now| router.set_topology(topology, now));
+    }
+
+    /// Queues a message. Fails with 57P03 without a live path, with 53000 if the first link's queue
+    /// is full, and with 54000 above [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
+    pub fn send(
+        &self,
+        destination: NodeId,
+        service: Service,
+        class: Class,
+        payload: Bytes,
+    ) -> Result<()> {
+        let envelope = Envelope::Message(service);
+        self.send_message(OutgoingMessage {
+            destination,
+            envelope,
+            class,
+            payload,
+            completion: None,
+        })
+    }
+
+    /// Like [`send`](Self::send), but returns when the message has left this node's queue.
+    pub async fn send_and_wait(
+        &self,
+        destination: NodeId,
+        service: Service,
+        class: Class,
+        payload: Bytes,
+    ) -> Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        let (envelope, completion) = (Envelope::Message(service), Some(sender));
+        self.send_message(OutgoingMessage { destination, envelope, class, payload, completion })?;
+        receiver
+            .await
+            .map_err(|_| self.describe_failure("dropped a queued message to", destination))
+    }
+
+    /// Sends a request and waits for its [`reply`](Self::reply). Fails with 57P03 after `timeout`,
+    /// or earlier if the first link fails or `destination` becomes unreachable. After a failure the
+    /// request may or may not have been delivered.
+    pub async fn call(
+        &self,
+        destination: NodeId,
+        service: Service,
+        class: Class,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes> {
+        let call_id = self.shared.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let envelope = Envelope::Request { service, call_id };
+        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        let (reply, receiver) = oneshot::channel();
+        let _guard = CallGuard { shared: &self.shared, call_id };
+        self.update_router(|router, now| -> Result<()> {
+            let first_hop = router.send_message(message, now)?;
+            router.delivery.calls.insert(call_id, PendingCall { destination, first_hop, reply });
+            Ok(())
+        })?;
+        match tokio::time::timeout(timeout, receiver).await {
+            Ok(Ok(payload)) => Ok(payload),
+            Ok(Err(_)) => Err(self.describe_failure("lost the path to", destination)),
+            Err(_) => {
+                Err(self
+                    .describe_failure(&format!("no reply within {timeout:?} from"), destination))
+            }
+        }
+    }
+
     /// Answers a call. A reply that cannot be sent is dropped.
-    pub fn reply(&self, address: ReplyAddress, payload: Bytes) { todo!() }
-    /// Returns the messages of `service`, including those that arrived earlier. Call it once per service.
-    pub fn subscribe(&self, service: Service) -> Subscription { todo!() }
-    /// Returns every later event. Any number of subscribers is allowed.
-    pub fn subscribe_events(&self) -> mpsc::UnboundedReceiver<MeshEvent> { todo!() }
-    /// Drops this node's queued frames of `flow`.
-    pub fn cancel_flow(&self, flow: u64) { todo!() }
-    /// Returns the bytes of `flow` that this node has sent or queued, by neighbour.
-    pub fn get_flow_bytes(&self, flow: u64) -> Vec<(NodeId, u64)> { todo!() }
-    pub fn get_link_state(&self) -> Arc<LinkState> { todo!() }
-    pub fn watch_link_state(&self) -> watch::Receiver<Arc<LinkState>> { todo!() }
-    /// Whether the direct link to `neighbor` is up.
-    pub fn is_neighbor_up(&self, neighbor: NodeId) -> bool { todo!() }
+    pub fn reply(&self, address: ReplyAddress, payload: Bytes) {
+        let ReplyAddress { caller: destination, call_id, class } = address;
+        let envelope = Envelope::Reply { call_id };
+        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        if let Err(error) = self.send_message(message) {
+            tracing::debug!(%error, "dropped a reply");
+        }
+    }
+
+    /// Returns the messages of `service`, including those that arrived earlier.
+    ///
+    /// # Panics
+    /// If `service` already has a subscriber.
+    pub fn subscribe(&self, service: Service) -> Subscription {
+        self.shared.router.lock().delivery.subscribe_service(service)
+    }
+
+    /// Returns every later event. Any number of subscribers is allowed; each must keep reading.
+    pub fn subscribe_events(&self) -> mpsc::UnboundedReceiver<MeshEvent> {
+        self.shared.router.lock().delivery.subscribe_events()
+    }
+
+    /// Drops this node's queued frames and incomplete messages of `flow`. Losses of the frames
+    /// that were already sent are no longer reported.
+    pub fn cancel_flow(&self, flow: u64) {
+        self.shared.router.lock().cancel_flow(flow);
+    }
+
+    /// Returns the bytes of `flow` that this node has sent, with all headers, or queued, by
+    /// neighbour.
+    pub fn get_flow_bytes(&self, flow: u64) -> Vec<(NodeId, u64)> {
+        let router = self.shared.router.lock();
+        let links = router.links.iter();
+        links
+            .filter_map(|(&neighbour, link)| {
+                Some((neighbour, link.scheduler.get_flow_bytes(flow)?))
+            })
+            .collect()
+    }
+
+    pub fn get_link_state(&self) -> Arc<LinkState> {
+        self.shared.link_state.borrow().clone()
+    }
+
+    /// The receiver is notified when [`LinkState::get_version`] changes.
+    pub fn watch_link_state(&self) -> watch::Receiver<Arc<LinkState>> {
+        self.shared.router.lock().database.watch_state()
+    }
+
+    /// Whether this node has a session with `neighbour`.
+    pub fn is_neighbour_up(&self, neighbour: NodeId) -> bool {
+        self.shared.router.lock().links.get(&neighbour).is_some_and(Link::is_up)
+    }
+
     /// Floods whether this node's own fragments are not readable yet.
-    pub fn set_unreadable(&self, is_unreadable: bool) { todo!() }
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.update_router(|router, now| router.set_unreadable(is_unreadable, now));
+    }
+
     /// Turns pacing and emulated latency off or on. They start on.
-    pub fn set_shaping(&self, is_enabled: bool) { todo!() }
-    pub fn list_link_statistics(&self) -> Vec<LinkStatistics> { todo!() }
+    pub fn set_shaping(&self, is_enabled: bool) {
+        self.update_router(|router, _| router.set_shaping(is_enabled));
+    }
+
+    pub fn list_link_statistics(&self) -> Vec<LinkStatistics> {
+        let now = Instant::now();
+        self.shared.router.lock().links.values().map(|link| link.get_statistics(now)).collect()
+    }
+
+    fn send_message(&self, message: OutgoingMessage) -> Result<()> {
+        self.update_router(|router, now| router.send_message(message, now)).map(drop)
+    }
+
+    fn update_router<T>(&self, update: impl FnOnce(&mut Router, Instant) -> T) -> T {
+        let output = update(&mut self.shared.router.lock(), Instant::now());
+        self.shared.driver_waker.wake();
+        output
+    }
+
+    fn describe_failure(&self, cause: &str, destination: NodeId) -> Error {
+        let name = self.shared.router.lock().get_node_name(destination);
+        Error::new(SqlState::UNAVAILABLE, format!("{cause} node {name}"))
+    }
 }

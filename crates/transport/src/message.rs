@@ -2,17 +2,16 @@
 
 use bytes::Bytes;
 use cutwise_types::NodeId;
+use serde::{Deserialize, Serialize};
 
 /// The largest payload of one message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// Selects the subscriber that receives a message. Values are below [`Service::COUNT`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// Selects the subscriber that receives a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Service(pub u8);
 
 impl Service {
-    pub const COUNT: u8 = 64;
-
     pub const CATALOG: Self = Self(0);
     pub const CONSENSUS: Self = Self(1);
     pub const STORAGE: Self = Self(2);

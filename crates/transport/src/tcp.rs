@@ -1,18 +1,186 @@
-//! Links over TCP with mutual TLS.
-#![allow(unused_variables)]
-use crate::*;
-use cutwise_types::{NodeId, Result};
+//! Links over TCP with mutual TLS 1.3.
+//!
+//! Both ends present a certificate from the cluster's authority. The dialling end checks that it
+//! reached the node that it dialled, and the accepting end that the caller is a neighbour.
 
-pub struct TcpConnector {}
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use cutwise_topology::Topology;
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use rustls::client::verify_server_name;
+use rustls::server::ParsedCertificate;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::connector::AcceptQueue;
+use crate::credentials::derive_link_identity;
+use crate::handshake::HANDSHAKE_TIMEOUT;
+use crate::link_state::list_neighbours;
+use crate::{Connection, Connector, NodeCredentials};
+
+/// Further connections wait in the listen backlog.
+const MAX_CONCURRENT_HANDSHAKES: usize = 128;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type TopologyWatch = watch::Receiver<Option<Arc<Topology>>>;
+
+pub struct TcpConnector {
+    tls: TlsConnector,
+    local_address: SocketAddr,
+    topology: watch::Sender<Option<Arc<Topology>>>,
+    accepted: AcceptQueue,
+    listener: AbortOnDropHandle<()>,
+}
 
 impl TcpConnector {
     /// Listens on `listen_address` (`host:port`). Peers are dialled at their topology addresses.
-    pub async fn bind(node: NodeId, listen_address: &str, credentials: &NodeCredentials) -> Result<Self> { todo!() }
+    pub async fn bind(
+        node: NodeId,
+        listen_address: &str,
+        credentials: &NodeCredentials,
+    ) -> Result<Self> {
+        let describe_error = |error| {
+            let message = format!("cannot listen for links on {listen_address}: {error}");
+            Error::new(SqlState::IO_ERROR, message)
+        };
+        let listener = TcpListener::bind(listen_address).await.map_err(describe_error)?;
+        let local_address = listener.local_addr().map_err(describe_error)?;
+        let (topology, topology_watch) = watch::channel(None);
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let tls = credentials.build_link_server_config()?.into();
+        let acceptor = Acceptor { node, tls, topology: topology_watch, accepted: sender };
+        Ok(Self {
+            tls: credentials.build_link_client_config()?.into(),
+            local_address,
+            topology,
+            accepted: AcceptQueue::new(receiver),
+            listener: AbortOnDropHandle::new(tokio::spawn(acceptor.run(listener))),
+        })
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
 }
 
-#[async_trait::async_trait]
+#[async_trait]
 impl Connector for TcpConnector {
-    async fn connect(&self, peer: NodeId) -> std::io::Result<Connection> { todo!() }
-    async fn accept(&self) -> Connection { todo!() }
-    fn uses_system_clock(&self) -> bool { true }
+    async fn connect(&self, peer: NodeId) -> io::Result<Connection> {
+        let topology = wait_for_topology(&mut self.topology.subscribe()).await?;
+        let name = topology.get_name(peer);
+        let Some(address) = topology.get_address(peer) else {
+            let message = format!("node {name} has no address in the topology");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        };
+        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in lookup_host(address).await? {
+            socket = connect_socket(address).await;
+            if socket.is_ok() {
+                break;
+            }
+        }
+        let stream = self.tls.connect(derive_link_identity(name), socket?).await?;
+        Ok(Connection { peer, stream: Box::new(stream) })
+    }
+
+    async fn accept(&self) -> Connection {
+        self.accepted.pop_connection().await
+    }
+
+    fn set_topology(&self, topology: &Arc<Topology>) {
+        self.topology.send_replace(Some(topology.clone()));
+    }
+
+    fn close(&self) {
+        self.listener.abort();
+        self.accepted.close();
+    }
+
+    fn uses_system_clock(&self) -> bool {
+        true
+    }
+}
+
+async fn wait_for_topology(watch: &mut TopologyWatch) -> io::Result<Arc<Topology>> {
+    let topology = watch.wait_for(Option::is_some).await.map_err(io::Error::other)?;
+    Ok(topology.clone().expect("the topology is set"))
+}
+
+/// On a shared machine, the ephemeral port may be the listening port of a node that has not started
+/// yet. `SO_REUSEADDR` lets that node bind it anyway.
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    let stream = socket.connect(address).await?;
+    // If the ephemeral port is the dialled port, TCP connects the socket to itself.
+    if stream.local_addr()? == address {
+        return Err(io::ErrorKind::ConnectionRefused.into());
+    }
+    Ok(stream)
+}
+
+#[derive(Clone)]
+struct Acceptor {
+    node: NodeId,
+    tls: TlsAcceptor,
+    topology: TopologyWatch,
+    accepted: mpsc::UnboundedSender<Connection>,
+}
+
+impl Acceptor {
+    async fn run(self, listener: TcpListener) {
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    let acceptor = self.clone();
+                    tokio::spawn(async move {
+                        acceptor.handle_socket(socket, address).await;
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a link connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn handle_socket(mut self, socket: TcpStream, address: SocketAddr) {
+        match timeout(HANDSHAKE_TIMEOUT, self.authenticate_peer(socket)).await {
+            Ok(Ok(connection)) => drop(self.accepted.send(connection)),
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(%address, %error, "rejected a link connection");
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+
+    async fn authenticate_peer(&mut self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let stream = self.tls.accept(socket).await?;
+        let topology = wait_for_topology(&mut self.topology).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
+        let peer = certificate.and_then(|certificate| {
+            list_neighbours(&topology, self.node).map(|(neighbour, _)| neighbour).find(
+                |&neighbour| {
+                    let identity = derive_link_identity(topology.get_name(neighbour));
+                    verify_server_name(&certificate, &identity).is_ok()
+                },
+            )
+        });
+        let message = "the certificate belongs to no neighbour of this node";
+        let peer = peer.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))?;
+        Ok(Connection { peer, stream: Box::new(stream) })
+    }
 }

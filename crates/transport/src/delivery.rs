@@ -1,0 +1,134 @@
+//! Hands messages, replies and events to the components of this node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use cutwise_types::NodeId;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Class, Message, Service};
+
+/// A service's messages are dropped while it has this many unread bytes.
+pub const MAX_UNREAD_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MeshEvent {
+    LinkUp {
+        neighbour: NodeId,
+    },
+    /// Frames to and from `neighbour` may be lost. A reset is `LinkDown` followed by `LinkUp`.
+    LinkDown {
+        neighbour: NodeId,
+    },
+    /// This node, as a source, relay or destination, dropped or may have lost frames of `flow`.
+    /// The flow may have finished already.
+    FlowLost {
+        flow: u64,
+    },
+}
+
+/// The messages of one service.
+pub struct Subscription {
+    receiver: mpsc::UnboundedReceiver<Message>,
+    unread_bytes: Arc<AtomicUsize>,
+}
+
+impl Subscription {
+    /// Returns the next message, or `None` after shutdown. Cancellation safe.
+    pub async fn recv(&mut self) -> Option<Message> {
+        let message = self.receiver.recv().await?;
+        self.unread_bytes.fetch_sub(get_memory_bytes(&message), Ordering::Relaxed);
+        Some(message)
+    }
+}
+
+fn get_memory_bytes(message: &Message) -> usize {
+    size_of::<Message>() + message.payload.len()
+}
+
+struct ServiceQueue {
+    sender: mpsc::UnboundedSender<Message>,
+    unread_bytes: Arc<AtomicUsize>,
+    /// Holds the messages that arrive before the service subscribes.
+    subscription: Option<Subscription>,
+}
+
+impl Default for ServiceQueue {
+    fn default() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let unread_bytes = Arc::<AtomicUsize>::default();
+        let subscription = Subscription { receiver, unread_bytes: unread_bytes.clone() };
+        Self { sender, unread_bytes, subscription: Some(subscription) }
+    }
+}
+
+pub(crate) struct PendingCall {
+    pub destination: NodeId,
+    pub first_hop: NodeId,
+    pub reply: oneshot::Sender<Bytes>,
+}
+
+#[derive(Default)]
+pub(crate) struct Delivery {
+    services: BTreeMap<Service, ServiceQueue>,
+    pub calls: BTreeMap<u64, PendingCall>,
+    event_subscribers: Vec<mpsc::UnboundedSender<MeshEvent>>,
+    is_closed: bool,
+}
+
+impl Delivery {
+    pub fn subscribe_service(&mut self, service: Service) -> Subscription {
+        let subscription = match self.is_closed {
+            true => ServiceQueue::default().subscription,
+            false => self.services.entry(service).or_default().subscription.take(),
+        };
+        subscription.unwrap_or_else(|| panic!("{service:?} already has a subscriber"))
+    }
+
+    pub fn subscribe_events(&mut self) -> mpsc::UnboundedReceiver<MeshEvent> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        if !self.is_closed {
+            self.event_subscribers.push(sender);
+        }
+        receiver
+    }
+
+    pub fn deliver_message(&mut self, service: Service, class: Class, message: Message) {
+        let queue = self.services.entry(service).or_default();
+        if queue.unread_bytes.load(Ordering::Relaxed) < MAX_UNREAD_BYTES {
+            queue.unread_bytes.fetch_add(get_memory_bytes(&message), Ordering::Relaxed);
+            if queue.sender.send(message).is_ok() {
+                return;
+            }
+        }
+        self.report_loss(class);
+    }
+
+    pub fn deliver_reply(&mut self, source: NodeId, call_id: u64, payload: Bytes) {
+        let is_from_callee = |_: &u64, call: &mut PendingCall| call.destination == source;
+        if let Some((_, call)) = self.calls.extract_if(call_id..=call_id, is_from_callee).next() {
+            let _ = call.reply.send(payload);
+        }
+    }
+
+    pub fn report_loss(&mut self, class: Class) {
+        if let Class::Query { flow } = class {
+            self.emit_event(MeshEvent::FlowLost { flow });
+        }
+    }
+
+    pub fn emit_event(&mut self, event: MeshEvent) {
+        self.event_subscribers.retain(|subscriber| subscriber.send(event).is_ok());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    /// Ends every subscription and fails every call.
+    pub fn close(&mut self) {
+        *self = Self { is_closed: true, ..Self::default() };
+    }
+}

@@ -1,0 +1,101 @@
+//! Establishes sessions. The end with the lower index dials, and both ends exchange a greeting.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_types::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Connection;
+use crate::mesh::Shared;
+
+const MAGIC: [u8; 4] = *b"CUTW";
+/// Nodes with different versions refuse each other.
+const PROTOCOL_VERSION: u16 = 1;
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
+const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
+
+pub(crate) struct EstablishedConnection {
+    pub connection: Connection,
+    /// The sequence number of this node's last advertisement that the peer has.
+    pub observed_sequence: u64,
+}
+
+/// Dials `peer` until a handshake succeeds.
+pub(crate) async fn dial_peer(
+    shared: Arc<Shared>,
+    peer: NodeId,
+    hop_time: Duration,
+) -> EstablishedConnection {
+    let start_time = Instant::now();
+    let mut last_error = String::new();
+    loop {
+        let attempt =
+            async { exchange_greetings(&shared, shared.connector.connect(peer).await?).await };
+        // A short timeout bounds the kernel's backoff for a connection request that got no answer.
+        match timeout(MIN_DIAL_TIMEOUT + 8 * hop_time, attempt).await {
+            Ok(Ok(established)) => return established,
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                if std::mem::replace(&mut last_error, error.to_string()) != last_error {
+                    let neighbour = shared.router.lock().get_node_name(peer);
+                    tracing::warn!(neighbour, %error, "link handshake failed");
+                }
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+        sleep((start_time.elapsed() / 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY)).await;
+    }
+}
+
+/// Completes the handshake of an accepted connection.
+pub(crate) async fn greet_peer(
+    shared: Arc<Shared>,
+    connection: Connection,
+) -> Option<EstablishedConnection> {
+    let result = timeout(HANDSHAKE_TIMEOUT, exchange_greetings(&shared, connection)).await.ok()?;
+    result.inspect_err(|error| tracing::debug!(%error, "link handshake failed")).ok()
+}
+
+async fn exchange_greetings(
+    shared: &Shared,
+    mut connection: Connection,
+) -> io::Result<EstablishedConnection> {
+    let refuse = |message: String| Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    let (node, peer, stream) = (shared.node.0, connection.peer.0, &mut connection.stream);
+    let sequence = {
+        let router = shared.router.lock();
+        if !router.links.contains_key(&connection.peer) {
+            return refuse(format!(
+                "node {} is not a neighbour",
+                router.get_node_name(connection.peer)
+            ));
+        }
+        router.database.get_sequence(connection.peer)
+    };
+    let header = [PROTOCOL_VERSION, node, peer].map(u16::to_le_bytes);
+    stream.write_all(&[&MAGIC, header.as_flattened(), &sequence.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+
+    if stream.read_u32_le().await?.to_le_bytes() != MAGIC {
+        return refuse("the peer does not speak the link protocol".to_owned());
+    }
+    let version = stream.read_u16_le().await?;
+    if version != PROTOCOL_VERSION {
+        return refuse(format!(
+            "the peer has link protocol version {version}, expected {PROTOCOL_VERSION}"
+        ));
+    }
+    let indexes = (stream.read_u16_le().await?, stream.read_u16_le().await?);
+    if indexes != (peer, node) {
+        return refuse(format!(
+            "the peer's topology gives the ends of this link the indexes {indexes:?}, expected \
+             ({peer}, {node}); topology files must list the nodes in the same order"
+        ));
+    }
+    let observed_sequence = stream.read_u64_le().await?;
+    Ok(EstablishedConnection { connection, observed_sequence })
+}

@@ -1,0 +1,213 @@
+//! The sending state and the counters of the link to one neighbour.
+
+use std::time::Duration;
+
+use cutwise_types::{NodeId, NodeSet};
+use tokio::time::Instant;
+
+use crate::Class;
+use crate::failure_detector::TICK_INTERVAL;
+use crate::frame::{FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
+use crate::link_state::MAX_LOAD_LEVEL;
+use crate::scheduler::{Entry, Scheduler};
+use crate::shaper::{Shaper, ShaperSettings};
+
+/// The interval over which utilization is averaged.
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+/// The share of a link that load reports may use.
+const LOAD_REPORT_SHARE: f64 = 0.01;
+
+/// The counters of the link to one neighbour since this node started.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkStatistics {
+    pub neighbour: NodeId,
+    pub is_up: bool,
+    /// Every byte that the shaper charged, including frame, TLS and TCP/IP headers.
+    pub sent_bytes: u64,
+    /// Includes frame headers, but not TLS and TCP/IP headers.
+    pub received_bytes: u64,
+    pub sent_frames: u64,
+    pub forwarded_frames: u64,
+    pub queued_bytes: u64,
+    pub session_count: u64,
+    /// `None` if nothing was ever received.
+    pub time_since_contact: Option<Duration>,
+}
+
+/// The rate and delay of a link, as the topology states them.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkParameters {
+    pub bytes_per_second: f64,
+    pub latency: Duration,
+}
+
+impl LinkParameters {
+    pub fn new(link: &cutwise_topology::Link) -> Self {
+        Self { bytes_per_second: link.get_bytes_per_second(), latency: link.latency }
+    }
+
+    /// Returns the time for a full frame to cross the link.
+    pub fn get_hop_time(&self) -> Duration {
+        self.latency
+            + Duration::from_secs_f64(MAX_FRAME_PAYLOAD_BYTES as f64 / self.bytes_per_second)
+    }
+}
+
+pub(crate) struct Link {
+    pub parameters: LinkParameters,
+    pub scheduler: Scheduler,
+    shaper: Shaper,
+    encoder: FrameEncoder,
+    /// The nodes whose latest advertisement has not been sent to the neighbour.
+    pub unsent_advertisements: NodeSet,
+    pub load_level: u8,
+    silent_tick_count: u32,
+    statistics: LinkStatistics,
+    last_contact: Option<Instant>,
+    last_send_time: Instant,
+    load_window_start: Instant,
+    load_window_bytes: usize,
+}
+
+impl Link {
+    pub fn new(neighbour: NodeId, parameters: LinkParameters, now: Instant) -> Self {
+        Self {
+            parameters,
+            scheduler: Scheduler::default(),
+            shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
+            encoder: FrameEncoder::default(),
+            unsent_advertisements: NodeSet::new(),
+            load_level: 0,
+            silent_tick_count: 0,
+            statistics: LinkStatistics {
+                neighbour,
+                is_up: false,
+                sent_bytes: 0,
+                received_bytes: 0,
+                sent_frames: 0,
+                forwarded_frames: 0,
+                queued_bytes: 0,
+                session_count: 0,
+                time_since_contact: None,
+            },
+            last_contact: None,
+            last_send_time: now,
+            load_window_start: now,
+            load_window_bytes: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.statistics.is_up
+    }
+
+    pub fn configure_shaper(&mut self, is_shaped: bool, emulates_latency: bool) {
+        let LinkParameters { bytes_per_second, latency } = self.parameters;
+        let emulated_latency = emulates_latency.then_some(latency);
+        self.shaper.settings = match is_shaped {
+            true => ShaperSettings { bytes_per_second, emulated_latency },
+            false => ShaperSettings::UNSHAPED,
+        };
+    }
+
+    pub fn open_session(&mut self, now: Instant) {
+        self.statistics.is_up = true;
+        self.statistics.session_count += 1;
+        self.encoder = FrameEncoder::default();
+        self.record_input(0, now);
+    }
+
+    /// Drops the queued frames and returns the flows that may have lost frames.
+    pub fn close_session(&mut self, now: Instant) -> Vec<u64> {
+        self.statistics.is_up = false;
+        self.load_level = 0;
+        self.shaper.clear_packets();
+        self.scheduler.clear_queues(self.last_contact.unwrap_or(now))
+    }
+
+    pub fn record_input(&mut self, byte_count: usize, now: Instant) {
+        self.statistics.received_bytes += byte_count as u64;
+        self.silent_tick_count = 0;
+        self.last_contact = Some(now);
+    }
+
+    pub fn record_forwarded_frame(&mut self) {
+        self.statistics.forwarded_frames += 1;
+    }
+
+    /// Counts a tick and returns the ticks since the last input.
+    pub fn count_silent_tick(&mut self) -> u32 {
+        self.silent_tick_count += 1;
+        self.silent_tick_count
+    }
+
+    pub fn enqueue_entry(&mut self, entry: Entry, now: Instant) {
+        self.schedule_frames(now);
+        if self.scheduler.is_empty() {
+            self.shaper.skip_idle_time(now);
+        }
+        self.scheduler.push_entry(entry, now);
+    }
+
+    /// Moves the frames whose transmission has started by `now` from the scheduler to the shaper.
+    fn schedule_frames(&mut self, now: Instant) {
+        while !self.scheduler.is_empty() && self.shaper.is_ready(now) {
+            self.scheduler.send_next_frame(now, |frame| {
+                let charged_bytes =
+                    self.shaper.schedule_frame(self.encoder.encode_frame(frame), now);
+                self.statistics.sent_bytes += charged_bytes as u64;
+                self.statistics.sent_frames += 1;
+                if frame.class != Class::Background {
+                    self.load_window_bytes += charged_bytes;
+                }
+                charged_bytes
+            });
+            self.last_send_time = now;
+        }
+    }
+
+    /// Returns the next bytes to write to the socket, if any are due.
+    pub fn poll_packet(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.schedule_frames(now);
+        self.shaper.pop_packet(now)
+    }
+
+    /// Returns when to call [`poll_packet`](Self::poll_packet) again after it returned `None`.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.shaper.get_deadline(!self.scheduler.is_empty())
+    }
+
+    pub fn needs_heartbeat(&self, now: Instant) -> bool {
+        self.scheduler.is_empty() && self.last_send_time + TICK_INTERVAL / 2 <= now
+    }
+
+    /// Returns the bytes of load reports that one tick may send.
+    pub fn get_load_report_budget(&self) -> usize {
+        (self.parameters.bytes_per_second * TICK_INTERVAL.as_secs_f64() * LOAD_REPORT_SHARE)
+            as usize
+    }
+
+    /// Updates `load_level` at the end of a window. It moves only by a whole level or to zero, so a
+    /// steady load near a boundary causes no reports.
+    pub fn update_load_level(&mut self, now: Instant) {
+        let elapsed = now - self.load_window_start;
+        if elapsed < LOAD_WINDOW {
+            return;
+        }
+        let capacity_bytes = self.shaper.settings.bytes_per_second * elapsed.as_secs_f64();
+        let utilization = (self.load_window_bytes as f64 / capacity_bytes).min(1.0);
+        let level = utilization * f64::from(MAX_LOAD_LEVEL);
+        if level < 0.5 || (level - f64::from(self.load_level)).abs() >= 0.9 {
+            self.load_level = level.round() as u8;
+        }
+        (self.load_window_start, self.load_window_bytes) = (now, 0);
+    }
+
+    pub fn get_statistics(&self, now: Instant) -> LinkStatistics {
+        LinkStatistics {
+            queued_bytes: self.scheduler.get_queued_bytes() as u64,
+            time_since_contact: self.last_contact.map(|time| now - time),
+            ..self.statistics.clone()
+        }
+    }
+}

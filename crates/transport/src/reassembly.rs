@@ -1,0 +1,101 @@
+//! Joins the frames of a message at its destination.
+//!
+//! Frames of a routed message arrive out of order when its path changes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_types::NodeId;
+use tokio::time::Instant;
+
+use crate::frame::{Envelope, Frame, MAX_FRAME_PAYLOAD_BYTES, Part};
+use crate::{Class, MAX_MESSAGE_BYTES};
+
+/// An incomplete message is dropped when no frame of it has arrived for this long.
+const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_BUFFERED_FRAMES: usize = 4 * MAX_MESSAGE_BYTES / MAX_FRAME_PAYLOAD_BYTES;
+
+struct PartialMessage {
+    class: Class,
+    is_routed: bool,
+    envelope: Option<Envelope>,
+    last_index: Option<u32>,
+    payloads: BTreeMap<u32, Bytes>,
+    update_time: Instant,
+}
+
+pub(crate) enum Reassembly {
+    Complete(Envelope, Bytes),
+    Incomplete,
+    /// The frame was dropped because the buffer is full.
+    Overflow,
+}
+
+#[derive(Default)]
+pub(crate) struct Reassembler {
+    messages: BTreeMap<(NodeId, u32), PartialMessage>,
+    frame_count: usize,
+}
+
+impl Reassembler {
+    pub fn add_frame(&mut self, source: NodeId, frame: Frame, now: Instant) -> Reassembly {
+        let (message_id, index, envelope, is_last) = match frame.part {
+            Part::Whole(envelope) => return Reassembly::Complete(envelope, frame.payload),
+            Part::First { message_id, envelope } => (message_id, 0, Some(envelope), false),
+            Part::Next { message_id, index, is_last } => (message_id, index, None, is_last),
+        };
+        let key = (source, message_id);
+        if self.frame_count >= MAX_BUFFERED_FRAMES {
+            self.remove_message(key);
+            return Reassembly::Overflow;
+        }
+        let message = self.messages.entry(key).or_insert_with(|| PartialMessage {
+            class: frame.class,
+            is_routed: frame.route.is_some(),
+            envelope: None,
+            last_index: None,
+            payloads: BTreeMap::new(),
+            update_time: now,
+        });
+        message.update_time = now;
+        message.envelope = message.envelope.or(envelope);
+        message.last_index = message.last_index.or(is_last.then_some(index));
+        self.frame_count += usize::from(message.payloads.insert(index, frame.payload).is_none());
+
+        let has_every_frame = message.last_index == Some(message.payloads.len() as u32 - 1);
+        let Some(envelope) = message.envelope.filter(|_| has_every_frame) else {
+            return Reassembly::Incomplete;
+        };
+        let payloads: Vec<&[u8]> = message.payloads.values().map(Bytes::as_ref).collect();
+        let payload = Bytes::from(payloads.concat());
+        self.remove_message(key);
+        Reassembly::Complete(envelope, payload)
+    }
+
+    /// Drops the messages that `neighbour` was sending directly, and returns their classes.
+    pub fn drop_direct_messages(&mut self, neighbour: NodeId) -> Vec<Class> {
+        self.drop_messages(|source, message| source == neighbour && !message.is_routed)
+    }
+
+    pub fn drop_expired_messages(&mut self, now: Instant) -> Vec<Class> {
+        self.drop_messages(|_, message| message.update_time + REASSEMBLY_TIMEOUT <= now)
+    }
+
+    pub fn drop_flow(&mut self, flow: u64) {
+        self.drop_messages(|_, message| message.class == Class::Query { flow });
+    }
+
+    fn drop_messages(&mut self, matches: impl Fn(NodeId, &PartialMessage) -> bool) -> Vec<Class> {
+        let mut classes = Vec::new();
+        for (_, message) in self.messages.extract_if(.., |key, message| matches(key.0, message)) {
+            self.frame_count -= message.payloads.len();
+            classes.push(message.class);
+        }
+        classes
+    }
+
+    fn remove_message(&mut self, key: (NodeId, u32)) {
+        self.frame_count -= self.messages.remove(&key).map_or(0, |message| message.payloads.len());
+    }
+}

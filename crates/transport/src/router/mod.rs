@@ -1,0 +1,232 @@
+//! The state machine of one node's links. It performs no I/O and takes the time as a parameter.
+//!
+//! This file forwards frames; `sessions` keeps the link state current.
+
+mod sessions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_topology::Topology;
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::delivery::Delivery;
+use crate::failure_detector::FailureDetector;
+use crate::flooding::LinkStateDatabase;
+use crate::frame::{Envelope, Frame, MAX_FRAME_PAYLOAD_BYTES, Part, RouteHeader};
+use crate::link::Link;
+use crate::reassembly::{Reassembler, Reassembly};
+use crate::scheduler::{Entry, MAX_QUEUED_BYTES};
+use crate::{Class, MAX_MESSAGE_BYTES, MeshConfig, Message, ReplyAddress};
+
+/// The hops that a frame may take beyond the node count, for detours during failures.
+const SPARE_HOP_COUNT: usize = 32;
+
+pub(crate) struct OutgoingMessage {
+    pub destination: NodeId,
+    pub envelope: Envelope,
+    pub class: Class,
+    pub payload: Bytes,
+    pub completion: Option<oneshot::Sender<()>>,
+}
+
+pub(crate) struct Router {
+    node: NodeId,
+    /// One entry for each topology neighbour.
+    pub links: BTreeMap<NodeId, Link>,
+    pub database: LinkStateDatabase,
+    pub delivery: Delivery,
+    pub detector: FailureDetector,
+    reassembler: Reassembler,
+    emulates_latency: bool,
+    is_shaped: bool,
+    is_unreadable: bool,
+    next_message_id: u32,
+    /// The source and identifier of the last message of which a forwarded frame was dropped.
+    last_dropped_message: Option<(NodeId, u32)>,
+    last_flood_time: Instant,
+    /// When the rate-limited advertisements must be sent, if there are any.
+    pub flood_deadline: Option<Instant>,
+    tick_count: u64,
+}
+
+impl Router {
+    pub fn new(config: &MeshConfig, now: Instant) -> Self {
+        let mut router = Self {
+            node: config.node,
+            links: BTreeMap::new(),
+            database: LinkStateDatabase::new(config.node, config.topology.clone()),
+            delivery: Delivery::default(),
+            detector: FailureDetector::default(),
+            reassembler: Reassembler::default(),
+            emulates_latency: config.emulates_latency,
+            is_shaped: true,
+            is_unreadable: config.is_unreadable,
+            next_message_id: config.derive_first_identifier() as u32,
+            last_dropped_message: None,
+            last_flood_time: now,
+            flood_deadline: None,
+            tick_count: 0,
+        };
+        router.set_topology(config.topology.clone(), now);
+        router
+    }
+
+    pub fn get_topology(&self) -> &Arc<Topology> {
+        self.database.get_state().get_topology()
+    }
+
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        self.get_topology().get_name(node).to_owned()
+    }
+
+    /// Queues or delivers a message from this node, and returns its first hop.
+    pub fn send_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
+        let class = message.class;
+        self.enqueue_message(message, now).inspect_err(|_| self.delivery.report_loss(class))
+    }
+
+    fn enqueue_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
+        let OutgoingMessage { destination, envelope, class, payload, completion } = message;
+        if self.delivery.is_closed() {
+            return Err(Error::new(SqlState::UNAVAILABLE, "the node is shutting down"));
+        }
+        if payload.len() > MAX_MESSAGE_BYTES {
+            let length = payload.len();
+            let message =
+                format!("a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        if destination == self.node {
+            self.deliver_envelope(self.node, envelope, class, payload);
+            completion.map(|completion| completion.send(()));
+            return Ok(self.node);
+        }
+        let first_hop = self.choose_next_hop(destination, class, true)?;
+        let hop_limit = self.get_topology().get_node_count() + SPARE_HOP_COUNT;
+        let hop_limit = u16::try_from(hop_limit).unwrap_or(u16::MAX);
+        let route = RouteHeader { source: self.node, destination, hop_limit };
+        let part = if payload.len() <= MAX_FRAME_PAYLOAD_BYTES {
+            Part::Whole(envelope)
+        } else {
+            self.next_message_id = self.next_message_id.wrapping_add(1);
+            Part::First { message_id: self.next_message_id, envelope }
+        };
+        let frame =
+            Frame { route: (first_hop != destination).then_some(route), class, part, payload };
+        self.get_link(first_hop).enqueue_entry(Entry { frame, completion }, now);
+        Ok(first_hop)
+    }
+
+    /// A source uses its direct link to the destination even if a detour is faster, because the
+    /// planner chose that link.
+    fn choose_next_hop(
+        &self,
+        destination: NodeId,
+        class: Class,
+        is_source: bool,
+    ) -> Result<NodeId> {
+        let is_up = |neighbour: &NodeId| self.links.get(neighbour).is_some_and(Link::is_up);
+        let direct_hop = Some(destination).filter(is_up);
+        let next_hop = direct_hop.filter(|_| is_source).or_else(|| {
+            self.database.get_state().get_first_hop(destination).filter(is_up).or(direct_hop)
+        });
+        let Some(next_hop) = next_hop else {
+            let message = format!("no live path leads to node {}", self.get_node_name(destination));
+            return Err(Error::new(SqlState::UNAVAILABLE, message));
+        };
+        if self.links[&next_hop].scheduler.is_full(class) {
+            let name = self.get_node_name(next_hop);
+            let message =
+                format!("the link to node {name} has over {MAX_QUEUED_BYTES} queued bytes");
+            return Err(Error::new(SqlState::OVERLOADED, message));
+        }
+        Ok(next_hop)
+    }
+
+    fn get_link(&mut self, neighbour: NodeId) -> &mut Link {
+        self.links.get_mut(&neighbour).expect("the node is a neighbour")
+    }
+
+    /// Handles a frame from `neighbour`. After an error the caller must close the session.
+    pub fn handle_frame(&mut self, neighbour: NodeId, frame: Frame, now: Instant) -> Result<()> {
+        if let Some(route) = frame.route.filter(|route| route.destination != self.node) {
+            self.forward_frame(route, frame, now);
+            return Ok(());
+        }
+        let (source, class) = (frame.route.map_or(neighbour, |route| route.source), frame.class);
+        match self.reassembler.add_frame(source, frame, now) {
+            Reassembly::Complete(Envelope::LinkState, payload) => {
+                self.handle_advertisements(neighbour, &payload, now)?;
+            }
+            Reassembly::Complete(envelope, payload) => {
+                self.deliver_envelope(source, envelope, class, payload);
+            }
+            Reassembly::Incomplete => {}
+            Reassembly::Overflow => self.delivery.report_loss(class),
+        }
+        Ok(())
+    }
+
+    fn forward_frame(&mut self, route: RouteHeader, mut frame: Frame, now: Instant) {
+        let next_hop = self.choose_next_hop(route.destination, frame.class, false).ok();
+        let Some((next_hop, hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1)) else {
+            return self.report_dropped_frame(route.source, &frame);
+        };
+        frame.route = Some(RouteHeader { hop_limit, ..route });
+        let link = self.get_link(next_hop);
+        link.record_forwarded_frame();
+        link.enqueue_entry(Entry { frame, completion: None }, now);
+    }
+
+    /// Reports a run of frames of one message once.
+    fn report_dropped_frame(&mut self, source: NodeId, frame: &Frame) {
+        if let Part::First { message_id, .. } | Part::Next { message_id, .. } = frame.part
+            && self.last_dropped_message.replace((source, message_id)) == Some((source, message_id))
+        {
+            return;
+        }
+        self.delivery.report_loss(frame.class);
+    }
+
+    fn deliver_envelope(
+        &mut self,
+        source: NodeId,
+        envelope: Envelope,
+        class: Class,
+        payload: Bytes,
+    ) {
+        let (service, reply_address) = match envelope {
+            Envelope::Message(service) => (service, None),
+            Envelope::Request { service, call_id } => {
+                (service, Some(ReplyAddress { caller: source, call_id, class }))
+            }
+            Envelope::Reply { call_id } => {
+                return self.delivery.deliver_reply(source, call_id, payload);
+            }
+            Envelope::LinkState => return,
+        };
+        self.delivery.deliver_message(service, class, Message { source, payload, reply_address });
+    }
+
+    pub fn cancel_flow(&mut self, flow: u64) {
+        self.links.values_mut().for_each(|link| link.scheduler.cancel_flow(flow));
+        self.reassembler.drop_flow(flow);
+    }
+
+    pub fn set_shaping(&mut self, is_shaped: bool) {
+        self.is_shaped = is_shaped;
+        for link in self.links.values_mut() {
+            link.configure_shaper(is_shaped, self.emulates_latency);
+        }
+    }
+
+    /// Ends every subscription and call, and drops the queued frames.
+    pub fn close(&mut self) {
+        self.delivery.close();
+        self.links.clear();
+    }
+}

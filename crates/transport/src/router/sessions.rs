@@ -1,0 +1,228 @@
+//! Sessions, heartbeats and the flooding of link state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_topology::Topology;
+use cutwise_types::{NodeId, NodeSet, Result};
+use tokio::time::Instant;
+
+use super::{OutgoingMessage, Router};
+use crate::flooding::{Advertisement, Urgency};
+use crate::frame::Envelope;
+use crate::link::Link;
+use crate::link_state::{NodeStatus, list_neighbours};
+use crate::{Class, MeshEvent};
+
+/// The least time between two floods of [`Urgency::RateLimited`] advertisements.
+const FLOOD_INTERVAL: Duration = Duration::from_millis(100);
+/// The encoded size of a typical advertisement with loads.
+const LOAD_REPORT_BYTES: usize = 16;
+const TICKS_PER_EXPIRY: u64 = 20;
+
+impl Router {
+    /// Starts a session, and returns false if `neighbour` is no longer a neighbour.
+    /// `observed_sequence` numbers the last advertisement of this node that the neighbour has.
+    pub fn open_session(
+        &mut self,
+        neighbour: NodeId,
+        observed_sequence: u64,
+        now: Instant,
+    ) -> bool {
+        self.close_session(neighbour, "the neighbour reconnected", now);
+        let Some(link) = self.links.get_mut(&neighbour) else { return false };
+        link.open_session(now);
+        let urgency = self.database.advertise_status(self.get_own_status(), observed_sequence);
+        self.mark_unsent(self.node, None);
+        // This node's advertisement goes ahead of the database, so that the link is usable sooner.
+        self.send_advertisements(neighbour, usize::MAX, now);
+        let known_nodes = self.database.get_state().get_known_nodes().clone();
+        self.get_link(neighbour).unsent_advertisements = known_nodes;
+        self.send_advertisements(neighbour, usize::MAX, now);
+        self.finish_update(urgency, now);
+        tracing::debug!(neighbour = self.get_node_name(neighbour), "link is up");
+        self.delivery.emit_event(MeshEvent::LinkUp { neighbour });
+        true
+    }
+
+    /// Ends the session with `neighbour`, if there is one.
+    pub fn close_session(&mut self, neighbour: NodeId, cause: &str, now: Instant) {
+        let Some(link) = self.links.get_mut(&neighbour).filter(|link| link.is_up()) else { return };
+        let lost_flows = link.close_session(now);
+        link.unsent_advertisements = NodeSet::new();
+        tracing::info!(neighbour = self.get_node_name(neighbour), cause, "link is down");
+        self.advertise_own_status(now);
+        self.delivery.calls.retain(|_, call| call.first_hop != neighbour);
+        self.delivery.emit_event(MeshEvent::LinkDown { neighbour });
+        let sent_classes = lost_flows.into_iter().map(|flow| Class::Query { flow });
+        for class in sent_classes.chain(self.reassembler.drop_direct_messages(neighbour)) {
+            self.delivery.report_loss(class);
+        }
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>, now: Instant) {
+        let neighbours: NodeSet =
+            list_neighbours(&topology, self.node).map(|(node, _)| node).collect();
+        for neighbour in self.list_live_neighbours().difference(&neighbours).iter() {
+            self.close_session(neighbour, "the link was removed from the topology", now);
+        }
+        self.links.retain(|&neighbour, _| neighbours.contains(neighbour));
+        for (neighbour, parameters) in list_neighbours(&topology, self.node) {
+            let link = self.links.entry(neighbour);
+            link.or_insert_with(|| Link::new(neighbour, parameters, now)).parameters = parameters;
+        }
+        self.set_shaping(self.is_shaped);
+        self.database.set_topology(topology);
+        self.advertise_own_status(now);
+        self.finish_update(Urgency::Immediate, now);
+    }
+
+    pub fn set_unreadable(&mut self, is_unreadable: bool, now: Instant) {
+        self.is_unreadable = is_unreadable;
+        self.advertise_own_status(now);
+    }
+
+    /// Detects silent neighbours, and sends heartbeats and load reports.
+    pub fn handle_tick(&mut self, now: Instant) {
+        for neighbour in self.list_live_neighbours().iter() {
+            let link = self.get_link(neighbour);
+            link.update_load_level(now);
+            let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
+            if tick_count >= self.detector.get_silent_tick_limit(hop_time) {
+                self.close_session(neighbour, "the neighbour is silent", now);
+            }
+        }
+        self.detector.decay_lateness();
+        self.advertise_own_status(now);
+        for neighbour in self.list_live_neighbours().iter() {
+            let max_count = self.links[&neighbour].get_load_report_budget() / LOAD_REPORT_BYTES;
+            self.send_advertisements(neighbour, max_count.max(1), now);
+            if self.links[&neighbour].needs_heartbeat(now) {
+                self.send_link_state(neighbour, Bytes::new(), now);
+            }
+        }
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(TICKS_PER_EXPIRY) {
+            self.links.values_mut().for_each(|link| link.scheduler.expire_flows(now));
+            for class in self.reassembler.drop_expired_messages(now) {
+                self.delivery.report_loss(class);
+            }
+        }
+    }
+
+    pub(super) fn handle_advertisements(
+        &mut self,
+        neighbour: NodeId,
+        payload: &[u8],
+        now: Instant,
+    ) -> Result<()> {
+        if payload.is_empty() {
+            return Ok(());
+        }
+        let mut max_urgency = None;
+        for advertisement in decode_message::<Vec<Advertisement>>(payload)? {
+            let urgency = self.database.merge_advertisement(&advertisement);
+            if urgency.is_some() {
+                let is_relayed = advertisement.node != self.node;
+                self.mark_unsent(advertisement.node, is_relayed.then_some(neighbour));
+            } else if advertisement == self.database.get_advertisement(advertisement.node) {
+                self.get_link(neighbour).unsent_advertisements.remove(advertisement.node);
+            }
+            max_urgency = max_urgency.max(urgency);
+        }
+        if let Some(urgency) = max_urgency {
+            self.finish_update(urgency, now);
+        }
+        Ok(())
+    }
+
+    fn list_live_neighbours(&self) -> NodeSet {
+        self.links.iter().filter(|(_, link)| link.is_up()).map(|(&node, _)| node).collect()
+    }
+
+    fn get_own_status(&self) -> NodeStatus {
+        let down_links = self.links.iter().filter(|(_, link)| !link.is_up());
+        let busy_links = self.links.iter().filter(|(_, link)| link.load_level > 0);
+        NodeStatus {
+            is_unreadable: self.is_unreadable,
+            down_neighbours: down_links.map(|(&neighbour, _)| neighbour).collect(),
+            load_levels: busy_links
+                .map(|(&neighbour, link)| (neighbour, link.load_level))
+                .collect(),
+        }
+    }
+
+    fn advertise_own_status(&mut self, now: Instant) {
+        let (status, stored) = (self.get_own_status(), self.database.get_advertisement(self.node));
+        if stored.sequence == 0 || stored.status != status {
+            let urgency = self.database.advertise_status(status, 0);
+            self.mark_unsent(self.node, None);
+            self.finish_update(urgency, now);
+        }
+    }
+
+    /// Records that every neighbour except `sender` lacks the new advertisement of `node`.
+    fn mark_unsent(&mut self, node: NodeId, sender: Option<NodeId>) {
+        for (&neighbour, link) in self.links.iter_mut().filter(|(_, link)| link.is_up()) {
+            match sender == Some(neighbour) {
+                true => link.unsent_advertisements.remove(node),
+                false => link.unsent_advertisements.insert(node),
+            };
+        }
+    }
+
+    /// Publishes a changed database and schedules its flood.
+    fn finish_update(&mut self, urgency: Urgency, now: Instant) {
+        self.database.publish_state();
+        match urgency {
+            Urgency::NextTick => {}
+            Urgency::RateLimited => {
+                self.flood_deadline = Some(now.max(self.last_flood_time + FLOOD_INTERVAL))
+            }
+            Urgency::Immediate => {
+                let (state, links) = (self.database.get_state(), &self.links);
+                self.delivery.calls.retain(|_, call| {
+                    links.get(&call.destination).is_some_and(Link::is_up)
+                        || state.get_reachable_nodes().contains(call.destination)
+                });
+                // Queued now, it precedes on every link the control messages that react to it.
+                self.flood_advertisements(now);
+            }
+        }
+    }
+
+    /// Sends every unsent advertisement.
+    pub fn flood_advertisements(&mut self, now: Instant) {
+        (self.last_flood_time, self.flood_deadline) = (now, None);
+        for neighbour in self.list_live_neighbours().iter() {
+            self.send_advertisements(neighbour, usize::MAX, now);
+        }
+    }
+
+    fn send_advertisements(&mut self, neighbour: NodeId, max_count: usize, now: Instant) {
+        let tick_count = self.tick_count as usize;
+        let unsent = &mut self.get_link(neighbour).unsent_advertisements;
+        if unsent.is_empty() {
+            return;
+        }
+        // The first node rotates, so that a tight budget starves none.
+        let first_index = tick_count.wrapping_mul(max_count) % unsent.len();
+        let count = max_count.min(unsent.len());
+        let nodes: NodeSet = unsent.iter().cycle().skip(first_index).take(count).collect();
+        *unsent = unsent.difference(&nodes);
+        let advertisements: Vec<Advertisement> =
+            nodes.iter().map(|node| self.database.get_advertisement(node)).collect();
+        self.send_link_state(neighbour, encode_message(&advertisements), now);
+    }
+
+    fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
+        let (envelope, class) = (Envelope::LinkState, Class::Control);
+        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        if let Err(error) = self.send_message(message, now) {
+            // Only a new session repairs a lost advertisement.
+            self.close_session(destination, &error.message, now);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The order in which one link sends its queued frames.
+//!
+//! Control frames go first, then writes, then the query flow that has sent the fewest bytes, so
+//! short queries overtake long ones without knowing their size. Background frames use idle
+//! capacity, and a tenth of a busy link.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::Class;
+use crate::frame::Frame;
+
+/// A class accepts no message while it has this many bytes queued on the link.
+pub const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The memory charged for a queue entry besides its payload, which bounds the count of entries.
+const ENTRY_BYTES: usize = 128;
+/// The bytes of other classes that earn waiting background traffic one byte.
+const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
+/// A flow that sent within this time before a link failure may have lost frames. It exceeds the
+/// longest detection time of a one-way partition, which is two maximal silence timeouts.
+const LOSS_WINDOW: Duration = Duration::from_secs(30);
+/// How long the byte count of an idle flow is kept.
+const FLOW_RETENTION: Duration = Duration::from_secs(150);
+
+pub(crate) struct Entry {
+    pub frame: Frame,
+    /// Signalled when the last frame leaves the queue, and dropped if it never does.
+    pub completion: Option<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<Entry>,
+    payload_bytes: usize,
+}
+
+impl Queue {
+    fn push_entry(&mut self, entry: Entry) {
+        self.payload_bytes += entry.frame.payload.len();
+        self.entries.push_back(entry);
+    }
+
+    fn pop_frame(&mut self) -> Option<Frame> {
+        let frame = match self.entries.front_mut()?.frame.split_front() {
+            Some(frame) => frame,
+            None => {
+                let entry = self.entries.pop_front()?;
+                if let Some(completion) = entry.completion {
+                    let _ = completion.send(());
+                }
+                entry.frame
+            }
+        };
+        self.payload_bytes -= frame.payload.len();
+        Some(frame)
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.payload_bytes + self.entries.len() * ENTRY_BYTES
+    }
+}
+
+struct Flow {
+    queue: Queue,
+    /// Includes headers.
+    sent_bytes: u64,
+    last_send_time: Instant,
+    /// Whether frames may still wait in the neighbour's queues after they crossed this link.
+    is_routed: bool,
+    is_cancelled: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    control: Queue,
+    write: Queue,
+    background: Queue,
+    flows: BTreeMap<u64, Flow>,
+    /// Invariant: holds `(sent_bytes, flow)` for exactly the flows that have queued frames.
+    ready_flows: BTreeSet<(u64, u64)>,
+    query_memory_bytes: usize,
+    /// Background frames go ahead of writes and queries while this is positive.
+    background_credit: i64,
+}
+
+impl Scheduler {
+    pub fn is_empty(&self) -> bool {
+        self.get_queued_bytes() == 0
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        let queues = [&self.control, &self.write, &self.background];
+        self.query_memory_bytes + queues.map(Queue::get_memory_bytes).iter().sum::<usize>()
+    }
+
+    pub fn is_full(&self, class: Class) -> bool {
+        let queued_bytes = match class {
+            Class::Control => self.control.get_memory_bytes(),
+            Class::Write => self.write.get_memory_bytes(),
+            Class::Query { .. } => self.query_memory_bytes,
+            Class::Background => self.background.get_memory_bytes(),
+        };
+        queued_bytes >= MAX_QUEUED_BYTES
+    }
+
+    pub fn push_entry(&mut self, entry: Entry, now: Instant) {
+        match entry.frame.class {
+            Class::Control => self.control.push_entry(entry),
+            Class::Write => self.write.push_entry(entry),
+            Class::Background => self.background.push_entry(entry),
+            Class::Query { flow } => {
+                let state = self.flows.entry(flow).or_insert_with(|| Flow {
+                    queue: Queue::default(),
+                    sent_bytes: 0,
+                    last_send_time: now,
+                    is_routed: false,
+                    is_cancelled: false,
+                });
+                state.is_routed |= entry.frame.route.is_some();
+                state.is_cancelled = false;
+                self.query_memory_bytes += entry.frame.payload.len() + ENTRY_BYTES;
+                state.queue.push_entry(entry);
+                self.ready_flows.insert((state.sent_bytes, flow));
+            }
+        }
+    }
+
+    /// Passes the next frame, if any, to `transmit`, which returns the bytes that it charged.
+    pub fn send_next_frame(&mut self, now: Instant, mut transmit: impl FnMut(&Frame) -> usize) {
+        if let Some(frame) = self.control.pop_frame() {
+            transmit(&frame);
+            return;
+        }
+        let has_foreground = !self.write.entries.is_empty() || !self.ready_flows.is_empty();
+        if (self.background_credit > 0 || !has_foreground)
+            && let Some(frame) = self.background.pop_frame()
+        {
+            let debt = transmit(&frame) as i64 * BYTES_PER_BACKGROUND_BYTE;
+            self.background_credit = self.background_credit.max(0) - debt;
+            return;
+        }
+        let charged_bytes = match self.write.pop_frame() {
+            Some(frame) => transmit(&frame),
+            None => self.send_query_frame(now, transmit).unwrap_or(0),
+        };
+        if !self.background.entries.is_empty() {
+            self.background_credit += charged_bytes as i64;
+        }
+    }
+
+    fn send_query_frame(
+        &mut self,
+        now: Instant,
+        mut transmit: impl FnMut(&Frame) -> usize,
+    ) -> Option<usize> {
+        let (_, flow) = self.ready_flows.pop_first()?;
+        let state = self.flows.get_mut(&flow)?;
+        let previous_bytes = state.queue.get_memory_bytes();
+        let charged_bytes = transmit(&state.queue.pop_frame()?);
+        self.query_memory_bytes -= previous_bytes - state.queue.get_memory_bytes();
+        state.sent_bytes += charged_bytes as u64;
+        state.last_send_time = now;
+        if state.queue.entries.is_empty() {
+            // The record outlives the flow, so it must not keep a buffer.
+            state.queue = Queue::default();
+        } else {
+            self.ready_flows.insert((state.sent_bytes, flow));
+        }
+        Some(charged_bytes)
+    }
+
+    pub fn cancel_flow(&mut self, flow: u64) {
+        if let Some(state) = self.flows.get_mut(&flow) {
+            self.query_memory_bytes -= std::mem::take(&mut state.queue).get_memory_bytes();
+            self.ready_flows.remove(&(state.sent_bytes, flow));
+            state.is_cancelled = true;
+        }
+    }
+
+    /// Drops every queued frame and returns the flows that may have lost frames with the session.
+    pub fn clear_queues(&mut self, last_contact: Instant) -> Vec<u64> {
+        let may_have_lost = |state: &Flow| {
+            let is_recent = state.last_send_time + LOSS_WINDOW >= last_contact;
+            !state.is_cancelled && (is_recent || state.is_routed || !state.queue.entries.is_empty())
+        };
+        let lost_flows = self.flows.iter().filter(|(_, state)| may_have_lost(state));
+        let lost_flows: Vec<u64> = lost_flows.map(|(&flow, _)| flow).collect();
+        lost_flows.iter().for_each(|&flow| self.cancel_flow(flow));
+        *self = Self { flows: std::mem::take(&mut self.flows), ..Self::default() };
+        lost_flows
+    }
+
+    /// Returns the bytes that `flow` has sent, with headers, and queued.
+    pub fn get_flow_bytes(&self, flow: u64) -> Option<u64> {
+        self.flows.get(&flow).map(|state| state.sent_bytes + state.queue.payload_bytes as u64)
+    }
+
+    pub fn expire_flows(&mut self, now: Instant) {
+        self.flows.retain(|_, state| {
+            !state.queue.entries.is_empty() || state.last_send_time + FLOW_RETENTION > now
+        });
+    }
+}
