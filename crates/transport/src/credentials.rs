@@ -16,7 +16,7 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use rustls::client::Resumption;
-use rustls::crypto::ring::default_provider;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion, version::TLS13};
@@ -31,6 +31,12 @@ fn describe_file_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
         let message = format!("credentials at {}: {error}", path.display());
         Error::new(SqlState::CONFIGURATION_ERROR, message)
     }
+}
+
+/// Returns the TLS algorithms of every connection.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 /// Returns the DNS name that identifies a node on links. It is a hash because node names are case
@@ -171,7 +177,7 @@ impl NodeCredentials {
     }
 
     pub(crate) fn build_link_server_config(&self) -> Result<Arc<ServerConfig>> {
-        let (authority, provider) = (self.authority.clone(), default_provider().into());
+        let (authority, provider) = (self.authority.clone(), create_crypto_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(authority, provider).build();
         self.build_server_config(&[&TLS13], verifier.map_err(describe_file_error(&self.directory))?)
     }
@@ -182,7 +188,7 @@ impl NodeCredentials {
         verifier: Arc<dyn ClientCertVerifier>,
     ) -> Result<Arc<ServerConfig>> {
         let (chain, key) = (vec![self.certificate.clone()], self.key.clone_key());
-        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+        let mut config = ServerConfig::builder_with_provider(create_crypto_provider())
             .with_protocol_versions(versions)
             .and_then(|builder| {
                 builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
@@ -196,7 +202,7 @@ impl NodeCredentials {
 
     pub(crate) fn build_link_client_config(&self) -> Result<Arc<ClientConfig>> {
         let (chain, key) = (vec![self.certificate.clone()], self.key.clone_key());
-        let mut config = ClientConfig::builder_with_provider(default_provider().into())
+        let mut config = ClientConfig::builder_with_provider(create_crypto_provider())
             .with_protocol_versions(&[&TLS13])
             .map(|builder| builder.with_root_certificates(self.authority.clone()))
             .and_then(|builder| builder.with_client_auth_cert(chain, key))

@@ -67,7 +67,8 @@ mod system {
         pub fn new() -> io::Result<Self> {
             let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
             let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-            let descriptor = AsyncFd::with_interest(descriptor, Interest::READABLE)?;
+            // SAFETY: the `AsyncFd` owns the `OwnedFd`, which is never replaced or closed early.
+            let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
             Ok(Self { descriptor, deadline: None })
         }
 
