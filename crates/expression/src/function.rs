@@ -153,7 +153,6 @@ pub enum TextFunction {
     Right,
     Overlay,
     Strpos,
-    Position,
     StartsWith,
     Replace,
     Translate,

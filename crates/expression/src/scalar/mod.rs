@@ -1,7 +1,19 @@
 //! The result of every function for one row.
 
 mod arithmetic;
+mod array;
 mod cast;
+mod datetime;
+mod datetime_template;
+mod extract;
+mod finalize;
+mod like;
+mod math;
+mod number_template;
+mod numeric_math;
+mod pattern;
+mod regex;
+mod text;
 
 use cutwise_types::{DataType, Error, Result, Value};
 
@@ -13,11 +25,12 @@ pub struct Call<'a> {
     pub function: Function,
     pub arguments: &'a [Expr],
     pub result_type: &'a DataType,
+    patterns: pattern::PatternCache,
 }
 
 impl<'a> Call<'a> {
     pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
-        Self { function, arguments, result_type }
+        Self { function, arguments, result_type, patterns: pattern::PatternCache::default() }
     }
 
     pub fn get_argument_type(&self, index: usize) -> &DataType {
@@ -58,7 +71,12 @@ impl<'a> Call<'a> {
             (Negate, [value]) => arithmetic::negate_value(self, value),
             (Greatest, _) => Ok(select_extreme(Greater, values)),
             (Least, _) => Ok(select_extreme(Less, values)),
-            //GROUPS
+            (Math(function), _) => math::apply_math(function, self, values),
+            (Text(function), _) => text::apply_text(function, self, values),
+            (Pattern(function), _) => pattern::apply_pattern(function, self, values),
+            (Datetime(function), _) => datetime::apply_datetime(function, self, values),
+            (Array(function), _) => array::apply_array(function, self, values),
+            (Finalize(finalizer), _) => finalize::apply_finalizer(finalizer, self, values),
             _ => Err(self.create_mismatch_error(values)),
         }
     }

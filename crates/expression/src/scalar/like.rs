@@ -1,0 +1,72 @@
+//! `LIKE` patterns.
+
+use cutwise_types::{Error, Result, SqlState};
+
+/// A pattern split at each `%` into segments, and each segment at each `_` into literals.
+pub struct LikePattern {
+    segments: Vec<Vec<String>>,
+}
+
+impl LikePattern {
+    pub fn parse(pattern: &str, escape: Option<char>, ignores_case: bool) -> Result<Self> {
+        let (mut segments, mut literals, mut literal) = (Vec::new(), Vec::new(), String::new());
+        let mut characters = pattern.chars();
+        while let Some(character) = characters.next() {
+            if Some(character) == escape {
+                let message = "LIKE pattern must not end with escape character";
+                literal.push(
+                    characters
+                        .next()
+                        .ok_or_else(|| Error::new(SqlState::INVALID_ESCAPE_SEQUENCE, message))?,
+                );
+            } else if character == '_' || character == '%' {
+                literals.push(std::mem::take(&mut literal));
+                if character == '%' {
+                    segments.push(std::mem::take(&mut literals));
+                }
+            } else {
+                literal.push(character);
+            }
+        }
+        literals.push(literal);
+        segments.push(literals);
+        if ignores_case {
+            segments.iter_mut().flatten().for_each(|literal| literal.make_ascii_lowercase());
+        }
+        Ok(Self { segments })
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        let Some(remainder) = strip_segment(text, &self.segments[0]) else { return false };
+        let Some((last, middle)) = self.segments[1..].split_last() else {
+            return remainder.is_empty();
+        };
+        // A segment has a fixed length, so its earliest match leaves the most for the others.
+        let remainder =
+            middle.iter().try_fold(remainder, |text, segment| skip_past_segment(text, segment));
+        remainder.and_then(|text| strip_final_segment(text, last)).is_some()
+    }
+}
+
+fn strip_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str> {
+    let text = text.strip_prefix(&literals[0])?;
+    literals[1..]
+        .iter()
+        .try_fold(text, |text, literal| text.strip_prefix(|_| true)?.strip_prefix(literal))
+}
+
+fn strip_final_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str> {
+    let strip_literal =
+        |text: &'a str, literal: &String| text.strip_suffix(literal)?.strip_suffix(|_| true);
+    literals[1..].iter().try_rfold(text, strip_literal)?.strip_suffix(&literals[0])
+}
+
+fn skip_past_segment<'a>(mut text: &'a str, literals: &[String]) -> Option<&'a str> {
+    loop {
+        text = &text[text.find(&literals[0])?..];
+        match strip_segment(text, literals) {
+            None => text = text.strip_prefix(|_| true)?,
+            remainder => return remainder,
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The functions that match text against a pattern.
+
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+
+use cutwise_types::{Error, Result, SqlState, Value};
+use foldhash::HashMap;
+use regex_automata::util::captures::Captures;
+
+use super::Call;
+use super::like::LikePattern;
+use super::regex::Regex;
+use super::text::check_text_length;
+use crate::PatternFunction::{self, *};
+
+const MAX_CACHED_PATTERNS: usize = 32;
+
+/// The compiled patterns of one call, by the pattern and its escape or flags.
+#[derive(Default)]
+pub struct PatternCache(RefCell<HashMap<(Value, Option<Value>), Matcher>>);
+
+enum Matcher {
+    Like(LikePattern),
+    Regex(Regex),
+}
+
+pub fn apply_pattern(
+    function: PatternFunction,
+    call: &Call<'_>,
+    values: &[Value],
+) -> Result<Value> {
+    let [Value::Text(text), Value::Text(pattern), others @ ..] = values else {
+        return Err(call.create_mismatch_error(values));
+    };
+    let option_value = others.get(usize::from(function == RegexReplace));
+    let option = option_value.and_then(Value::as_text);
+    let mut matchers = call.patterns.0.borrow_mut();
+    if matchers.len() > MAX_CACHED_PATTERNS {
+        matchers.clear();
+    }
+    let matcher = match matchers.entry((values[1].clone(), option_value.cloned())) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => entry.insert(compile_matcher(function, pattern, option)?),
+    };
+    let regex = match matcher {
+        Matcher::Like(pattern) if function == Like => {
+            return Ok(Value::Boolean(pattern.is_match(text)));
+        }
+        Matcher::Like(pattern) => {
+            return Ok(Value::Boolean(pattern.is_match(&text.to_ascii_lowercase())));
+        }
+        Matcher::Regex(regex) => &*regex,
+    };
+    let find_groups = || {
+        Ok::<_, Error>(
+            regex.find_matches(text, 1)?.first().map(|captures| get_groups(text, captures)),
+        )
+    };
+    Ok(match function {
+        RegexSubstring => find_groups()?.map_or(Value::Null, |mut groups| groups.swap_remove(0)),
+        RegexMatch => find_groups()?.map_or(Value::Null, |groups| Value::Array(groups.into())),
+        RegexCount => Value::Integer(regex.find_matches(text, usize::MAX)?.len() as i64),
+        RegexSplit => split_at_matches(text, &regex.find_matches(text, usize::MAX)?),
+        RegexReplace => {
+            let max_count =
+                if option.is_some_and(|flags| flags.contains('g')) { usize::MAX } else { 1 };
+            let replacement = others.first().and_then(Value::as_text).unwrap_or_default();
+            replace_matches(text, &regex.find_matches(text, max_count)?, replacement)?.into()
+        }
+        _ => Value::Boolean(regex.is_match(text)),
+    })
+}
+
+fn compile_matcher(
+    function: PatternFunction,
+    pattern: &str,
+    option: Option<&str>,
+) -> Result<Matcher> {
+    match function {
+        Like | LikeIgnoringCase => {
+            LikePattern::parse(pattern, parse_escape(option)?, function != Like).map(Matcher::Like)
+        }
+        SimilarTo => Regex::compile_similar(pattern, parse_escape(option)?).map(Matcher::Regex),
+        _ => {
+            let mut ignores_case = function == RegexLikeIgnoringCase;
+            for flag in option.unwrap_or_default().chars() {
+                match flag {
+                    'i' | 'c' => ignores_case = flag == 'i',
+                    'g' if function == RegexReplace => {}
+                    _ => {
+                        return Err(Error::unsupported(format_args!(
+                            "the regular expression flag \"{flag}\" in this function"
+                        )));
+                    }
+                }
+            }
+            Regex::compile(pattern, ignores_case).map(Matcher::Regex)
+        }
+    }
+}
+
+fn parse_escape(option: Option<&str>) -> Result<Option<char>> {
+    let escape = option.unwrap_or("\\");
+    if escape.chars().count() > 1 {
+        return Err(Error::new(
+            SqlState::INVALID_ESCAPE_SEQUENCE,
+            format!("invalid escape string \"{escape}\""),
+        ));
+    }
+    Ok(escape.chars().next())
+}
+
+/// The parenthesized groups, or the whole match if there are none.
+fn get_groups(text: &str, captures: &Captures) -> Vec<Value> {
+    let spans = captures.iter().skip(usize::from(captures.group_len() > 1));
+    spans.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
+}
+
+/// Ignores an empty match at either end of `text` or directly after another match.
+fn split_at_matches(text: &str, matches: &[Captures]) -> Value {
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for found in matches.iter().filter_map(Captures::get_match) {
+        if found.start() < text.len() && found.end() > start {
+            parts.push(text[start..found.start()].into());
+            start = found.end();
+        }
+    }
+    parts.push(text[start..].into());
+    Value::Array(parts.into())
+}
+
+fn replace_matches(text: &str, matches: &[Captures], replacement: &str) -> Result<String> {
+    let (mut output, mut start) = (String::new(), 0);
+    for (captures, found) in
+        matches.iter().filter_map(|captures| Some((captures, captures.get_match()?)))
+    {
+        output.push_str(&text[start..found.start()]);
+        start = found.end();
+        let get_group = |index| captures.get_group(index).map(|span| &text[span]);
+        let mut characters = replacement.chars().peekable();
+        while let Some(character) = characters.next() {
+            match characters
+                .next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\'))
+            {
+                Some('&') => output.extend(get_group(0)),
+                Some(digit @ '1'..='9') => output.extend(get_group(digit as usize - '0' as usize)),
+                _ => output.push(character),
+            }
+        }
+        check_text_length(output.len())?;
+    }
+    Ok(output + &text[start..])
+}

@@ -1,0 +1,239 @@
+//! PostgreSQL's regular expressions, translated for a linear-time engine.
+//!
+//! The engines agree on whether a text matches. They may disagree on the extent of a match:
+//! PostgreSQL selects the longest, and `regex-automata` the first alternative. A search that would
+//! expose that difference is an error.
+
+use std::borrow::Cow;
+use std::cell::OnceCell;
+use std::str::Chars;
+
+use cutwise_types::{Error, Result, SqlState};
+use regex_automata::meta;
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, MatchKind};
+
+pub struct Regex {
+    source: String,
+    first_matcher: meta::Regex,
+    longest_matcher: OnceCell<Result<meta::Regex>>,
+    ignores_case: bool,
+    has_lazy_quantifier: bool,
+}
+
+impl Regex {
+    pub fn compile(pattern: &str, ignores_case: bool) -> Result<Self> {
+        let (pattern, ignores_case) =
+            pattern.strip_prefix("(?i)").map_or((pattern, ignores_case), |pattern| (pattern, true));
+        let mut translator = Translator {
+            input: pattern.chars(),
+            output: "(?s)".into(),
+            ignores_case,
+            has_lazy_quantifier: false,
+        };
+        translator.translate_pattern()?;
+        let Translator { output: source, has_lazy_quantifier, .. } = translator;
+        let first_matcher = build_matcher(&source, MatchKind::LeftmostFirst)?;
+        Ok(Self {
+            source,
+            first_matcher,
+            longest_matcher: OnceCell::new(),
+            ignores_case,
+            has_lazy_quantifier,
+        })
+    }
+
+    /// Compiles a `SIMILAR TO` pattern.
+    pub fn compile_similar(pattern: &str, escape: Option<char>) -> Result<Self> {
+        let mut regex = String::new();
+        let mut bracket_depth = 0;
+        let mut characters = pattern.chars();
+        while let Some(character) = characters.next() {
+            match character {
+                _ if Some(character) == escape => {
+                    regex.extend(
+                        characters
+                            .next()
+                            .filter(|&escaped| escaped != '"')
+                            .into_iter()
+                            .flat_map(|escaped| ['\\', escaped]),
+                    );
+                }
+                '\\' => regex.push_str(r"\\"),
+                _ if character == '[' || bracket_depth > 0 => {
+                    bracket_depth += i32::from(character == '[') - i32::from(character == ']');
+                    regex.push(character);
+                }
+                '%' => regex.push_str(".*"),
+                '_' => regex.push('.'),
+                '.' | '^' | '$' => regex.extend(['\\', character]),
+                _ => regex.push(character),
+            }
+        }
+        Self::compile(&format!("^(?:{regex})$"), false)
+    }
+
+    pub fn is_match(&self, text: &str) -> bool {
+        self.first_matcher.is_match(&*self.fold_case(text))
+    }
+
+    /// Returns up to `max_count` matches that do not overlap.
+    pub fn find_matches(&self, text: &str, max_count: usize) -> Result<Vec<Captures>> {
+        if self.has_lazy_quantifier {
+            return Err(Error::unsupported("extracting the match of a non-greedy quantifier"));
+        }
+        let longest_matcher =
+            self.longest_matcher.get_or_init(|| build_matcher(&self.source, MatchKind::All));
+        let longest_matcher = longest_matcher.as_ref().map_err(Error::clone)?;
+        let text = self.fold_case(text);
+        let (mut matches, mut start) = (Vec::new(), 0);
+        while start <= text.len() && matches.len() < max_count {
+            let mut captures = self.first_matcher.create_captures();
+            self.first_matcher.search_captures(&Input::new(&*text).range(start..), &mut captures);
+            let Some(found) = captures.get_match() else { break };
+            let anchored_input = Input::new(&*text).range(found.start()..).anchored(Anchored::Yes);
+            if longest_matcher
+                .search_half(&anchored_input)
+                .is_some_and(|longest| longest.offset() > found.end())
+            {
+                return Err(Error::unsupported(
+                    "a regular expression that lists a shorter alternative before a longer one",
+                ));
+            }
+            start = found.end();
+            if found.is_empty() {
+                start += text[start..].chars().next().map_or(1, char::len_utf8);
+            }
+            matches.push(captures);
+        }
+        Ok(matches)
+    }
+
+    /// Folds only ASCII letters, as the C collation does, which preserves byte offsets.
+    fn fold_case<'a>(&self, text: &'a str) -> Cow<'a, str> {
+        if self.ignores_case { text.to_ascii_lowercase().into() } else { text.into() }
+    }
+}
+
+fn build_matcher(source: &str, match_kind: MatchKind) -> Result<meta::Regex> {
+    let matcher =
+        meta::Regex::builder().configure(meta::Config::new().match_kind(match_kind)).build(source);
+    matcher.map_err(|error| {
+        let details = error.syntax_error().map_or(error.to_string(), ToString::to_string);
+        create_syntax_error(details.rsplit("error: ").next().unwrap_or_default())
+    })
+}
+
+fn create_syntax_error(cause: &str) -> Error {
+    Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {cause}"))
+}
+
+struct Translator<'a> {
+    input: Chars<'a>,
+    output: String,
+    ignores_case: bool,
+    has_lazy_quantifier: bool,
+}
+
+impl Translator<'_> {
+    fn translate_pattern(&mut self) -> Result<()> {
+        while let Some(character) = self.input.next() {
+            let remainder = self.input.as_str();
+            match character {
+                '\\' => self.translate_escape()?,
+                '[' => self.translate_brackets()?,
+                '(' if remainder.starts_with('?') && !remainder.starts_with("?:") => {
+                    return Err(Error::unsupported(
+                        "a lookaround or an option in a regular expression",
+                    ));
+                }
+                '{' if !remainder.starts_with(|next: char| next.is_ascii_digit()) => {
+                    self.push_literal('{')
+                }
+                '*' | '+' | '?' | '}' => {
+                    self.has_lazy_quantifier |= remainder.starts_with('?');
+                    self.output.push(character);
+                }
+                _ if character.is_ascii_alphabetic() => self.push_literal(character),
+                _ => self.output.push(character),
+            }
+        }
+        Ok(())
+    }
+
+    fn translate_escape(&mut self) -> Result<()> {
+        let escaped =
+            self.input.next().ok_or_else(|| create_syntax_error("invalid escape \\ sequence"))?;
+        let translation = match escaped {
+            'd' => "[[:digit:]]",
+            'D' => "[^[:digit:]]",
+            's' => "[[:space:]]",
+            'S' => "[^[:space:]]",
+            'w' => "[[:word:]]",
+            'W' => "[^[:word:]]",
+            'm' => r"(?-u:\b{start})",
+            'M' => r"(?-u:\b{end})",
+            'y' => r"(?-u:\b)",
+            'A' => r"\A",
+            'Z' => r"\z",
+            'b' => "\x08",
+            'n' => "\n",
+            'r' => "\r",
+            't' => "\t",
+            _ if escaped.is_ascii_alphanumeric() => {
+                return Err(Error::unsupported(format_args!(
+                    "the regular expression escape \\{escaped}"
+                )));
+            }
+            _ => {
+                self.push_literal(escaped);
+                return Ok(());
+            }
+        };
+        self.output.push_str(translation);
+        Ok(())
+    }
+
+    fn translate_brackets(&mut self) -> Result<()> {
+        let create_error = || create_syntax_error("brackets [] not balanced");
+        self.output.push('[');
+        if self.input.as_str().starts_with('^') {
+            self.output.extend(self.input.next());
+        }
+        let start_length = self.output.len();
+        loop {
+            let is_first = self.output.len() == start_length;
+            let character = self.input.next().ok_or_else(create_error)?;
+            let remainder = self.input.as_str();
+            match character {
+                ']' if !is_first => break,
+                '\\' => self.translate_escape()?,
+                '-' if !is_first && !remainder.starts_with(']') => self.output.push('-'),
+                '[' if remainder.starts_with([':', '.', '=']) => {
+                    let (class, remainder) = remainder.split_once(']').ok_or_else(create_error)?;
+                    self.push_class(class)?;
+                    self.input = remainder.chars();
+                }
+                _ => self.push_literal(character),
+            }
+        }
+        self.output.push(']');
+        Ok(())
+    }
+
+    fn push_class(&mut self, class: &str) -> Result<()> {
+        let class = match class {
+            ":upper:" if self.ignores_case => ":lower:",
+            ":alnum:" | ":alpha:" | ":ascii:" | ":blank:" | ":digit:" | ":graph:" | ":lower:"
+            | ":print:" | ":punct:" | ":space:" | ":upper:" | ":word:" | ":xdigit:" => class,
+            _ => return Err(Error::unsupported(format_args!("the character class [{class}]"))),
+        };
+        self.output.extend(["[", class, "]"]);
+        Ok(())
+    }
+
+    fn push_literal(&mut self, character: char) {
+        let character = if self.ignores_case { character.to_ascii_lowercase() } else { character };
+        self.output.extend(character.escape_unicode());
+    }
+}
