@@ -32,6 +32,8 @@ pub struct Exchange {
     /// The predicted bytes that reach or leave the root of the route, over all its trees, rounded
     /// up to a power of two. It sets the number of pipelined stripes.
     pub estimated_bytes: u64,
+    /// Identifies the rows of `input` across plans of one query, for reporting their true size.
+    pub fingerprint: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,0 +1,121 @@
+//! The inputs and the output of planning.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::{DistributedPlan, Statistics};
+use cutwise_topology::{Cut, Graph, LowerBound, Topology};
+use cutwise_types::{NodeId, TableId, TableSchema};
+use serde::{Deserialize, Serialize};
+
+pub struct PlanningContext<'a> {
+    pub coordinator: NodeId,
+    /// The live mesh with its link loads. It must connect every scanned home to `coordinator`.
+    pub graph: &'a Graph,
+    /// Supplies node names.
+    pub topology: &'a Topology,
+    pub statistics: &'a dyn Statistics,
+    /// Supplies table and column names.
+    pub get_schema: &'a dyn Fn(TableId) -> Option<Arc<TableSchema>>,
+    /// A plan whose known sizes need more time than this is refused with SQLSTATE 54000.
+    pub time_budget: Duration,
+    /// Breaks ties between routes, so that concurrent coordinators choose different links.
+    pub seed: u64,
+    /// What the aborted attempts of this query measured, by `Exchange::fingerprint`.
+    pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
+    pub options: PlannerOptions,
+    /// Whether to compute [`PlannedQuery::explanation`].
+    pub needs_explanation: bool,
+}
+
+/// Lower bounds on the size of an exchange's input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObservedSize {
+    /// The sum over the senders, before merging.
+    pub row_count: u64,
+    /// The encoded size of those rows.
+    pub byte_count: u64,
+    /// The largest encoded size on one node, after merging.
+    pub merged_byte_count: u64,
+}
+
+/// Switches for measurements and tests. No option changes an answer. journal/planner-search.md has
+/// the gain of each technique.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PlannerOptions {
+    /// Searches decompositions and roots. Otherwise tables join in the written order.
+    pub decomposition_search: bool,
+    /// Aggregates below joins. Otherwise a join is enumerated before it is aggregated.
+    pub eager_aggregation: bool,
+    /// Chooses the nodes of each operator. Otherwise every join runs at the coordinator.
+    pub placement_search: bool,
+    /// Allows `ToHolders` and `ToOwner`.
+    pub holder_index: bool,
+    /// Merges partials at every hop. Otherwise only the sink merges them.
+    pub in_network_merging: bool,
+    pub semijoin_reduction: bool,
+    /// Allows `Lookup`, whose slices are cached between queries.
+    pub lookup: bool,
+    /// Finds the top groups by threshold rounds.
+    pub threshold_top_k: bool,
+    /// Stripes large messages over packed trees. Otherwise each takes one shallow tree.
+    pub tree_packing: bool,
+    /// Tries every join order and keeps every candidate. Off because its time is exponential and
+    /// its gain small; turn it on to measure the default search (journal/planner-search.md).
+    pub exhaustive_search: bool,
+    /// Adds a large seeded random cost to each exchange. Off because plans become slow; tests turn
+    /// it on to reach every strategy on tiny tables.
+    pub perturbation_seed: Option<u64>,
+}
+
+impl Default for PlannerOptions {
+    fn default() -> Self {
+        Self {
+            decomposition_search: true,
+            eager_aggregation: true,
+            placement_search: true,
+            holder_index: true,
+            in_network_merging: true,
+            semijoin_reduction: true,
+            lookup: true,
+            threshold_top_k: true,
+            tree_packing: true,
+            exhaustive_search: false,
+            perturbation_seed: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedQuery {
+    pub plan: DistributedPlan,
+    pub prediction: Prediction,
+    /// `Some` if [`PlanningContext::needs_explanation`] is set.
+    pub explanation: Option<Explanation>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Prediction {
+    /// Network and CPU time.
+    pub seconds: f64,
+    /// Network time, in rounds.
+    pub rounds: f64,
+    pub busiest_link_bytes: f64,
+    /// The objective that the search minimized, in seconds.
+    pub search_cost: f64,
+    /// The largest width of a join block's decomposition.
+    pub width: usize,
+    /// The sum over the join blocks.
+    pub internal_bag_count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Explanation {
+    /// The rows of `EXPLAIN`.
+    pub lines: Vec<String>,
+    /// The cut that is busy for longest, and the predicted bytes that cross it.
+    pub bottleneck: Option<(Cut, f64)>,
+    /// Independent of the chosen routes.
+    pub lower_bound: LowerBound,
+}
