@@ -1,0 +1,124 @@
+//! Grouped minimum and maximum.
+
+use std::cmp::Ordering;
+
+use cutwise_types::{Column, ColumnData, Value, compare_floats};
+
+use crate::keys::compare_representations;
+
+pub(super) struct ExtremumAccumulator {
+    /// `Less` for the minimum and `Greater` for the maximum.
+    direction: Ordering,
+    /// Has the fixed-width representation of the input while that stays the same.
+    extrema: ColumnData,
+    is_empty: Vec<bool>,
+}
+
+impl ExtremumAccumulator {
+    pub fn new(direction: Ordering) -> Self {
+        Self { direction, extrema: ColumnData::Generic(Vec::new()), is_empty: Vec::new() }
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        let is_generic = matches!(self.extrema, ColumnData::Generic(_));
+        self.is_empty.len() * if is_generic { 2 * size_of::<Value>() } else { 9 }
+    }
+
+    /// Adds `values`, none of which is NULL, to their `groups`.
+    pub fn add_values(&mut self, groups: &[u32], group_count: usize, values: &Column) {
+        use ColumnData::{Boolean, Decimal, Float, Integer, Text};
+        if self.is_empty.is_empty() && !matches!(values.data, Text { .. }) {
+            self.extrema = values.slice(0..0).data;
+        }
+        let direction = self.direction;
+        let mut update = Update { groups, group_count, is_empty: &mut self.is_empty };
+        match (&mut self.extrema, &values.data) {
+            (Decimal { scale, .. }, Decimal { scale: new_scale, .. }) if scale != new_scale => {
+                self.add_generic_values(groups, group_count, values);
+            }
+            (Integer(extrema), Integer(values))
+            | (Decimal { mantissas: extrema, .. }, Decimal { mantissas: values, .. }) => {
+                match direction {
+                    Ordering::Less => update.apply(extrema, values, i64::MAX, i64::min),
+                    _ => update.apply(extrema, values, i64::MIN, i64::max),
+                }
+            }
+            (Boolean(extrema), Boolean(values)) => match direction {
+                Ordering::Less => update.apply(extrema, values, true, bool::min),
+                _ => update.apply(extrema, values, false, bool::max),
+            },
+            (Float(extrema), Float(values)) => {
+                let identity = if direction.is_lt() { f64::NAN } else { f64::NEG_INFINITY };
+                update.apply(extrema, values, identity, |old, new| {
+                    match compare_floats(new, old) {
+                        Ordering::Equal if new.to_bits() == 0 => new,
+                        ordering if ordering == direction => new,
+                        _ => old,
+                    }
+                });
+            }
+            _ => self.add_generic_values(groups, group_count, values),
+        }
+    }
+
+    pub fn finish(self, group_count: usize) -> Column {
+        let empty_groups = Column::nulls(group_count - self.is_empty.len());
+        Column::concatenate(&[Column::new(self.extrema, Some(self.is_empty)), empty_groups])
+    }
+
+    fn add_generic_values(&mut self, groups: &[u32], group_count: usize, values: &Column) {
+        let mut extrema =
+            match std::mem::replace(&mut self.extrema, ColumnData::Boolean(Vec::new())) {
+                ColumnData::Generic(extrema) => extrema,
+                data => Column::new(data, Some(self.is_empty.clone())).to_values(),
+            };
+        extrema.resize(group_count, Value::Null);
+        self.is_empty.resize(group_count, true);
+        for (&group, value) in groups.iter().zip(values.iter()) {
+            update_extremum(&mut extrema[group as usize], &value, self.direction);
+            self.is_empty[group as usize] = false;
+        }
+        self.extrema = ColumnData::Generic(extrema);
+    }
+}
+
+struct Update<'a> {
+    groups: &'a [u32],
+    group_count: usize,
+    is_empty: &'a mut Vec<bool>,
+}
+
+impl Update<'_> {
+    fn apply<T: Copy>(
+        &mut self,
+        extrema: &mut Vec<T>,
+        values: &[T],
+        identity: T,
+        select: impl Fn(T, T) -> T,
+    ) {
+        extrema.resize(self.group_count, identity);
+        self.is_empty.resize(self.group_count, true);
+        let (extrema, is_empty) = (extrema.as_mut_slice(), self.is_empty.as_mut_slice());
+        if let [extremum] = extrema {
+            *extremum = values.iter().copied().fold(*extremum, select);
+            is_empty[0] &= values.is_empty();
+            return;
+        }
+        for (&group, &value) in self.groups.iter().zip(values) {
+            extrema[group as usize] = select(extrema[group as usize], value);
+            is_empty[group as usize] = false;
+        }
+    }
+}
+
+/// Replaces `extremum` by `value` if that is further in `direction`. NULL stands for no value.
+pub(crate) fn update_extremum(extremum: &mut Value, value: &Value, direction: Ordering) {
+    let is_better = match value.compare(extremum) {
+        _ if value.is_null() || extremum.is_null() => extremum.is_null(),
+        Ordering::Equal => compare_representations(value, extremum).is_lt(),
+        ordering => ordering == direction,
+    };
+    if is_better {
+        extremum.clone_from(value);
+    }
+}

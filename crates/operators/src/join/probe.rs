@@ -1,0 +1,256 @@
+//! Matches the probe rows of a join with its build rows, and builds the output.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cutwise_algebra::{Join, JoinKind};
+use cutwise_expression::{ColumnId, evaluate_predicate};
+use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
+
+use super::{JoinTable, Side};
+use crate::LocalContext;
+use crate::keys::ABSENT;
+use crate::relation::take_indexes;
+use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, emit_chunks, try_continue};
+
+pub(super) struct Prober<'a> {
+    join: &'a Join,
+    build_side: Side,
+    build_rows: &'a Batch,
+    /// The columns of the left and of the right input.
+    columns: &'a [Vec<ColumnId>; 2],
+    /// The columns that the residual reads, and the side and index of each.
+    residual_columns: (Vec<ColumnId>, Vec<(Side, usize)>),
+    is_build_matched: Vec<bool>,
+    /// For the rows of the current chunk.
+    is_probe_matched: Vec<bool>,
+    context: &'a LocalContext,
+}
+
+/// Pairs of row indexes. `probe_rows` is ascending.
+#[derive(Default)]
+struct Pairs {
+    probe_rows: Vec<u32>,
+    build_rows: Vec<u32>,
+}
+
+impl<'a> Prober<'a> {
+    pub fn new(
+        join: &'a Join,
+        build_side: Side,
+        build_rows: &'a Batch,
+        columns: &'a [Vec<ColumnId>; 2],
+        context: &'a LocalContext,
+    ) -> Self {
+        let locate_column = |id: ColumnId| {
+            [Side::Left, Side::Right].into_iter().find_map(|side| {
+                Some((id, (side, columns[side as usize].iter().position(|&other| other == id)?)))
+            })
+        };
+        let residual_ids = join.residual.iter().flat_map(|residual| residual.get_columns());
+        Self {
+            join,
+            build_side,
+            build_rows,
+            columns,
+            residual_columns: residual_ids.filter_map(locate_column).unzip(),
+            is_build_matched: vec![false; build_rows.row_count],
+            is_probe_matched: Vec::new(),
+            context,
+        }
+    }
+
+    pub fn probe_chunk(
+        &mut self,
+        table: &JoinTable,
+        chunk: &Batch,
+        key_ids: &[u32],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let has_key: Vec<bool> = key_ids.iter().map(|&id| id != ABSENT).collect();
+        let probe_rows = find_set_indexes(&has_key);
+        let get_candidates = |row: u32| table.get_rows(key_ids[row as usize]);
+        self.is_probe_matched = vec![false; chunk.row_count];
+        if table.has_unique_keys() {
+            let build_rows = probe_rows.iter().map(|&row| get_candidates(row)[0]).collect();
+            try_continue!(self.match_pairs(chunk, Pairs { probe_rows, build_rows }, sink));
+        } else if self.join.kind.outputs_right_columns() {
+            try_continue!(self.match_candidates(chunk, &probe_rows, &get_candidates, sink));
+        } else if self.join.residual.is_none() {
+            self.is_probe_matched = has_key;
+            if self.build_side == Side::Left {
+                probe_rows.iter().for_each(|&row| self.mark_equal_build_rows(get_candidates(row)));
+            }
+        } else {
+            try_continue!(self.find_first_matches(chunk, probe_rows, &get_candidates, sink));
+        }
+        self.emit_unpaired_rows(self.build_side.get_opposite(), chunk, &self.is_probe_matched, sink)
+    }
+
+    pub fn finish(self, sink: &mut Sink<'_>) -> Result<Flow> {
+        self.emit_unpaired_rows(self.build_side, self.build_rows, &self.is_build_matched, sink)
+    }
+
+    /// Marks all `rows` of one key, unless they are marked already.
+    fn mark_equal_build_rows(&mut self, rows: &[u32]) {
+        if !self.is_build_matched[rows[0] as usize] {
+            rows.iter().for_each(|&row| self.is_build_matched[row as usize] = true);
+        }
+    }
+
+    /// Tests candidates until each left row has a match. A left probe row tries ranges of doubling
+    /// length, so it costs at most twice the position of its first match.
+    fn find_first_matches<'t>(
+        &mut self,
+        chunk: &Batch,
+        mut probe_rows: Vec<u32>,
+        get_candidates: &impl Fn(u32) -> &'t [u32],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        if self.build_side == Side::Left {
+            return self.match_candidates(chunk, &probe_rows, get_candidates, sink);
+        }
+        let mut range: Range<usize> = 0..1;
+        while !probe_rows.is_empty() {
+            let get_range = |row: u32| {
+                let candidates = get_candidates(row);
+                &candidates[range.start..range.end.min(candidates.len())]
+            };
+            try_continue!(self.match_candidates(chunk, &probe_rows, &get_range, sink));
+            probe_rows.retain(|&row| {
+                !self.is_probe_matched[row as usize] && get_candidates(row).len() > range.end
+            });
+            range = range.end..2 * range.end + 1;
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    /// Pairs each of `probe_rows` with its candidates, one chunk of pairs at a time.
+    fn match_candidates<'t>(
+        &mut self,
+        chunk: &Batch,
+        probe_rows: &[u32],
+        get_candidates: &impl Fn(u32) -> &'t [u32],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let skips_matched =
+            self.build_side == Side::Left && !self.join.kind.outputs_right_columns();
+        let mut pairs = Pairs::default();
+        for &probe_row in probe_rows {
+            for candidates in get_candidates(probe_row).chunks(CHUNK_ROW_COUNT) {
+                if pairs.build_rows.len() + candidates.len() > CHUNK_ROW_COUNT {
+                    try_continue!(self.match_pairs(chunk, std::mem::take(&mut pairs), sink));
+                }
+                if skips_matched {
+                    self.context.check_cancellation()?;
+                    let is_unmatched = |row: &&u32| !self.is_build_matched[**row as usize];
+                    pairs.build_rows.extend(candidates.iter().filter(is_unmatched));
+                } else {
+                    pairs.build_rows.extend_from_slice(candidates);
+                }
+                pairs.probe_rows.resize(pairs.build_rows.len(), probe_row);
+            }
+        }
+        self.match_pairs(chunk, pairs, sink)
+    }
+
+    /// Applies the residual to `pairs`, records the matches and outputs them.
+    fn match_pairs(&mut self, chunk: &Batch, pairs: Pairs, sink: &mut Sink<'_>) -> Result<Flow> {
+        self.context.check_cancellation()?;
+        let pairs = self.apply_residual(chunk, pairs)?;
+        if self.join.kind != JoinKind::Inner {
+            let is_single = self.join.kind == JoinKind::Single;
+            let is_build_left = self.build_side == Side::Left;
+            mark_rows(&mut self.is_build_matched, &pairs.build_rows, is_single && is_build_left)?;
+            mark_rows(&mut self.is_probe_matched, &pairs.probe_rows, is_single && !is_build_left)?;
+        }
+        if pairs.probe_rows.is_empty() || !self.join.kind.outputs_right_columns() {
+            return Ok(Flow::Continue(()));
+        }
+        let has_each_row_once = pairs.probe_rows.len() == chunk.row_count
+            && pairs.probe_rows.is_sorted_by(|left, right| left < right);
+        let probe_rows =
+            if has_each_row_once { chunk.clone() } else { chunk.take(&pairs.probe_rows) };
+        sink(concatenate_sides(
+            self.build_side,
+            self.build_rows.take(&pairs.build_rows),
+            probe_rows,
+        ))
+    }
+
+    fn apply_residual(&self, chunk: &Batch, pairs: Pairs) -> Result<Pairs> {
+        let Some(residual) = self.join.residual.as_ref().filter(|_| !pairs.probe_rows.is_empty())
+        else {
+            return Ok(pairs);
+        };
+        let (ids, sources) = &self.residual_columns;
+        let take_column = |&(side, index): &(Side, usize)| {
+            Arc::new(if side == self.build_side {
+                self.build_rows.columns[index].take(&pairs.build_rows)
+            } else {
+                chunk.columns[index].take(&pairs.probe_rows)
+            })
+        };
+        let operands =
+            Batch::new(sources.iter().map(take_column).collect(), pairs.probe_rows.len());
+        let matches = evaluate_predicate(residual, ids, &operands)?;
+        Ok(Pairs {
+            probe_rows: take_indexes(&pairs.probe_rows, &matches),
+            build_rows: take_indexes(&pairs.build_rows, &matches),
+        })
+    }
+
+    /// Outputs what the join kind derives from whether each of the `rows` of `side` has a match.
+    fn emit_unpaired_rows(
+        &self,
+        side: Side,
+        rows: &Batch,
+        is_matched: &[bool],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let select_unmatched =
+            || rows.filter(&is_matched.iter().map(|flag| !flag).collect::<Vec<_>>());
+        match (self.join.kind, side) {
+            (JoinKind::Semi, Side::Left) => {
+                emit_chunks(&rows.filter(is_matched), self.context, sink)
+            }
+            (JoinKind::Anti, Side::Left) => emit_chunks(&select_unmatched(), self.context, sink),
+            (JoinKind::Mark(_), Side::Left) => {
+                let mut output = rows.clone();
+                output.columns.push(Arc::new(ColumnData::Boolean(is_matched.to_vec()).into()));
+                emit_chunks(&output, self.context, sink)
+            }
+            (kind, _) if side.is_preserved(kind) => {
+                // NULLs that are taken from real rows keep the fast representation of those rows.
+                let other_rows = if side == self.build_side {
+                    &Batch::empty(self.columns[side.get_opposite() as usize].len())
+                } else {
+                    self.build_rows
+                };
+                emit_chunks(&select_unmatched(), self.context, &mut |chunk| {
+                    let nulls = other_rows.take_or_null(&vec![NULL_INDEX; chunk.row_count]);
+                    sink(concatenate_sides(side, chunk, nulls))
+                })
+            }
+            _ => Ok(Flow::Continue(())),
+        }
+    }
+}
+
+fn mark_rows(is_matched: &mut [bool], rows: &[u32], allows_one_match: bool) -> Result<()> {
+    for &row in rows {
+        if std::mem::replace(&mut is_matched[row as usize], true) && allows_one_match {
+            let message = "more than one row returned by a subquery used as an expression";
+            return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the left columns followed by the right columns. `rows` are those of `side`.
+fn concatenate_sides(side: Side, rows: Batch, other_rows: Batch) -> Batch {
+    let (mut left, right) =
+        if side == Side::Left { (rows, other_rows) } else { (other_rows, rows) };
+    left.columns.extend(right.columns);
+    left
+}

@@ -1,0 +1,147 @@
+//! Assigns consecutive ids to 64-bit keys, in order of first appearance.
+//!
+//! Dense keys index an array, and sparse keys a linear-probing hash table. The choice is made
+//! again whenever the table must grow.
+
+use super::ABSENT;
+
+/// An array is used while it has at most this many slots per key.
+const MAX_SLOTS_PER_KEY: usize = 32;
+const MIN_SLOT_COUNT: usize = 64;
+/// Hash tables with fewer keys are kept sparser, because a collision costs a mispredicted branch.
+const SPARSE_TABLE_KEY_COUNT: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct IntegerMap {
+    /// The key of each id. The entry at `null_id` is a placeholder.
+    keys: Vec<i64>,
+    null_id: Option<u32>,
+    /// Each slot holds an id or `ABSENT`.
+    slots: Vec<u32>,
+    layout: SlotLayout,
+}
+
+#[derive(Clone, Copy)]
+enum SlotLayout {
+    Array { first_key: i64 },
+    Hash { shift: u32, max_key_count: usize },
+}
+
+impl Default for SlotLayout {
+    fn default() -> Self {
+        Self::Array { first_key: 0 }
+    }
+}
+
+impl IntegerMap {
+    pub fn keys(&self) -> &[i64] {
+        &self.keys
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        8 * self.keys.capacity() + 4 * self.slots.len()
+    }
+
+    /// Allocates an id that no key maps to. May be called once.
+    pub fn allocate_null_id(&mut self) {
+        self.null_id = Some(self.keys.len() as u32);
+        self.keys.push(0);
+    }
+
+    /// Replaces each key by its image under the injective function `map`.
+    pub fn map_keys(&mut self, map: impl Fn(i64) -> i64) {
+        self.keys.iter_mut().for_each(|key| *key = map(*key));
+        self.rebuild_slots(&[]);
+    }
+
+    /// Returns the id of each key, or `ABSENT`.
+    pub fn find_ids(&self, keys: &[i64]) -> Vec<u32> {
+        let slots = self.slots.as_slice();
+        match self.layout {
+            SlotLayout::Array { first_key } => {
+                let get_id = |key: &i64| slots.get(key.wrapping_sub(first_key) as usize);
+                keys.iter().map(|key| *get_id(key).unwrap_or(&ABSENT)).collect()
+            }
+            SlotLayout::Hash { shift, .. } => {
+                let stored_keys = self.keys.as_slice();
+                keys.iter().map(|&key| probe_slots(slots, stored_keys, shift, key).1).collect()
+            }
+        }
+    }
+
+    /// Returns the id of each key, after adding the keys that are absent.
+    pub fn insert_keys(&mut self, keys: &[i64]) -> Vec<u32> {
+        let mut ids = self.find_ids(keys);
+        if super::contains_absent(&ids) {
+            for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == ABSENT) {
+                *id = self.try_insert_key(keys[row]).unwrap_or_else(|| {
+                    self.rebuild_slots(&keys[row..]);
+                    self.try_insert_key(keys[row]).expect("the slots were just rebuilt")
+                });
+            }
+        }
+        ids
+    }
+
+    /// Returns `None` if the slots must be rebuilt first.
+    #[inline]
+    fn try_insert_key(&mut self, key: i64) -> Option<u32> {
+        let slot_index = match self.layout {
+            SlotLayout::Array { first_key } => key.wrapping_sub(first_key) as usize,
+            SlotLayout::Hash { max_key_count, .. } if self.keys.len() >= max_key_count => {
+                return None;
+            }
+            SlotLayout::Hash { shift, .. } => probe_slots(&self.slots, &self.keys, shift, key).0,
+        };
+        let slot = self.slots.get_mut(slot_index)?;
+        if *slot == ABSENT {
+            *slot = self.keys.len() as u32;
+            self.keys.push(key);
+        }
+        Some(*slot)
+    }
+
+    /// Chooses a layout for the stored keys and `new_keys`, with room for as many again.
+    fn rebuild_slots(&mut self, new_keys: &[i64]) {
+        let entries = (0..).zip(&self.keys).filter(|(id, _)| Some(*id) != self.null_id);
+        let all_keys = entries.clone().map(|(_, key)| key).chain(new_keys).copied();
+        let Some((min, max)) = all_keys.clone().min().zip(all_keys.max()) else { return };
+        let span = max.abs_diff(min) as usize;
+        let slot_count;
+        if span < MAX_SLOTS_PER_KEY / 2 * (self.keys.len() + new_keys.len()) {
+            slot_count = 2 * span + MIN_SLOT_COUNT;
+            let first_key = min.wrapping_sub(slot_count as i64 / 4);
+            self.layout = SlotLayout::Array { first_key };
+        } else {
+            let max_key_count = (2 * self.keys.len() + new_keys.len() / 8 + 2).next_power_of_two();
+            slot_count =
+                max_key_count * if max_key_count <= SPARSE_TABLE_KEY_COUNT { 8 } else { 2 };
+            self.layout = SlotLayout::Hash { shift: 64 - slot_count.ilog2(), max_key_count };
+        }
+        self.slots = vec![ABSENT; slot_count];
+        for (id, &key) in entries {
+            let slot_index = match self.layout {
+                SlotLayout::Array { first_key } => key.wrapping_sub(first_key) as usize,
+                SlotLayout::Hash { shift, .. } => {
+                    probe_slots(&self.slots, &self.keys, shift, key).0
+                }
+            };
+            self.slots[slot_index] = id;
+        }
+    }
+}
+
+/// Returns the index and content of the slot that has `key`, or of the first empty slot.
+#[inline(always)]
+fn probe_slots(slots: &[u32], stored_keys: &[i64], shift: u32, key: i64) -> (usize, u32) {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let product = (key as u64).wrapping_mul(MULTIPLIER);
+    let mut slot_index = ((product ^ product >> 32).wrapping_mul(MULTIPLIER) >> shift) as usize;
+    loop {
+        let id = slots[slot_index];
+        if stored_keys.get(id as usize).is_none_or(|&stored_key| stored_key == key) {
+            return (slot_index, id);
+        }
+        slot_index = (slot_index + 1) & (slots.len() - 1);
+    }
+}

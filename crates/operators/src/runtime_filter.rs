@@ -1,0 +1,173 @@
+//! Conditions that an operator learns while it runs, and that a scan below it can use.
+//!
+//! A runtime filter is a hint. Its owner drops the failing rows itself, so a producer may apply it
+//! to all, some or none of its rows. An `Aggregate` may therefore output wrong values for a group
+//! that fails a filter on its key, and must apply that filter exactly before anything reads them.
+
+use std::cell::{OnceCell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use cutwise_algebra::SortKey;
+use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
+use cutwise_segment::Zone;
+use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
+
+use crate::keys::{ABSENT, KeyTable};
+use crate::scan::{Verdict, decide_predicate};
+use crate::sort::{SortColumn, sort_rows};
+
+#[derive(Clone)]
+pub(crate) struct RuntimeFilter {
+    pub column: ColumnId,
+    condition: Condition,
+}
+
+#[derive(Clone)]
+enum Condition {
+    Keys(Rc<KeySet>),
+    Threshold(Threshold),
+}
+
+/// The values of one key of a join's build side. Its indexes are built on first use.
+struct KeySet {
+    values: Arc<Column>,
+    table: OnceCell<RefCell<KeyTable>>,
+    sorted_rows: OnceCell<Vec<u32>>,
+}
+
+impl RuntimeFilter {
+    /// Passes the rows whose `column` is one of `values` and is not NULL.
+    pub fn from_keys(column: ColumnId, values: Arc<Column>) -> Self {
+        let keys = KeySet { values, table: OnceCell::new(), sorted_rows: OnceCell::new() };
+        Self { column, condition: Condition::Keys(Rc::new(keys)) }
+    }
+
+    pub fn from_threshold(column: ColumnId, threshold: Threshold) -> Self {
+        Self { column, condition: Condition::Threshold(threshold) }
+    }
+
+    /// Whether a row of the zone can pass.
+    pub fn may_pass_zone(&self, zone: &Zone) -> bool {
+        match &self.condition {
+            Condition::Threshold(threshold) => {
+                threshold.predicate.borrow().as_ref().is_none_or(|predicate| {
+                    decide_predicate(predicate, &|_| Some(zone)) != Verdict::NoRow
+                })
+            }
+            Condition::Keys(keys) => match &zone.range {
+                Some((min, max)) => keys.has_value_between(min, max),
+                None => !zone.is_all_null(),
+            },
+        }
+    }
+
+    /// Returns the indexes of the `values` that pass, or `None` if there is no condition yet.
+    pub fn select_rows(&self, values: &Arc<Column>) -> Result<Option<Vec<u32>>> {
+        match &self.condition {
+            Condition::Threshold(threshold) => threshold.select_rows(values),
+            Condition::Keys(keys) => Ok(Some(keys.select_members(values))),
+        }
+    }
+
+    pub fn is_threshold(&self) -> bool {
+        matches!(self.condition, Condition::Threshold(_))
+    }
+}
+
+/// Translates `filters` to the input of an operator that computes `columns`, and drops those on
+/// columns that it does not pass through.
+pub(crate) fn translate_filters(
+    filters: &[RuntimeFilter],
+    columns: &[(ColumnId, Expr)],
+) -> Vec<RuntimeFilter> {
+    let translate = |filter: &RuntimeFilter| {
+        let (_, expr) = columns.iter().find(|(id, _)| *id == filter.column)?;
+        Some(RuntimeFilter { column: find_source_column(expr)?, ..filter.clone() })
+    };
+    filters.iter().filter_map(translate).collect()
+}
+
+/// Returns the column that has the same physical values as `expr`.
+pub(crate) fn find_source_column(expr: &Expr) -> Option<ColumnId> {
+    match expr.as_call() {
+        Some((Function::Cast, [source]))
+            if cutwise_expression::is_identity_cast(source.get_type(), expr.get_type()) =>
+        {
+            find_source_column(source)
+        }
+        _ => expr.as_column(),
+    }
+}
+
+impl KeySet {
+    fn has_value_between(&self, min: &Value, max: &Value) -> bool {
+        let rows = self.sorted_rows.get_or_init(|| {
+            sort_rows(&[SortColumn::ascending(self.values.clone())], &[], self.values.len())
+        });
+        let get_value = |row: &u32| self.values.get_value(*row as usize);
+        let index = rows.partition_point(|row| get_value(row).compare(min).is_lt());
+        rows.get(index).is_some_and(|row| get_value(row).compare(max).is_le())
+    }
+
+    fn select_members(&self, values: &Arc<Column>) -> Vec<u32> {
+        let table = self.table.get_or_init(|| {
+            let mut table = KeyTable::new(1);
+            table.insert_keys(&wrap_column(&self.values));
+            RefCell::new(table)
+        });
+        let ids = table.borrow_mut().find_ids(&wrap_column(values));
+        find_set_indexes(&ids.iter().map(|&id| id != ABSENT).collect::<Vec<_>>())
+    }
+}
+
+/// Passes the values that sort no later than the last row of a top-k so far. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Threshold {
+    key: Rc<SortKey>,
+    /// Refers to the tested value as `TESTED_COLUMN`.
+    predicate: Rc<RefCell<Option<Expr>>>,
+}
+
+const TESTED_COLUMN: ColumnId = ColumnId(0);
+
+impl Threshold {
+    pub fn new(key: &SortKey) -> Self {
+        Self { key: Rc::new(key.clone()), predicate: Rc::default() }
+    }
+
+    pub fn set_value(&self, value: Value) {
+        let data_type = self.key.expr.get_type();
+        let column = Expr::column(TESTED_COLUMN, data_type.clone());
+        let is_null = Expr::predicate(Function::IsNull, vec![column.clone()]);
+        let null_test = self.key.nulls_first.then_some(is_null);
+        let function =
+            if self.key.is_descending { Function::GreaterOrEqual } else { Function::LessOrEqual };
+        *self.predicate.borrow_mut() = if value.is_null() {
+            null_test
+        } else {
+            let bound =
+                Expr::predicate(function, vec![column, Expr::literal(value, data_type.clone())]);
+            Some(Expr::join_disjuncts(null_test.into_iter().chain([bound])))
+        };
+    }
+
+    /// Returns the indexes of the `values` that pass, or `None` if no value is set.
+    pub fn select_rows(&self, values: &Arc<Column>) -> Result<Option<Vec<u32>>> {
+        let select =
+            |predicate| evaluate_predicate(predicate, &[TESTED_COLUMN], &wrap_column(values));
+        self.predicate.borrow().as_ref().map(select).transpose()
+    }
+}
+
+/// Whether a scan should start at its end. Fragments are in time order, so the greatest values of
+/// a time or a sequence number are there.
+pub(crate) fn prefers_reverse_scan(filters: &[RuntimeFilter]) -> bool {
+    filters.iter().any(|filter| {
+        matches!(&filter.condition, Condition::Threshold(threshold) if threshold.key.is_descending)
+    })
+}
+
+fn wrap_column(column: &Arc<Column>) -> Batch {
+    Batch::new(vec![column.clone()], column.len())
+}

@@ -1,0 +1,137 @@
+//! Scans fused with the filters and projections above them.
+//!
+//! Inside this module `ColumnId(i)` is stored column `i` of the table, whatever ids the plan uses.
+//! So equal computations of different queries have equal expressions, and can share partials.
+
+mod cache;
+mod part_scanner;
+mod partials;
+mod pruning;
+
+pub use cache::{CacheStatistics, PartialCache};
+use cutwise_algebra::{Plan, Scan, ScanColumn};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_segment::Part;
+use cutwise_types::{Error, Result, Value};
+use part_scanner::PartScan;
+pub(crate) use partials::aggregate_pipeline;
+pub(crate) use pruning::{Verdict, decide_predicate};
+
+use crate::LocalContext;
+use crate::relation::evaluate_all;
+use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan, translate_filters};
+use crate::stream::{Flow, Sink, try_continue};
+
+const ROW_ID_COLUMN: ColumnId = ColumnId(u32::MAX);
+/// Inlining stacked projections can grow expressions exponentially, so it stops at this size.
+const MAX_INLINED_NODE_COUNT: usize = 64;
+
+pub(crate) struct ScanPipeline<'a> {
+    scan: &'a Scan,
+    /// Each is evaluated only on the rows that satisfy the earlier ones.
+    conjuncts: Vec<Expr>,
+    /// The plan's output columns.
+    outputs: Vec<(ColumnId, Expr)>,
+}
+
+impl<'a> ScanPipeline<'a> {
+    /// Returns `None` unless `plan` is a chain of filters and projections over a scan.
+    pub fn from_plan(plan: &'a Plan, context: &LocalContext) -> Option<Self> {
+        let from_input = |input| Self::from_plan(input, context).filter(Self::can_inline_outputs);
+        match plan {
+            Plan::Scan(scan) => Some(Self::from_scan(scan, context)),
+            Plan::Filter { input, predicate } => {
+                let mut pipeline = from_input(input)?;
+                pipeline.conjuncts.extend(pipeline.inline_outputs(predicate).split_conjuncts());
+                Some(pipeline)
+            }
+            Plan::Project { input, columns } => {
+                let pipeline = from_input(input)?;
+                let outputs = columns.iter().map(|(id, expr)| (*id, pipeline.inline_outputs(expr)));
+                Some(Self { outputs: outputs.collect(), ..pipeline })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn stream(
+        &self,
+        context: &LocalContext,
+        filters: &[RuntimeFilter],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let outputs = || self.outputs.iter().map(|(_, expr)| expr);
+        let columns = list_columns(outputs());
+        let filters = translate_filters(filters, &self.outputs);
+        let conjuncts: Vec<&Expr> = self.conjuncts.iter().collect();
+        let scan =
+            PartScan { conjuncts: &conjuncts, filters: &filters, columns: &columns, context };
+        let mut parts: Vec<&Part> = self.get_parts(context)?.iter().collect();
+        if prefers_reverse_scan(&filters) {
+            parts.reverse();
+        }
+        for part in parts {
+            try_continue!(scan.stream(part, &mut |chunk| sink(evaluate_all(
+                outputs(),
+                &columns,
+                &chunk
+            )?)));
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    fn from_scan(scan: &'a Scan, context: &LocalContext) -> Self {
+        let outputs = scan.columns.iter().map(|(column, field)| {
+            let data_type = field.data_type.clone();
+            let expr = match column {
+                ScanColumn::Stored(index) => Expr::column(ColumnId(*index as u32), data_type),
+                ScanColumn::RowId => Expr::column(ROW_ID_COLUMN, data_type),
+                ScanColumn::HomeName => {
+                    Expr::literal(Value::Text(context.rank_name.clone()), data_type)
+                }
+            };
+            (field.id, expr)
+        });
+        Self { scan, conjuncts: Vec::new(), outputs: outputs.collect() }
+    }
+
+    fn can_inline_outputs(&self) -> bool {
+        self.outputs.iter().all(|(_, expr)| {
+            let mut node_count = 0;
+            expr.visit(&mut |_| node_count += 1);
+            node_count <= MAX_INLINED_NODE_COUNT
+        })
+    }
+
+    /// Rewrites an expression over the output columns as one over the stored columns.
+    fn inline_outputs(&self, expr: &Expr) -> Expr {
+        expr.clone().substitute_columns(&|id| {
+            self.outputs
+                .iter()
+                .find(|(output_id, _)| *output_id == id)
+                .map(|(_, expr)| expr.clone())
+        })
+    }
+
+    fn get_parts<'c>(&self, context: &'c LocalContext) -> Result<&'c [Part]> {
+        if !self.scan.homes.contains(context.rank) {
+            return Ok(&[]);
+        }
+        let snapshot = context.tables.get(&self.scan.table).ok_or_else(|| {
+            Error::internal(format!(
+                "table {} is not pinned on {}",
+                self.scan.table.0, context.rank_name
+            ))
+        })?;
+        Ok(&snapshot.parts)
+    }
+}
+
+/// Returns the distinct columns that `exprs` read.
+fn list_columns<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<ColumnId> {
+    let mut columns = Vec::new();
+    exprs.into_iter().for_each(|expr| expr.visit(&mut |node| columns.extend(node.as_column())));
+    columns.sort_unstable();
+    columns.dedup();
+    columns
+}

@@ -1,0 +1,213 @@
+//! Reads the selected rows of one part, a block at a time.
+//!
+//! Zone maps skip blocks and conjuncts. A column of a block is decoded only when a conjunct needs
+//! it or some row has passed them all.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
+use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, Segment, Zone};
+use cutwise_types::{Batch, Column, ColumnData, Result};
+
+use super::pruning::simplify_conjuncts;
+use super::{ROW_ID_COLUMN, list_columns};
+use crate::LocalContext;
+use crate::relation::take_indexes;
+use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan};
+use crate::stream::{Flow, Sink, try_continue};
+
+/// A runtime filter that passed over half of a block's rows is not tried for this many blocks.
+const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
+
+pub(super) struct PartScan<'a> {
+    pub conjuncts: &'a [&'a Expr],
+    pub filters: &'a [RuntimeFilter],
+    /// The columns of the output chunks.
+    pub columns: &'a [ColumnId],
+    pub context: &'a LocalContext,
+}
+
+impl<'a> PartScan<'a> {
+    pub fn stream(&self, part: &Part, sink: &mut Sink<'_>) -> Result<Flow> {
+        let segment = get_segment(part);
+        let Some(conjuncts) = self.simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
+        else {
+            return Ok(Flow::Continue(()));
+        };
+        let scan = PartScan { conjuncts: &conjuncts, ..*self };
+        let mut reader = BlockReader::new(part);
+        let mut backoff_counts = vec![0; self.filters.len()];
+        let block_count = part.row_count().div_ceil(BLOCK_ROW_COUNT);
+        let is_reversed = prefers_reverse_scan(self.filters);
+        for position in 0..block_count {
+            self.context.check_cancellation()?;
+            let block_index = if is_reversed { block_count - 1 - position } else { position };
+            let Some(conjuncts) = scan.simplify_block_conjuncts(segment, block_index) else {
+                continue;
+            };
+            reader.start_block(block_index);
+            reader.apply_conjuncts(&conjuncts)?;
+            reader.apply_filters(self.filters, &mut backoff_counts)?;
+            if reader.count_selected_rows() > 0 {
+                try_continue!(sink(reader.finish_block(self.columns)?));
+            }
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    /// Counts the blocks of `segment` that zone maps do not exclude.
+    pub fn count_candidate_blocks(&self, segment: &Segment) -> usize {
+        let is_candidate =
+            |&index: &usize| self.simplify_block_conjuncts(Some(segment), index).is_some();
+        (0..segment.block_count()).filter(is_candidate).count()
+    }
+
+    /// Returns the conjuncts that the zones leave undecided, or `None` if no row can be output.
+    pub fn simplify_conjuncts<'z>(
+        &self,
+        get_zone: &dyn Fn(ColumnId) -> Option<&'z Zone>,
+    ) -> Option<Vec<&'a Expr>> {
+        let may_pass = |filter: &RuntimeFilter| {
+            get_zone(filter.column).is_none_or(|zone| filter.may_pass_zone(zone))
+        };
+        simplify_conjuncts(self.conjuncts.iter().copied(), get_zone)
+            .filter(|_| self.filters.iter().all(may_pass))
+    }
+
+    fn simplify_block_conjuncts(
+        &self,
+        segment: Option<&Segment>,
+        block_index: usize,
+    ) -> Option<Vec<&'a Expr>> {
+        self.simplify_conjuncts(&|id| segment?.get_block_zone(id.0 as usize, block_index))
+    }
+}
+
+pub(super) fn get_segment(part: &Part) -> Option<&Segment> {
+    if let PartRows::Segment(segment) = &part.rows { Some(segment) } else { None }
+}
+
+/// The lazily decoded columns and the selected rows of the current block.
+struct BlockReader<'a> {
+    part: &'a Part,
+    columns: Vec<OpenColumn<'a>>,
+    rows: Range<usize>,
+    /// Ascending offsets from `rows.start`, or `None` for all rows.
+    selection: Option<Vec<u32>>,
+}
+
+struct OpenColumn<'a> {
+    id: ColumnId,
+    reader: Option<ColumnReader<'a>>,
+    /// All rows of the current block.
+    decoded: Option<Arc<Column>>,
+}
+
+impl<'a> BlockReader<'a> {
+    fn new(part: &'a Part) -> Self {
+        Self { part, columns: Vec::new(), rows: 0..0, selection: None }
+    }
+
+    fn start_block(&mut self, block_index: usize) {
+        let start = block_index * BLOCK_ROW_COUNT;
+        self.rows = start..self.part.row_count().min(start + BLOCK_ROW_COUNT);
+        self.selection = self.part.find_live_rows(self.rows.clone());
+        self.columns.iter_mut().for_each(|column| column.decoded = None);
+    }
+
+    /// Returns the selected rows, and frees the decoded columns so that their memory is reused
+    /// while it is in the processor's cache.
+    fn finish_block(&mut self, ids: &[ColumnId]) -> Result<Batch> {
+        let output = self.read_columns(ids);
+        self.columns.iter_mut().for_each(|column| column.decoded = None);
+        output
+    }
+
+    fn count_selected_rows(&self) -> usize {
+        self.selection.as_ref().map_or(self.rows.len(), Vec::len)
+    }
+
+    fn apply_conjuncts(&mut self, conjuncts: &[&Expr]) -> Result<()> {
+        for &conjunct in conjuncts {
+            if self.count_selected_rows() > 0 {
+                let ids = list_columns([conjunct]);
+                let positions = evaluate_predicate(conjunct, &ids, &self.read_columns(&ids)?)?;
+                self.narrow_selection(positions);
+            }
+        }
+        Ok(())
+    }
+
+    /// A threshold is left to its owner, which tests it as cheaply.
+    fn apply_filters(
+        &mut self,
+        filters: &[RuntimeFilter],
+        backoff_counts: &mut [u32],
+    ) -> Result<()> {
+        for (filter, backoff_count) in filters.iter().zip(backoff_counts) {
+            let row_count = self.count_selected_rows();
+            if *backoff_count > 0 {
+                *backoff_count -= 1;
+            } else if row_count > 0 && !filter.is_threshold() {
+                match filter.select_rows(&self.read_column(filter.column)?)? {
+                    Some(positions) if 2 * positions.len() <= row_count => {
+                        self.narrow_selection(positions)
+                    }
+                    _ => *backoff_count = FILTER_BACKOFF_BLOCK_COUNT,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `positions` are indexes into the current selection.
+    fn narrow_selection(&mut self, positions: Vec<u32>) {
+        if positions.len() < self.count_selected_rows() {
+            self.selection = Some(match &self.selection {
+                Some(selection) => take_indexes(selection, &positions),
+                None => positions,
+            });
+        }
+    }
+
+    fn read_columns(&mut self, ids: &[ColumnId]) -> Result<Batch> {
+        let columns = ids.iter().map(|&id| self.read_column(id)).collect::<Result<_>>()?;
+        Ok(Batch::new(columns, self.count_selected_rows()))
+    }
+
+    /// Returns the selected rows of a column.
+    fn read_column(&mut self, id: ColumnId) -> Result<Arc<Column>> {
+        let index = match self.columns.iter().position(|column| column.id == id) {
+            Some(index) => index,
+            None => {
+                let open_column = |segment: &'a Segment| segment.open_column(id.0 as usize);
+                let reader = get_segment(self.part).map_or(Ok(None), open_column)?;
+                self.columns.push(OpenColumn { id, reader, decoded: None });
+                self.columns.len() - 1
+            }
+        };
+        let decoded = match self.columns[index].decoded.take() {
+            Some(decoded) => decoded,
+            None => self.decode_column(&self.columns[index])?,
+        };
+        let decoded = self.columns[index].decoded.insert(decoded);
+        Ok(self
+            .selection
+            .as_ref()
+            .map_or_else(|| decoded.clone(), |rows| Arc::new(decoded.take(rows))))
+    }
+
+    fn decode_column(&self, column: &OpenColumn<'_>) -> Result<Arc<Column>> {
+        if column.id == ROW_ID_COLUMN {
+            let row_ids = self.rows.clone().map(|row| (self.part.first_row_id + row as u64) as i64);
+            return Ok(Arc::new(ColumnData::Integer(row_ids.collect()).into()));
+        }
+        match &column.reader {
+            Some(reader) => reader.read_block(self.rows.start / BLOCK_ROW_COUNT).map(Arc::new),
+            None => {
+                Ok(self.part.read(&[column.id.0 as usize], self.rows.clone())?.columns.remove(0))
+            }
+        }
+    }
+}

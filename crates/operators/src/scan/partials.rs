@@ -1,0 +1,277 @@
+//! Aggregates a scan from the cached partial aggregates of its segments.
+//!
+//! A partial is useful to a later query only if the query's literals are not part of it. So for
+//! each segment, a conjunct is
+//!
+//! 1. dropped, if the zone map shows that it holds for every row;
+//! 2. else applied to the partial's groups, if it depends only on the group keys and on columns
+//!    with so few values that they can be added to the keys;
+//! 3. else made part of the partial, unless it bounds a time. Such a boundary segment is scanned,
+//!    as are small segments and the rows in memory.
+//!
+//! journal/segment-partials.md has the measurements.
+
+use std::sync::Arc;
+
+use cutwise_algebra::AggregateFunction::{Count, Max, Min, Sum};
+use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
+use cutwise_segment::{BLOCK_ROW_COUNT, Part, Segment};
+use cutwise_types::{Batch, DataType, Result};
+
+use super::cache::{Partial, PartialDefinition, PartialKey};
+use super::part_scanner::{PartScan, get_segment};
+use super::pruning::find_monotone_source;
+use super::{ScanPipeline, list_columns};
+use crate::LocalContext;
+use crate::aggregate::{Aggregation, Aggregator};
+use crate::runtime_filter::{RuntimeFilter, translate_filters};
+use crate::stream::Flow;
+
+/// A partial is kept only if it has at least this many rows per group.
+const MIN_ROWS_PER_GROUP: usize = 8;
+/// Columns are added to the keys only while this many rows per group are expected to remain.
+const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
+/// A missing partial is not computed if a scan would read under one in this many blocks.
+const SELECTIVE_SCAN_RATIO: usize = 4;
+
+/// Computes `aggregation`, whose expressions refer to the output of `pipeline`.
+pub(crate) fn aggregate_pipeline(
+    pipeline: &ScanPipeline<'_>,
+    mut aggregation: Aggregation,
+    context: &LocalContext,
+    filters: &[RuntimeFilter],
+) -> Result<Batch> {
+    aggregation.list_expressions_mut().for_each(|expr| *expr = pipeline.inline_outputs(expr));
+    let scan = PartScan {
+        conjuncts: &pipeline.conjuncts.iter().collect::<Vec<_>>(),
+        filters: &translate_filters(filters, &pipeline.outputs),
+        columns: &list_columns(aggregation.list_expressions()),
+        context,
+    };
+    let parts = pipeline.get_parts(context)?;
+    let is_mergeable = (aggregation.calls.iter())
+        .all(|call| !call.is_distinct && matches!(call.function, Count | Sum | Min | Max));
+    let cache = &context.resources.cache;
+    if !is_mergeable
+        || !cache.is_enabled()
+        || !parts.iter().any(|part| get_large_segment(part).is_some())
+    {
+        return aggregate_parts(&scan, &aggregation, parts);
+    }
+    cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
+
+    let (partial_aggregation, merge_aggregation) = split_aggregation(&aggregation);
+    let partial_columns = list_positions(0..aggregation.keys.len() + aggregation.calls.len());
+    let mut merger = Aggregator::new(&merge_aggregation, &context.resources.memory);
+    let mut scanned_parts = Vec::new();
+    for part in parts {
+        context.check_cancellation()?;
+        match find_partial(&scan, &partial_aggregation, part)? {
+            Some(partial) => merger.add_chunk(&partial_columns, &partial)?,
+            None => scanned_parts.push(part),
+        }
+    }
+    if scanned_parts.len() == parts.len() {
+        return aggregate_parts(&scan, &aggregation, parts);
+    }
+    merger.add_chunk(
+        &partial_columns,
+        &aggregate_parts(&scan, &partial_aggregation, scanned_parts)?,
+    )?;
+    merger.finish()
+}
+
+fn aggregate_parts<'a>(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    parts: impl IntoIterator<Item = &'a Part>,
+) -> Result<Batch> {
+    let mut aggregator = Aggregator::new(aggregation, &scan.context.resources.memory);
+    for part in parts {
+        let _ = scan.stream(part, &mut |chunk| {
+            aggregator.add_chunk(scan.columns, &chunk).map(Flow::Continue)
+        })?;
+    }
+    aggregator.finish()
+}
+
+/// Returns the aggregation that computes partials, and the one that merges them. The columns of a
+/// partial are named by their positions.
+fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
+    let mut partial = aggregation.clone();
+    // Only the total is range-checked, not the sum of one segment.
+    for call in
+        partial.calls.iter_mut().filter(|call| call.function == Sum && call.data_type.is_integer())
+    {
+        call.data_type = DataType::Numeric(None);
+    }
+    let key_types = aggregation.keys.iter().map(Expr::get_type);
+    let types = key_types.chain(aggregation.calls.iter().map(|call| &call.data_type));
+    let fields: Vec<Field> = (0..)
+        .zip(types)
+        .map(|(index, data_type)| Field::new(ColumnId(index), data_type.clone()))
+        .collect();
+    let functions = aggregation
+        .calls
+        .iter()
+        .map(|call| if call.function == Count { Sum } else { call.function });
+    (partial, Aggregation::merge_partials(&fields, aggregation.keys.len(), functions))
+}
+
+fn list_positions(positions: std::ops::Range<usize>) -> Vec<ColumnId> {
+    positions.map(|position| ColumnId(position as u32)).collect()
+}
+
+fn get_large_segment(part: &Part) -> Option<&Segment> {
+    get_segment(part).filter(|segment| segment.row_count() >= BLOCK_ROW_COUNT)
+}
+
+/// Returns `aggregation` over the rows of `part` that `scan` selects, or `None` if the part should
+/// be scanned instead.
+fn find_partial(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    part: &Part,
+) -> Result<Option<Batch>> {
+    let Some(segment) = get_large_segment(part) else { return Ok(None) };
+    let Some(plan) = scan
+        .simplify_conjuncts(&|id| segment.get_zone(id.0 as usize))
+        .and_then(|conjuncts| PartialPlan::new(&conjuncts, aggregation, segment))
+    else {
+        return Ok(None);
+    };
+    let key = PartialKey { part: part.compute_version(), definition: Arc::new(plan.definition) };
+    let cache = &scan.context.resources.cache;
+    if !cache.contains_key(&key)
+        && SELECTIVE_SCAN_RATIO * scan.count_candidate_blocks(segment) < segment.block_count()
+    {
+        return Ok(None);
+    }
+    let compute = || compute_partial(&key.definition, part, scan.context);
+    let Partial::Groups(groups) = cache.get_or_compute(&key, compute)? else { return Ok(None) };
+    if plan.group_conjuncts.is_empty() {
+        return Ok(Some(groups));
+    }
+    let key_count = key.definition.aggregation.keys.len();
+    let predicate = Expr::join_conjuncts(plan.group_conjuncts);
+    // A scan decides whether the error is raised by a row that the query selects.
+    let Ok(rows) = evaluate_predicate(&predicate, &list_positions(0..key_count), &groups) else {
+        return Ok(None);
+    };
+    let columns: Vec<usize> =
+        (0..aggregation.keys.len()).chain(key_count..groups.columns.len()).collect();
+    Ok(Some(groups.select_columns(&columns).take(&rows)))
+}
+
+fn compute_partial(
+    definition: &PartialDefinition,
+    part: &Part,
+    context: &LocalContext,
+) -> Result<Partial> {
+    let columns = list_columns(definition.aggregation.list_expressions());
+    let conjuncts: Vec<&Expr> = definition.conjuncts.iter().collect();
+    let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &columns, context };
+    let mut aggregator = Aggregator::new(&definition.aggregation, &context.resources.memory);
+    let outcome = scan.stream(part, &mut |chunk| {
+        aggregator.add_chunk(&columns, &chunk)?;
+        let is_too_large = aggregator.group_count() * MIN_ROWS_PER_GROUP > part.row_count();
+        Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
+    });
+    match outcome.and_then(|flow| flow.is_continue().then(|| aggregator.finish()).transpose()) {
+        Ok(groups) => Ok(groups.map_or(Partial::Unusable, Partial::Groups)),
+        // A data exception may come from a row that the query's other conjuncts exclude.
+        Err(error) if error.state.as_str().starts_with("22") => Ok(Partial::Unusable),
+        Err(error) => Err(error),
+    }
+}
+
+/// How one query uses a partial of one segment.
+struct PartialPlan {
+    /// Its keys start with those of the query.
+    definition: PartialDefinition,
+    /// Refer to the keys of `definition` by position.
+    group_conjuncts: Vec<Expr>,
+}
+
+impl PartialPlan {
+    /// Returns `None` for a boundary segment.
+    fn new(conjuncts: &[&Expr], aggregation: &Aggregation, segment: &Segment) -> Option<Self> {
+        let mut definition =
+            PartialDefinition { conjuncts: Vec::new(), aggregation: aggregation.clone() };
+        let mut group_conjuncts = Vec::new();
+        for &conjunct in conjuncts {
+            let keys = &mut definition.aggregation.keys;
+            let key_count = keys.len();
+            let group_conjunct = express_over_keys(conjunct, keys);
+            let max_group_count = (segment.row_count() / MIN_ROWS_PER_EXTENDED_GROUP) as u64;
+            if keys.len() > key_count && bounds_time(conjunct) {
+                return None;
+            }
+            if is_constant_in_group(&group_conjunct)
+                && (keys.len() == key_count
+                    || estimate_group_count(keys, segment) <= max_group_count)
+            {
+                group_conjuncts.push(group_conjunct);
+            } else {
+                keys.truncate(key_count);
+                definition.conjuncts.push(conjunct.clone());
+            }
+        }
+        Some(Self { definition, group_conjuncts })
+    }
+}
+
+/// Rewrites `expr` over the positions of `keys`, to which it appends the columns that it needs.
+fn express_over_keys(expr: &Expr, keys: &mut Vec<Expr>) -> Expr {
+    let position = match (keys.iter().position(|key| key == expr), expr) {
+        (_, Expr::Literal { .. }) => return expr.clone(),
+        (Some(position), _) => position,
+        (None, Expr::Call { function, arguments, data_type }) => {
+            let arguments = arguments.iter().map(|argument| express_over_keys(argument, keys));
+            return Expr::call(*function, arguments.collect(), data_type.clone());
+        }
+        (None, Expr::Column(_)) => {
+            keys.push(expr.clone());
+            keys.len() - 1
+        }
+    };
+    Expr::column(ColumnId(position as u32), expr.get_type().clone())
+}
+
+/// Whether `predicate` has one result for all rows of a group. It need not if it can tell equal
+/// keys apart, as a cast to text does with 1.0 and 1.00, or with 0 and -0.
+fn is_constant_in_group(predicate: &Expr) -> bool {
+    use DataType::{Array, Double, Interval, Numeric, Real};
+    match predicate.as_call() {
+        Some((function, arguments)) => arguments.iter().all(|argument| {
+            function.is_comparison() && argument.as_column().is_some()
+                || is_constant_in_group(argument)
+        }),
+        None => {
+            predicate.as_literal().is_some()
+                || !matches!(
+                    predicate.get_type(),
+                    Numeric(None) | Real | Double | Interval | Array(_)
+                )
+        }
+    }
+}
+
+/// An estimated upper bound: the product of the distinct counts of the columns that `keys` read.
+fn estimate_group_count(keys: &[Expr], segment: &Segment) -> u64 {
+    let estimate_column = |id: ColumnId| {
+        segment.get_sketch(id.0 as usize).map_or(u64::MAX, |sketch| sketch.estimate_count().max(1))
+    };
+    list_columns(keys).into_iter().map(estimate_column).fold(1, u64::saturating_mul)
+}
+
+/// Whether `predicate` compares a time with something, which is probably a literal that changes.
+fn bounds_time(predicate: &Expr) -> bool {
+    let Some((function, arguments)) = predicate.as_call() else { return false };
+    let is_time = |operand: &Expr| {
+        operand.get_type().is_datetime() && find_monotone_source(operand).is_some()
+    };
+    arguments
+        .iter()
+        .any(|argument| function.is_comparison() && is_time(argument) || bounds_time(argument))
+}

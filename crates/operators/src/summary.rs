@@ -1,0 +1,130 @@
+//! Statistics of a table that merge up a tree of nodes.
+
+use std::cmp::Reverse;
+
+use cutwise_algebra::{ColumnStatistics, TableStatistics};
+use cutwise_encoding::encode_batch;
+use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
+use cutwise_types::{Batch, NodeId};
+use serde::{Deserialize, Serialize};
+
+const LARGEST_FRAGMENT_COUNT: usize = 8;
+/// The rows of an in-memory part that are encoded to estimate the size of its values.
+const SAMPLE_ROW_COUNT: usize = 256;
+
+/// The statistics of one table on a set of homes. The default describes no home.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FragmentSummary {
+    row_count: u64,
+    nonempty_fragment_count: u32,
+    largest_fragments: Vec<(NodeId, u64)>,
+    columns: Vec<ColumnSummary>,
+}
+
+/// Includes the deleted rows that no compaction has removed yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ColumnSummary {
+    zone: Zone,
+    sketch: DistinctSketch,
+    fragment_distinct_sum: u64,
+    encoded_bytes: u64,
+}
+
+/// Reads only the footers of segments, and the rows that are in memory.
+pub fn summarize_fragment(
+    home: NodeId,
+    column_count: usize,
+    snapshot: &TableSnapshot,
+) -> FragmentSummary {
+    let row_count = snapshot.count_live_rows();
+    let summarize_column = |column_index: usize| {
+        let mut summary = ColumnSummary::default();
+        for part in snapshot.parts.iter().filter(|part| part.count_live_rows() > 0) {
+            summary.merge(&summarize_part(part, column_index).unwrap_or_else(|| ColumnSummary {
+                zone: Zone::from_nulls(part.row_count()),
+                ..ColumnSummary::default()
+            }));
+        }
+        ColumnSummary {
+            fragment_distinct_sum: summary.estimate_distinct_count(row_count),
+            ..summary
+        }
+    };
+    FragmentSummary {
+        row_count,
+        nonempty_fragment_count: (row_count > 0).into(),
+        largest_fragments: (row_count > 0).then_some((home, row_count)).into_iter().collect(),
+        columns: (0..column_count).map(summarize_column).collect(),
+    }
+}
+
+/// Returns `None` if the part lacks the column.
+fn summarize_part(part: &Part, column_index: usize) -> Option<ColumnSummary> {
+    let (zone, sketch, encoded_bytes) = match &part.rows {
+        PartRows::Segment(segment) => (
+            segment.get_zone(column_index)?.clone(),
+            segment.get_sketch(column_index)?.clone(),
+            segment.get_encoded_bytes(column_index)?,
+        ),
+        PartRows::Memory(batch) => {
+            let column = batch.columns.get(column_index)?;
+            let sample_count = batch.row_count.min(SAMPLE_ROW_COUNT);
+            let sample = Batch::new(vec![column.slice(0..sample_count).into()], sample_count);
+            let byte_count = encode_batch(&sample).len() * batch.row_count / sample_count.max(1);
+            (Zone::from_column(column), DistinctSketch::from_column(column), byte_count as u64)
+        }
+    };
+    Some(ColumnSummary { zone, sketch, fragment_distinct_sum: 0, encoded_bytes })
+}
+
+impl FragmentSummary {
+    /// Adds the homes of `other`. Merging is associative and commutative.
+    pub fn merge(&mut self, other: &Self) {
+        self.row_count = self.row_count.saturating_add(other.row_count);
+        self.nonempty_fragment_count =
+            self.nonempty_fragment_count.saturating_add(other.nonempty_fragment_count);
+        self.largest_fragments.extend(&other.largest_fragments);
+        self.largest_fragments.sort_by_key(|&(home, row_count)| (Reverse(row_count), home));
+        self.largest_fragments.truncate(LARGEST_FRAGMENT_COUNT);
+        self.columns
+            .resize_with(self.columns.len().max(other.columns.len()), ColumnSummary::default);
+        self.columns.iter_mut().zip(&other.columns).for_each(|(column, other)| column.merge(other));
+    }
+
+    pub fn finish(&self) -> TableStatistics {
+        let finish_column = |column: &ColumnSummary| {
+            let stored_row_count = column.zone.row_count.max(1) as f64;
+            let null_share = column.zone.null_count as f64 / stored_row_count;
+            ColumnStatistics {
+                distinct_count: column.estimate_distinct_count(column.fragment_distinct_sum),
+                fragment_distinct_sum: column.fragment_distinct_sum,
+                null_count: (null_share * self.row_count as f64).round() as u64,
+                range: column.zone.range.clone(),
+                encoded_bytes: (column.encoded_bytes as f64 / stored_row_count) as f32,
+            }
+        };
+        TableStatistics {
+            row_count: self.row_count,
+            nonempty_fragment_count: self.nonempty_fragment_count,
+            largest_fragments: self.largest_fragments.clone(),
+            columns: self.columns.iter().map(finish_column).collect(),
+        }
+    }
+}
+
+impl ColumnSummary {
+    fn merge(&mut self, other: &Self) {
+        self.zone.merge(&other.zone);
+        self.sketch.merge(&other.sketch);
+        self.fragment_distinct_sum =
+            self.fragment_distinct_sum.saturating_add(other.fragment_distinct_sum);
+        self.encoded_bytes = self.encoded_bytes.saturating_add(other.encoded_bytes);
+    }
+
+    /// An estimate within two standard errors of `upper_bound` becomes that bound, because unique
+    /// keys and disjoint fragments are far more common than nearly unique or nearly disjoint ones.
+    fn estimate_distinct_count(&self, upper_bound: u64) -> u64 {
+        let estimate = self.sketch.estimate_count();
+        if estimate.saturating_add(estimate / 7) >= upper_bound { upper_bound } else { estimate }
+    }
+}
