@@ -1,12 +1,26 @@
 //! The handle through which a node reads and changes the catalog.
-#![allow(unused_variables)]
-use crate::*;
+
+use std::sync::Arc;
+use std::time::Duration;
+
 use cutwise_disk::Disk;
 use cutwise_transport::Mesh;
-use cutwise_types::Result;
-use std::sync::Arc;
+use cutwise_types::{Error, Result, SqlState};
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+
+use crate::consensus::{ConsensusClient, run_consensus};
+use crate::file::CatalogFile;
+use crate::flooding::Flooder;
+use crate::genesis::GENESIS_VERSION;
+use crate::history::History;
+use crate::{CatalogChange, CatalogSnapshot};
+
+const SNAPSHOT_FILE: &str = "catalog";
+const CONSENSUS_FILE: &str = "catalog-consensus";
+const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct CatalogConfig {
     pub genesis: CatalogSnapshot,
@@ -19,33 +33,126 @@ pub struct CatalogConfig {
 
 /// Also keeps the mesh's topology equal to the catalog's.
 #[derive(Clone)]
-pub struct Catalog {}
+pub struct Catalog {
+    history: Arc<History>,
+    client: Arc<ConsensusClient>,
+    is_synchronized: watch::Receiver<bool>,
+    stored_version: watch::Receiver<u64>,
+}
 
 impl Catalog {
     /// Loads the stored catalog, or the genesis. It does not wait for other nodes.
     pub async fn start(config: CatalogConfig, shutdown: CancellationToken) -> Result<Self> {
-        todo!()
+        let CatalogConfig { genesis, mesh, disk, seed } = config;
+        let snapshot_file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, shutdown.clone());
+        let consensus_file = CatalogFile::new(disk, CONSENSUS_FILE, shutdown.clone());
+        let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;
+        let (version_sender, stored_version) =
+            watch::channel(stored.as_ref().map_or(0, |stored| stored.version));
+        let initial = choose_initial_snapshot(stored, &genesis);
+        let history = Arc::new(History::new(mesh, genesis, initial));
+        let (synchronized_sender, is_synchronized) = watch::channel(false);
+        let client = Arc::new(ConsensusClient::new(history.clone(), seed));
+        let catalog = Self { history: history.clone(), client, is_synchronized, stored_version };
+
+        let flooding = Flooder::new(history.clone()).run(synchronized_sender);
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(flooding));
+        let storing = store_snapshots(history.watch_snapshot(), snapshot_file, version_sender);
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(storing));
+        let handle = catalog.clone();
+        let consensus = async move {
+            handle.wait_until_synchronized().await;
+            run_consensus(history, consensus_file).await;
+        };
+        tokio::spawn(shutdown.run_until_cancelled_owned(consensus));
+        Ok(catalog)
     }
+
     /// Waits until this node has caught up with its reachable neighbours. Call it before serving.
     pub async fn wait_until_synchronized(&self) {
-        todo!()
+        let _ = self.is_synchronized.clone().wait_for(|&is_synchronized| is_synchronized).await;
     }
+
     pub fn get_snapshot(&self) -> Arc<CatalogSnapshot> {
-        todo!()
+        self.history.get_snapshot()
     }
+
     pub fn watch_snapshot(&self) -> watch::Receiver<Arc<CatalogSnapshot>> {
-        todo!()
+        self.history.watch_snapshot()
     }
-    /// Commits `change` and returns a local snapshot that includes it.
+
+    /// Commits `change` and returns a local snapshot that includes it. Fails with 57P03 if the
+    /// change was not applied for lack of voters, and with 40003 if its outcome is unknown.
     pub async fn propose(&self, change: CatalogChange) -> Result<Arc<CatalogSnapshot>> {
-        todo!()
+        let version = self.client.commit_change(change).await?;
+        let snapshot = self.wait_for_version(version).await.map_err(|error| {
+            Error::new(SqlState::OUTCOME_UNKNOWN, format!("the change was committed, but {error}"))
+        })?;
+        // The voters have made the change durable. With this copy, a cluster that restarts now
+        // sees the change before it has elected a leader.
+        let mut stored_version = self.stored_version.clone();
+        let _ =
+            timeout(STORE_RETRY_DELAY, stored_version.wait_for(|&stored| stored >= version)).await;
+        Ok(snapshot)
     }
-    /// Returns a snapshot of at least `version`, pulling it from neighbours. Fails with 57P03 after a timeout.
+
+    /// Returns a snapshot of at least `version`, pulling it from the neighbours. Fails with 57P03
+    /// after a timeout.
     pub async fn wait_for_version(&self, version: u64) -> Result<Arc<CatalogSnapshot>> {
-        todo!()
+        let snapshot = self.get_snapshot();
+        if snapshot.version >= version {
+            return Ok(snapshot);
+        }
+        self.history.announce_to_neighbours();
+        let arrival = self.history.wait_for_snapshot(|snapshot| snapshot.version >= version);
+        timeout(VERSION_TIMEOUT, arrival).await.map_err(|_| {
+            let message =
+                format!("catalog version {version} did not arrive within {VERSION_TIMEOUT:?}");
+            Error::new(SqlState::UNAVAILABLE, message)
+        })
     }
-    /// Returns a snapshot with every change acknowledged before the call. Fails with 57P03 if too few voters answer.
+
+    /// Returns a snapshot with every change acknowledged before the call. Fails with 57P03 if too
+    /// few voters answer, and at once if too few are reachable.
     pub async fn refresh(&self) -> Result<Arc<CatalogSnapshot>> {
-        todo!()
+        self.wait_for_version(self.client.read_version().await?).await
+    }
+}
+
+/// The stored catalog takes precedence, because the replicas on disk follow its candidate lists.
+fn choose_initial_snapshot(
+    stored: Option<CatalogSnapshot>,
+    genesis: &CatalogSnapshot,
+) -> CatalogSnapshot {
+    match stored {
+        Some(stored) if stored.genesis_fingerprint != genesis.genesis_fingerprint => {
+            if stored.topology != genesis.topology {
+                tracing::warn!("using the stored topology, which differs from the topology file");
+            }
+            stored
+        }
+        Some(stored) if stored.version > GENESIS_VERSION => stored,
+        _ => genesis.clone(),
+    }
+}
+
+async fn store_snapshots(
+    mut snapshots: watch::Receiver<Arc<CatalogSnapshot>>,
+    file: CatalogFile,
+    stored_version: watch::Sender<u64>,
+) {
+    loop {
+        let snapshot = snapshots.borrow_and_update().clone();
+        if snapshot.version > *stored_version.borrow() {
+            if let Err(error) = file.write_value(|| &snapshot).await {
+                tracing::warn!(%error, "cannot store the catalog");
+                sleep(STORE_RETRY_DELAY).await;
+                continue;
+            }
+            stored_version.send_replace(snapshot.version);
+        }
+        if snapshots.changed().await.is_err() {
+            return;
+        }
     }
 }

@@ -1,9 +1,13 @@
-//! Changes to the catalog.
-use crate::*;
-use cutwise_topology::Topology;
-use cutwise_types::*;
-use serde::{Deserialize, Serialize};
+//! Changes to the catalog. Applying one is deterministic, so every node gets the same result.
+
 use std::sync::Arc;
+
+use cutwise_topology::Topology;
+use cutwise_types::{ColumnSchema, Error, NodeId, Result, Retention, SqlState, TableSchema};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates, choose_voters};
+use crate::{CatalogSnapshot, Role, ScramVerifier, Seal, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogChange {
@@ -69,9 +73,226 @@ pub enum CatalogChange {
     Batch(Vec<CatalogChange>),
 }
 
+/// Returns an error with `state` and `message` unless `condition` holds.
+fn require(condition: bool, state: SqlState, message: String) -> Result<()> {
+    if condition { Ok(()) } else { Err(Error::new(state, message)) }
+}
+
+fn describe_missing(kind: &str, name: &str) -> String {
+    format!("{kind} \"{name}\" does not exist")
+}
+
+fn describe_duplicate(kind: &str, name: &str) -> String {
+    format!("{kind} \"{name}\" already exists")
+}
+
 impl CatalogSnapshot {
-    /// Returns the next version, or the error that `propose` would return.
-    pub fn apply_change(&self, _change: &CatalogChange) -> Result<Self> {
-        todo!()
+    /// Returns the next version, or the error that `propose` would return. A change without effect
+    /// keeps the version.
+    pub fn apply_change(&self, change: &CatalogChange) -> Result<Self> {
+        let mut next = self.clone();
+        next.apply_in_place(change)?;
+        let has_writer = |snapshot: &Self| snapshot.roles.values().any(|role| !role.is_read_only);
+        let message = "the cluster must keep at least one read-write role".to_owned();
+        require(has_writer(&next) || !has_writer(self), SqlState::INVALID_PARAMETER, message)?;
+        next.version += u64::from(next != *self);
+        Ok(next)
+    }
+
+    pub(crate) fn apply_in_place(&mut self, change: &CatalogChange) -> Result<()> {
+        use CatalogChange::*;
+        match change {
+            CreateTable { schema, if_not_exists } => self.create_table(schema, *if_not_exists),
+            DropTable { name, if_exists, cascade } => match self.tables.remove(name) {
+                Some(_) => self.drop_dependent_views(name, *cascade),
+                None => {
+                    require(*if_exists, SqlState::UNDEFINED_TABLE, describe_missing("table", name))
+                }
+            },
+            AddColumn { table_name, column, if_not_exists } => {
+                self.add_column(table_name, column, *if_not_exists)
+            }
+            SetRetention { table_name, retention } => {
+                self.get_table_mut(table_name).map(|table| table.retention = retention.clone())
+            }
+            CreateView { view, or_replace } => self.create_view(view, *or_replace),
+            DropView { name, if_exists, cascade } => match self.views.remove(name) {
+                Some(_) => self.drop_dependent_views(name, *cascade),
+                None => {
+                    require(*if_exists, SqlState::UNDEFINED_TABLE, describe_missing("view", name))
+                }
+            },
+            CreateRole(role) => {
+                let is_new = self.roles.insert(role.name.clone(), role.clone()).is_none();
+                require(is_new, SqlState::DUPLICATE_OBJECT, describe_duplicate("role", &role.name))
+            }
+            AlterRole { name, verifier, is_read_only } => {
+                self.alter_role(name, verifier.as_ref(), *is_read_only)
+            }
+            DropRole { name, if_exists } => {
+                let is_valid = self.roles.remove(name).is_some() || *if_exists;
+                require(is_valid, SqlState::UNDEFINED_OBJECT, describe_missing("role", name))
+            }
+            SetTopology { expected_topology_version, topology } => {
+                self.set_topology(*expected_topology_version, topology)
+            }
+            SetCandidates { home, expected, candidates } => {
+                self.set_candidates(*home, expected, candidates)
+            }
+            SetSeal { home, seal } => {
+                self.seals.remove(home);
+                self.seals.extend(seal.map(|seal| (*home, seal)));
+                Ok(())
+            }
+            SetRetired { node, is_retired } => {
+                self.retired_nodes.remove(*node);
+                self.retired_nodes.extend(is_retired.then_some(*node));
+                self.replace_voters()
+            }
+            Batch(changes) => changes.iter().try_for_each(|change| self.apply_in_place(change)),
+        }
+    }
+
+    fn has_relation(&self, name: &str) -> bool {
+        self.tables.contains_key(name) || self.views.contains_key(name)
+    }
+
+    fn get_table_mut(&mut self, name: &str) -> Result<&mut TableSchema> {
+        let table = self.tables.get_mut(name).map(Arc::make_mut);
+        table.ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, describe_missing("table", name)))
+    }
+
+    fn create_table(&mut self, schema: &TableSchema, if_not_exists: bool) -> Result<()> {
+        if self.has_relation(&schema.name) {
+            let message = describe_duplicate("relation", &schema.name);
+            return require(if_not_exists, SqlState::DUPLICATE_TABLE, message);
+        }
+        let table = TableSchema { id: self.next_table_id, ..schema.clone() };
+        self.next_table_id.0 += 1;
+        self.tables.insert(table.name.clone(), Arc::new(table));
+        Ok(())
+    }
+
+    fn add_column(
+        &mut self,
+        table_name: &str,
+        column: &ColumnSchema,
+        if_not_exists: bool,
+    ) -> Result<()> {
+        let (table, name) = (self.get_table_mut(table_name)?, &column.name);
+        if table.columns.iter().any(|existing| existing.name == *name) {
+            let message = format!("column \"{name}\" of relation \"{table_name}\" already exists");
+            return require(if_not_exists, SqlState::DUPLICATE_COLUMN, message);
+        }
+        table.columns.push(column.clone());
+        Ok(())
+    }
+
+    fn create_view(&mut self, view: &View, or_replace: bool) -> Result<()> {
+        let name = &view.name;
+        let is_free = !self.has_relation(name) || (or_replace && self.views.contains_key(name));
+        require(is_free, SqlState::DUPLICATE_TABLE, describe_duplicate("relation", name))?;
+        let dependents = self.list_dependent_views(name);
+        for dependency in &view.dependencies {
+            let message = describe_missing("relation", dependency);
+            require(self.has_relation(dependency), SqlState::UNDEFINED_TABLE, message)?;
+            if dependency == name || dependents.contains(dependency) {
+                return Err(Error::unsupported(format!("view \"{name}\", which reads itself,")));
+            }
+        }
+        self.views.insert(name.clone(), view.clone());
+        Ok(())
+    }
+
+    /// Returns the views that read the relation `name`, directly or through other views.
+    fn list_dependent_views(&self, name: &str) -> Vec<String> {
+        let (mut dependents, mut pending) = (Vec::new(), vec![name.to_owned()]);
+        while let Some(relation) = pending.pop() {
+            for view in self.views.values().filter(|view| view.dependencies.contains(&relation)) {
+                if !dependents.contains(&view.name) {
+                    dependents.push(view.name.clone());
+                    pending.push(view.name.clone());
+                }
+            }
+        }
+        dependents
+    }
+
+    fn drop_dependent_views(&mut self, name: &str, cascade: bool) -> Result<()> {
+        for view_name in self.list_dependent_views(name) {
+            let message =
+                format!("cannot drop \"{name}\" because view \"{view_name}\" depends on it");
+            require(cascade, SqlState::DEPENDENT_OBJECTS, message)?;
+            self.views.remove(&view_name);
+        }
+        Ok(())
+    }
+
+    fn alter_role(
+        &mut self,
+        name: &str,
+        verifier: Option<&ScramVerifier>,
+        is_read_only: Option<bool>,
+    ) -> Result<()> {
+        let Some(role) = self.roles.get_mut(name) else {
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, describe_missing("role", name)));
+        };
+        role.verifier = verifier.unwrap_or(&role.verifier).clone();
+        role.is_read_only = is_read_only.unwrap_or(role.is_read_only);
+        Ok(())
+    }
+
+    fn set_topology(&mut self, expected_version: u64, topology: &Arc<Topology>) -> Result<()> {
+        let version = self.topology_version;
+        let message = format!("the topology has version {version}, expected {expected_version}");
+        require(version == expected_version, SqlState::SERIALIZATION_FAILURE, message)?;
+        for node in self.topology.list_nodes().iter() {
+            let name = self.topology.get_name(node);
+            let message = format!("the new topology changes the index of node {name}");
+            require(topology.get_name(node) == name, SqlState::INVALID_PARAMETER, message)?;
+        }
+        self.topology = topology.clone();
+        self.topology_version = self.version + 1;
+        assign_missing_candidates(
+            topology,
+            &self.retired_nodes,
+            Arc::make_mut(&mut self.candidates),
+        );
+        self.replace_voters()
+    }
+
+    fn set_candidates(
+        &mut self,
+        home: NodeId,
+        expected: &[NodeId],
+        candidates: &[NodeId],
+    ) -> Result<()> {
+        let name = self.topology.get_name(home);
+        let message = format!("the replica candidates of node {name} changed concurrently");
+        require(self.get_candidates(home) == expected, SqlState::SERIALIZATION_FAILURE, message)?;
+        let neighbours = self.topology.get_neighbours(home).iter();
+        let is_valid = self.topology.contains(home)
+            && candidates.len() <= MAX_CANDIDATE_COUNT
+            && neighbours.filter(|node| candidates.contains(node)).count() == candidates.len();
+        let message = format!(
+            "the replica candidates of node {name} must be at most {MAX_CANDIDATE_COUNT} of its neighbours"
+        );
+        require(is_valid, SqlState::INVALID_PARAMETER, message)?;
+        Arc::make_mut(&mut self.candidates)[home.index()] = candidates.to_vec();
+        Ok(())
+    }
+
+    /// Replaces the removed and retired voters. The remaining ones must be able to commit that.
+    fn replace_voters(&mut self) -> Result<()> {
+        let voters = choose_voters(&self.topology, &self.retired_nodes, &self.voters);
+        let leaving = self.voters.difference(&voters);
+        let names: Vec<&str> = leaving.iter().map(|node| self.topology.get_name(node)).collect();
+        let message = format!(
+            "nodes {} are at least half of the catalog voters; remove fewer at once",
+            names.join(", ")
+        );
+        require(2 * leaving.len() < self.voters.len(), SqlState::INVALID_PARAMETER, message)?;
+        self.voters = voters;
+        Ok(())
     }
 }

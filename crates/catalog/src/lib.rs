@@ -6,8 +6,15 @@
 
 mod catalog;
 mod change;
+mod consensus;
+mod file;
+mod flooding;
+mod genesis;
+mod history;
+mod placement;
 mod snapshot;
 
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
+pub use placement::MAX_CANDIDATE_COUNT;
 pub use snapshot::{CatalogSnapshot, Role, ScramVerifier, Seal, View};

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
-use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogSnapshot {
+    /// Identifies the genesis. A change applies only to a snapshot with the same fingerprint.
+    pub genesis_fingerprint: u64,
     /// 1 for the genesis, and one more for each committed change.
     pub version: u64,
     pub tables: BTreeMap<String, Arc<TableSchema>>,
@@ -63,15 +65,6 @@ pub struct Seal {
 }
 
 impl CatalogSnapshot {
-    /// Derives version 1. Equal arguments give equal snapshots. `tables` get new identifiers.
-    pub fn genesis(
-        _topology: Arc<Topology>,
-        _roles: Vec<Role>,
-        _tables: Vec<TableSchema>,
-    ) -> Result<Self> {
-        todo!()
-    }
-
     pub fn get_table(&self, name: &str) -> Option<&Arc<TableSchema>> {
         self.tables.get(name)
     }

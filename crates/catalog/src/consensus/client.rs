@@ -1,0 +1,111 @@
+//! Finds the leader from any node, and retries requests across elections.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cutwise_types::{Error, NodeId, NodeSet, SqlState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::network::{Request, call_voter, compute_voter_round_trip};
+use super::{Outcome, Proposal, ProposalId};
+use crate::CatalogChange;
+use crate::history::History;
+
+/// Each timeout is extended by a multiple of the round trip to the voters.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum LeaderReply {
+    Done(Outcome),
+    /// The voter is not the leader and did nothing. It names the leader if it knows one.
+    Redirect(Option<NodeId>),
+    /// The voter lost its leadership. A proposal may still be committed.
+    Interrupted,
+}
+
+pub(crate) struct ConsensusClient {
+    history: Arc<History>,
+    seed: u64,
+    proposal_count: AtomicU64,
+    last_leader: Mutex<Option<NodeId>>,
+}
+
+impl ConsensusClient {
+    pub fn new(history: Arc<History>, seed: u64) -> Self {
+        Self { history, seed, proposal_count: AtomicU64::new(0), last_leader: Mutex::new(None) }
+    }
+
+    pub async fn commit_change(&self, change: CatalogChange) -> Outcome {
+        let sequence = self.proposal_count.fetch_add(1, Ordering::Relaxed);
+        let id = ProposalId { node: self.history.mesh.get_node(), seed: self.seed, sequence };
+        self.call_leader(Request::Propose(Proposal { id, change }), PROPOSAL_TIMEOUT).await
+    }
+
+    /// Returns the latest committed version.
+    pub async fn read_version(&self) -> Outcome {
+        if self.list_reachable_majority().is_none() {
+            return Err(self.describe_failure(false));
+        }
+        self.call_leader(Request::ReadVersion, READ_TIMEOUT).await
+    }
+
+    async fn call_leader(&self, request: Request, timeout: Duration) -> Outcome {
+        let mesh = &self.history.mesh;
+        let round_trip = compute_voter_round_trip(&self.history.get_snapshot(), mesh.get_node());
+        let deadline = Instant::now() + timeout + 4 * round_trip;
+        let (mut leader, mut previous_target) = (*self.last_leader.lock(), None);
+        let mut may_have_effect = false;
+        while Instant::now() < deadline {
+            if let Some(target) = self.choose_target(leader.take(), previous_target) {
+                let is_first_attempt = previous_target.replace(target).is_none();
+                match call_voter(mesh, target, &request, ATTEMPT_TIMEOUT + 2 * round_trip).await {
+                    Ok(Some(LeaderReply::Done(outcome))) => {
+                        *self.last_leader.lock() = Some(target);
+                        return outcome;
+                    }
+                    Ok(Some(LeaderReply::Redirect(node))) => leader = node,
+                    Ok(Some(LeaderReply::Interrupted)) | Err(_) => may_have_effect = true,
+                    Ok(None) => {}
+                }
+                if is_first_attempt {
+                    continue;
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(self.describe_failure(may_have_effect && matches!(request, Request::Propose(_))))
+    }
+
+    /// Returns the reachable voters, unless they are too few to commit anything.
+    fn list_reachable_majority(&self) -> Option<NodeSet> {
+        let voters = &self.history.get_snapshot().voters;
+        let reachable =
+            voters.intersection(self.history.mesh.get_link_state().get_reachable_nodes());
+        (2 * reachable.len() > voters.len()).then_some(reachable)
+    }
+
+    fn choose_target(&self, leader: Option<NodeId>, previous: Option<NodeId>) -> Option<NodeId> {
+        let voters = self.list_reachable_majority()?;
+        let next_voter = voters.iter().find(|&voter| Some(voter) > previous).or(voters.first());
+        leader.filter(|&leader| voters.contains(leader)).or(next_voter)
+    }
+
+    fn describe_failure(&self, is_outcome_unknown: bool) -> Error {
+        let snapshot = self.history.get_snapshot();
+        let names: Vec<&str> =
+            snapshot.voters.iter().map(|voter| snapshot.topology.get_name(voter)).collect();
+        let message = format!("no majority of the catalog voters ({}) answered", names.join(", "));
+        match is_outcome_unknown {
+            true => {
+                Error::new(SqlState::OUTCOME_UNKNOWN, message + "; the change may still be applied")
+            }
+            false => Error::new(SqlState::UNAVAILABLE, message),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Requests to voters, over the mesh.
+
+use std::time::Duration;
+
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_topology::Graph;
+use cutwise_transport::{Mesh, Service};
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest,
+    VoteResponse,
+};
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::state_machine::{AppliedState, RaftSnapshot};
+use super::store::{LogId, Vote};
+use super::{Proposal, RaftTypes};
+use crate::CatalogSnapshot;
+use crate::history::choose_class;
+
+/// Long enough for a snapshot. A call fails sooner if its destination becomes unreachable.
+pub(super) const VOTER_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    AppendEntries(AppendEntriesRequest<RaftTypes>),
+    Vote(VoteRequest<RaftTypes>),
+    PreVote(VoteRequest<RaftTypes>),
+    InstallSnapshot {
+        vote: Vote,
+        state: AppliedState,
+    },
+    /// Asks for the stored vote, and for the stored log if it ends after `last_log_id`.
+    ReadState {
+        last_log_id: Option<LogId>,
+    },
+    Propose(Proposal),
+    ReadVersion,
+}
+
+pub(super) type AppendReply = Result<Option<LogId>, StreamAppendError<RaftTypes>>;
+
+/// Returns `None` if `voter` declined the request because it is not a running voter.
+pub(super) async fn call_voter<T: DeserializeOwned>(
+    mesh: &Mesh,
+    voter: NodeId,
+    request: &Request,
+    timeout: Duration,
+) -> Result<Option<T>> {
+    let payload = encode_message(request);
+    let reply =
+        mesh.call(voter, Service::CONSENSUS, choose_class(&payload), payload, timeout).await?;
+    (!reply.is_empty()).then(|| decode_message(&reply)).transpose()
+}
+
+/// Returns the round trip from `node` to the farthest voter when every link is up.
+pub(super) fn compute_voter_round_trip(snapshot: &CatalogSnapshot, node: NodeId) -> Duration {
+    let graph = Graph::new(&snapshot.topology);
+    if !graph.get_nodes().contains(node) {
+        return Duration::ZERO;
+    }
+    let latencies = graph.get_latencies(node);
+    let max_latency =
+        snapshot.voters.iter().map(|voter| latencies[voter.index()]).fold(0.0, f32::max);
+    Duration::try_from_secs_f32(2.0 * max_latency).unwrap_or_default()
+}
+
+pub(super) struct VoterNetwork(pub Mesh);
+
+pub(super) struct VoterConnection {
+    mesh: Mesh,
+    voter: NodeId,
+}
+
+impl RaftNetworkFactory<RaftTypes> for VoterNetwork {
+    type Network = VoterConnection;
+
+    async fn new_client(&mut self, target: u16, _: &EmptyNode) -> VoterConnection {
+        VoterConnection { mesh: self.0.clone(), voter: NodeId(target) }
+    }
+}
+
+impl VoterConnection {
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        request: Request,
+    ) -> Result<T, Unreachable<RaftTypes>> {
+        let reply = call_voter(&self.mesh, self.voter, &request, VOTER_CALL_TIMEOUT).await;
+        let declined = || Error::new(SqlState::UNAVAILABLE, "the voter is not running");
+        reply.and_then(|reply| reply.ok_or_else(declined)).map_err(|error| Unreachable::new(&error))
+    }
+}
+
+type RpcResult<T> = Result<T, RPCError<RaftTypes>>;
+
+impl RaftNetworkV2<RaftTypes> for VoterConnection {
+    type SnapshotData = AppliedState;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<RaftTypes>> {
+        let reply: AppendReply = self.send_request(Request::AppendEntries(request)).await?;
+        Ok(reply.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<RaftTypes>> {
+        Ok(self.send_request(Request::Vote(request)).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<RaftTypes>> {
+        Ok(self.send_request(Request::PreVote(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: RaftSnapshot,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
+        Ok(self.send_request(Request::InstallSnapshot { vote, state: snapshot.snapshot }).await?)
+    }
+}

@@ -1,0 +1,158 @@
+//! Applies committed proposals and hands the resulting changes to the flood.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
+use serde::{Deserialize, Serialize};
+
+use super::store::{LogId, VoterStore};
+use super::{Outcome, Proposal, ProposalId, RaftTypes};
+use crate::CatalogSnapshot;
+use crate::history::History;
+
+/// The outcomes that are kept so that a retried proposal is applied once.
+const MAX_RETAINED_OUTCOMES: usize = 1024;
+
+pub(super) type RaftSnapshot = SnapshotOf<RaftTypes, AppliedState>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct AppliedState {
+    pub last_applied: Option<LogId>,
+    membership: StoredMembershipOf<RaftTypes>,
+    /// It may lag behind the flooded snapshot of this node.
+    catalog: Arc<CatalogSnapshot>,
+    outcomes: VecDeque<(ProposalId, Outcome)>,
+}
+
+impl AppliedState {
+    pub fn new(catalog: Arc<CatalogSnapshot>) -> Self {
+        Self {
+            last_applied: None,
+            membership: Default::default(),
+            catalog,
+            outcomes: VecDeque::new(),
+        }
+    }
+
+    pub fn into_snapshot(self) -> RaftSnapshot {
+        let meta = SnapshotMeta {
+            last_log_id: self.last_applied,
+            last_membership: self.membership.clone(),
+        };
+        RaftSnapshot { meta, snapshot: self }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct StateMachine {
+    state: AppliedState,
+    store: VoterStore,
+    history: Arc<History>,
+}
+
+impl StateMachine {
+    pub fn new(store: VoterStore, history: Arc<History>) -> Self {
+        let state = store.state.lock().log.snapshot.clone();
+        history.install_snapshot(&state.catalog);
+        Self { state, store, history }
+    }
+
+    fn apply_proposal(&mut self, proposal: Proposal) -> Outcome {
+        let AppliedState { catalog, outcomes, .. } = &mut self.state;
+        if let Some((_, outcome)) = outcomes.iter().find(|(id, _)| *id == proposal.id) {
+            return outcome.clone();
+        }
+        let base = catalog.get_position();
+        let outcome = catalog.apply_change(&proposal.change).map(|next| {
+            *catalog = Arc::new(next);
+            catalog.version
+        });
+        if catalog.version > base.version {
+            self.history.append_change(base, proposal.change, self.history.mesh.get_node());
+            // This has an effect only if the node was not at `base`.
+            self.history.install_snapshot(catalog);
+        }
+        if outcomes.len() == MAX_RETAINED_OUTCOMES {
+            outcomes.pop_front();
+        }
+        outcomes.push_back((proposal.id, outcome.clone()));
+        outcome
+    }
+
+    async fn store_snapshot(&self) -> io::Result<()> {
+        self.store
+            .update_state(|stored| {
+                // A snapshot builder can finish after a newer snapshot was installed.
+                if stored.log.snapshot.last_applied < self.state.last_applied {
+                    stored.log.snapshot = self.state.clone();
+                }
+            })
+            .await
+    }
+}
+
+impl RaftSnapshotBuilder<RaftTypes> for StateMachine {
+    type SnapshotData = AppliedState;
+
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
+        self.store_snapshot().await?;
+        Ok(self.state.clone().into_snapshot())
+    }
+}
+
+impl RaftStateMachine<RaftTypes> for StateMachine {
+    type SnapshotData = AppliedState;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogId>, StoredMembershipOf<RaftTypes>)> {
+        Ok((self.state.last_applied, self.state.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.state.last_applied = Some(entry.log_id);
+            let mut outcome = Ok(self.state.catalog.version);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(proposal) => outcome = self.apply_proposal(proposal),
+                EntryPayload::Membership(membership) => {
+                    self.state.membership =
+                        StoredMembershipOf::<RaftTypes>::new(Some(entry.log_id), membership);
+                }
+            }
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<RaftTypes>,
+        snapshot: AppliedState,
+    ) -> io::Result<()> {
+        self.state = snapshot;
+        self.history.install_snapshot(&self.state.catalog);
+        self.store_snapshot().await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
+        let snapshot = self.store.state.lock().log.snapshot.clone();
+        Ok(snapshot.last_applied.is_some().then(|| snapshot.into_snapshot()))
+    }
+}

@@ -1,0 +1,128 @@
+//! A voter's durable state. It is small and changes rarely, so each change rewrites one file.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use openraft::{LogState, RaftLogReader};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::RaftTypes;
+use super::state_machine::AppliedState;
+use crate::file::CatalogFile;
+
+pub(super) type LogId = LogIdOf<RaftTypes>;
+pub(super) type Vote = VoteOf<RaftTypes>;
+type Entry = EntryOf<RaftTypes>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RaftLog {
+    /// The state from which `entries` are replayed.
+    pub snapshot: AppliedState,
+    last_purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+impl RaftLog {
+    pub fn new(snapshot: AppliedState) -> Self {
+        Self { snapshot, last_purged: None, entries: BTreeMap::new() }
+    }
+
+    fn get_last_entry_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.last_purged)
+    }
+
+    pub fn get_last_id(&self) -> Option<LogId> {
+        self.get_last_entry_id().max(self.snapshot.last_applied)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct VoterState {
+    pub vote: Option<Vote>,
+    pub log: RaftLog,
+}
+
+#[derive(Clone)]
+pub(super) struct VoterStore {
+    pub state: Arc<Mutex<VoterState>>,
+    file: CatalogFile,
+}
+
+impl VoterStore {
+    pub fn new(state: VoterState, file: CatalogFile) -> Self {
+        Self { state: Arc::new(Mutex::new(state)), file }
+    }
+
+    /// Returns when the updated state is durable.
+    pub async fn update_state(&self, update: impl FnOnce(&mut VoterState)) -> io::Result<()> {
+        update(&mut self.state.lock());
+        self.file.write_value(|| self.state.lock().clone()).await.map_err(io::Error::other)
+    }
+}
+
+impl RaftLogReader<RaftTypes> for VoterStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let state = self.state.lock();
+        Ok(state
+            .log
+            .entries
+            .values()
+            .filter(|entry| range.contains(&entry.log_id.index))
+            .cloned()
+            .collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.state.lock().vote)
+    }
+}
+
+impl RaftLogStorage<RaftTypes> for VoterStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
+        let log = &self.state.lock().log;
+        Ok(LogState { last_purged_log_id: log.last_purged, last_log_id: log.get_last_entry_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.update_state(|state| state.vote = Some(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry, IntoIter: Send> + Send,
+    {
+        let entries = entries.into_iter().map(|entry| (entry.log_id.index, entry));
+        self.update_state(|state| state.log.entries.extend(entries)).await?;
+        callback.io_completed(Ok(()));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let last_index = last_log_id.map(|log_id| log_id.index);
+        self.update_state(|state| state.log.entries.retain(|&index, _| Some(index) <= last_index))
+            .await
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.update_state(|state| {
+            state.log.entries.retain(|&index, _| index > log_id.index);
+            state.log.last_purged = Some(log_id);
+        })
+        .await
+    }
+}

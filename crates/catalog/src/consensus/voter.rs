@@ -1,0 +1,216 @@
+//! Runs Raft while the catalog names this node as a voter, and answers requests to it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_transport::{Message, Service};
+use cutwise_types::{Error, NodeId, Result};
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, EmptyNode, ReadPolicy, SnapshotPolicy};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::Raft;
+use super::client::LeaderReply;
+use super::network::{
+    AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, compute_voter_round_trip,
+};
+use super::recovery::{read_stored_state, recover_state};
+use super::state_machine::StateMachine;
+use super::store::VoterStore;
+use crate::CatalogSnapshot;
+use crate::file::CatalogFile;
+use crate::history::{History, choose_class};
+
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
+const ENTRIES_PER_SNAPSHOT: u64 = 32;
+const MAX_ENTRIES_PER_REQUEST: u64 = 8;
+const MAX_CONCURRENT_REQUESTS: usize = 4096;
+
+struct Voter {
+    history: Arc<History>,
+    file: CatalogFile,
+    /// `None` until recovery has finished.
+    raft: Mutex<Option<Raft>>,
+}
+
+/// Stops Raft's tasks when the future that runs them is dropped.
+struct RaftGuard<'a>(&'a Voter);
+
+impl Drop for RaftGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(raft) = self.0.raft.lock().take()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(async move { raft.shutdown().await });
+        }
+    }
+}
+
+/// Runs on every node until it is dropped.
+pub(crate) async fn run_consensus(history: Arc<History>, file: CatalogFile) {
+    let voter = Voter { history, file, raft: Mutex::new(None) };
+    futures::future::join(voter.serve_requests(), voter.supervise_raft()).await;
+}
+
+/// Each voter has a different fixed election timeout, so that elections need no randomness.
+fn build_raft_config(snapshot: &CatalogSnapshot, node: NodeId) -> Config {
+    let heartbeat_interval = MIN_HEARTBEAT_INTERVAL + 2 * compute_voter_round_trip(snapshot, node);
+    let heartbeat_ms = heartbeat_interval.as_millis() as u64;
+    let rank = snapshot.voters.iter().take_while(|&voter| voter < node).count() as u64;
+    let election_timeout_ms = 3 * heartbeat_ms + rank * heartbeat_ms / 2;
+    Config {
+        heartbeat_interval: heartbeat_ms,
+        election_timeout_min: election_timeout_ms,
+        election_timeout_max: election_timeout_ms + 1,
+        install_snapshot_timeout: VOTER_CALL_TIMEOUT.as_millis() as u64,
+        max_payload_entries: MAX_ENTRIES_PER_REQUEST,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT),
+        max_in_snapshot_log_to_keep: MAX_ENTRIES_PER_REQUEST,
+        enable_pre_vote: Some(true),
+        // Recovery restores committed entries, but may leave out uncommitted ones.
+        allow_log_reversion: Some(true),
+        enable_leader_restore: Some(false),
+        ..Config::default()
+    }
+}
+
+fn encode_reply<T: Serialize, E>(result: Result<T, E>) -> Option<Bytes> {
+    result.ok().as_ref().map(encode_message)
+}
+
+fn convert_error(error: impl std::fmt::Display) -> Error {
+    Error::internal(error.to_string())
+}
+
+impl Voter {
+    async fn supervise_raft(&self) {
+        let node = self.history.mesh.get_node();
+        loop {
+            self.history.wait_for_snapshot(|snapshot| snapshot.voters.contains(node)).await;
+            let removal =
+                self.history.wait_for_snapshot(|snapshot| !snapshot.voters.contains(node));
+            tokio::select! {
+                biased;
+                _ = removal => {}
+                // The future is large, and most nodes never run it.
+                Err(error) = Box::pin(self.run_raft()) => {
+                    tracing::warn!(%error, "the catalog voter failed and will restart");
+                }
+            }
+            sleep(SUPERVISION_INTERVAL).await;
+        }
+    }
+
+    /// Returns only with an error, such as a failed write.
+    async fn run_raft(&self) -> Result<()> {
+        let (history, mesh) = (&self.history, &self.history.mesh);
+        let state = recover_state(history, &self.file).await?;
+        let is_new_cluster = state.vote.is_none() && state.log.get_last_id().is_none();
+        self.file.write_value(|| &state).await?;
+        let store = VoterStore::new(state, self.file.clone());
+        let state_machine = StateMachine::new(store.clone(), history.clone());
+        let config = Arc::new(build_raft_config(&history.get_snapshot(), mesh.get_node()));
+        let raft =
+            Raft::new(mesh.get_node().0, config, VoterNetwork(mesh.clone()), store, state_machine);
+        let raft = raft.await.map_err(convert_error)?;
+        if is_new_cluster {
+            raft.initialize(self.list_voters()).await.map_err(convert_error)?;
+        }
+        *self.raft.lock() = Some(raft.clone());
+        let _guard = RaftGuard(self);
+        loop {
+            raft.metrics().borrow_watched().running_state.clone().map_err(convert_error)?;
+            if raft.is_leader()
+                && let Ok(Err(error)) =
+                    timeout(VOTER_CALL_TIMEOUT, self.update_membership(&raft)).await
+            {
+                tracing::debug!(%error, "cannot change the catalog voters yet");
+            }
+            sleep(SUPERVISION_INTERVAL).await;
+        }
+    }
+
+    fn list_voters(&self) -> BTreeSet<u16> {
+        self.history.get_snapshot().voters.iter().map(|voter| voter.0).collect()
+    }
+
+    /// Makes Raft's membership equal to the catalog's voters.
+    async fn update_membership(&self, raft: &Raft) -> Result<()> {
+        let voters = self.list_voters();
+        let current = raft.metrics().borrow_watched().membership_config.clone();
+        if current.membership().get_joint_config()[..] == [voters.clone()] {
+            return Ok(());
+        }
+        let members = current.membership().nodes().map(|(&node, _)| node).collect();
+        for &voter in voters.difference(&members) {
+            raft.add_learner(voter, EmptyNode {}, true).await.map_err(convert_error)?;
+        }
+        raft.change_membership(voters, false).await.map(drop).map_err(convert_error)
+    }
+
+    async fn serve_requests(&self) {
+        let mut messages = self.history.mesh.subscribe(Service::CONSENSUS);
+        let mut requests = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = requests.next() => {}
+                Some(message) = messages.recv(), if requests.len() < MAX_CONCURRENT_REQUESTS => {
+                    requests.push(Box::pin(self.handle_message(message)));
+                }
+                else => return,
+            }
+        }
+    }
+
+    async fn handle_message(&self, message: Message) {
+        let Some(mut address) = message.reply_address else { return };
+        let Ok(request) = decode_message(&message.payload) else { return };
+        if let Ok(reply) = timeout(VOTER_CALL_TIMEOUT, self.handle_request(request)).await {
+            let reply = reply.unwrap_or_default();
+            address.class = choose_class(&reply);
+            self.history.mesh.reply(address, reply);
+        }
+    }
+
+    /// Returns `None` to decline the request.
+    async fn handle_request(&self, request: Request) -> Option<Bytes> {
+        if !self.history.get_snapshot().voters.contains(self.history.mesh.get_node()) {
+            return None;
+        }
+        let raft = self.raft.lock().clone();
+        match request {
+            Request::ReadState { last_log_id } => {
+                encode_reply(read_stored_state(&self.file, last_log_id).await)
+            }
+            Request::AppendEntries(request) => {
+                let result = raft?.append_entries(request).await.ok()?;
+                Some(encode_message::<AppendReply>(&result.map_err(Into::into)))
+            }
+            Request::Vote(request) => encode_reply(raft?.vote(request).await),
+            Request::PreVote(request) => encode_reply(raft?.pre_vote(request).await),
+            Request::InstallSnapshot { vote, state } => {
+                encode_reply(raft?.install_full_snapshot(vote, state.into_snapshot()).await)
+            }
+            Request::Propose(_) | Request::ReadVersion if !raft.as_ref()?.is_leader() => Some(
+                encode_message(&LeaderReply::Redirect(raft?.current_leader().await.map(NodeId))),
+            ),
+            Request::Propose(proposal) => {
+                let outcome = raft?.client_write(proposal).await.map(|response| response.data);
+                Some(encode_message(&outcome.map_or(LeaderReply::Interrupted, LeaderReply::Done)))
+            }
+            Request::ReadVersion => {
+                let confirmation = raft?.ensure_linearizable(ReadPolicy::ReadIndex).await;
+                let outcome = confirmation.map(|_| Ok(self.history.get_snapshot().version));
+                Some(encode_message(&outcome.map_or(LeaderReply::Interrupted, LeaderReply::Done)))
+            }
+        }
+    }
+}

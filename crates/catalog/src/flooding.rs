@@ -1,0 +1,108 @@
+//! Exchanges committed changes with the neighbours, and decides when a started node is current.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::decode_message;
+use cutwise_transport::{MeshEvent, Service};
+use cutwise_types::NodeId;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::history::{History, Position, Update};
+
+/// How long a starting node waits for its other neighbours once one has answered.
+const PARTIAL_SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a starting node waits if no neighbour answers.
+const ISOLATED_SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Flooder {
+    history: Arc<History>,
+    /// The versions that the connected neighbours last announced.
+    announced_versions: BTreeMap<NodeId, u64>,
+}
+
+impl Flooder {
+    pub fn new(history: Arc<History>) -> Self {
+        Self { history, announced_versions: BTreeMap::new() }
+    }
+
+    /// Runs until the mesh shuts down.
+    pub async fn run(mut self, is_synchronized: watch::Sender<bool>) {
+        let mut events = self.history.mesh.subscribe_events();
+        let mut messages = self.history.mesh.subscribe(Service::CATALOG);
+        self.history.announce_to_neighbours();
+        let start_time = Instant::now();
+        loop {
+            let is_starting = !*is_synchronized.borrow();
+            let timeout = is_starting.then(|| self.get_synchronization_timeout()).flatten();
+            tokio::select! {
+                biased;
+                event = events.recv() => match event {
+                    Some(event) => self.handle_event(event),
+                    None => return,
+                },
+                Some(message) = messages.recv() => match decode_message(&message.payload) {
+                    Ok(update) => self.handle_update(message.source, update),
+                    Err(error) => tracing::warn!(%error, "ignoring a catalog message"),
+                },
+                () = sleep_until(start_time + timeout.unwrap_or_default()), if timeout.is_some() => {
+                    is_synchronized.send_replace(true);
+                }
+            }
+        }
+    }
+
+    /// Returns how long after its start this node may serve, or `None` while it is known to lag.
+    fn get_synchronization_timeout(&self) -> Option<Duration> {
+        let snapshot = self.history.get_snapshot();
+        let degree = snapshot.topology.get_neighbours(self.history.mesh.get_node()).len();
+        let is_current =
+            self.announced_versions.values().all(|&version| version <= snapshot.version);
+        is_current.then_some(match self.announced_versions.len() {
+            count if count >= degree => Duration::ZERO,
+            0 => ISOLATED_SYNCHRONIZATION_TIMEOUT,
+            _ => PARTIAL_SYNCHRONIZATION_TIMEOUT,
+        })
+    }
+
+    fn handle_event(&mut self, event: MeshEvent) {
+        match event {
+            MeshEvent::LinkUp { neighbour } => self.history.announce_to_neighbour(neighbour),
+            MeshEvent::LinkDown { neighbour } => drop(self.announced_versions.remove(&neighbour)),
+            MeshEvent::FlowLost { .. } => {}
+        }
+    }
+
+    fn handle_update(&mut self, source: NodeId, update: Update) {
+        match update {
+            Update::Announcement(position) => self.handle_announcement(source, position),
+            Update::Changes { mut base, changes } => {
+                for change in changes {
+                    self.history.append_change(base, change, source);
+                    base.version = base.version.saturating_add(1);
+                }
+                if base.version > self.history.get_snapshot().version {
+                    self.history.announce_to_neighbour(source);
+                }
+            }
+            Update::Snapshot(snapshot) => self.history.install_snapshot(&snapshot),
+        }
+    }
+
+    fn handle_announcement(&mut self, source: NodeId, position: Position) {
+        if self.history.mesh.is_neighbour_up(source) {
+            self.announced_versions.insert(source, position.version);
+        }
+        let snapshot = self.history.get_snapshot();
+        if position.version < snapshot.version {
+            self.history.send_missing_state(source, position);
+        } else if position.version > snapshot.version {
+            self.history.announce_to_neighbour(source);
+        } else if position != snapshot.get_position() {
+            let neighbour = snapshot.topology.get_name(source);
+            tracing::error!(neighbour, "the neighbour has another initial topology or schema");
+        }
+    }
+}

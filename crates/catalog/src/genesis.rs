@@ -1,0 +1,72 @@
+//! The first version of the catalog, which every node derives from its configuration.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_runtime::encode_message;
+use cutwise_topology::Topology;
+use cutwise_types::{NodeSet, Result, TableId, TableSchema};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::placement::{assign_missing_candidates, choose_voters};
+use crate::{CatalogChange, CatalogSnapshot, Role};
+
+pub(crate) const GENESIS_VERSION: u64 = 1;
+
+impl CatalogSnapshot {
+    /// Derives version 1. Equal arguments give equal snapshots. `tables` get identifiers from 1, in
+    /// order.
+    pub fn genesis(
+        topology: Arc<Topology>,
+        roles: Vec<Role>,
+        tables: Vec<TableSchema>,
+    ) -> Result<Self> {
+        let no_nodes = NodeSet::new();
+        let mut candidates = Vec::new();
+        assign_missing_candidates(&topology, &no_nodes, &mut candidates);
+        let mut snapshot = Self {
+            genesis_fingerprint: 0,
+            version: GENESIS_VERSION,
+            tables: BTreeMap::new(),
+            views: BTreeMap::new(),
+            roles: BTreeMap::new(),
+            voters: choose_voters(&topology, &no_nodes, &no_nodes),
+            topology,
+            topology_version: GENESIS_VERSION,
+            candidates: Arc::new(candidates),
+            seals: BTreeMap::new(),
+            retired_nodes: no_nodes,
+            next_table_id: TableId(1),
+        };
+        for role in roles {
+            snapshot.apply_in_place(&CatalogChange::CreateRole(role))?;
+        }
+        for schema in tables {
+            snapshot
+                .apply_in_place(&CatalogChange::CreateTable { schema, if_not_exists: false })?;
+        }
+        snapshot.genesis_fingerprint = snapshot.compute_fingerprint();
+        Ok(snapshot)
+    }
+
+    /// Leaves out passwords, addresses, rates and latencies, which may differ between starts.
+    fn compute_fingerprint(&self) -> u64 {
+        let topology = &self.topology;
+        let names: Vec<&str> =
+            topology.list_nodes().iter().map(|node| topology.get_name(node)).collect();
+        let links: Vec<_> =
+            topology.get_links().iter().map(|link| (link.source, link.target)).collect();
+        let role_names: Vec<&String> = self.roles.keys().collect();
+        xxh3_64(&encode_message(&(names, links, role_names, &self.tables)))
+    }
+
+    /// Takes addresses, rates and latencies from the configuration, unless the topology has been
+    /// changed on the running cluster.
+    pub(crate) fn apply_configuration(&mut self, genesis: &Self) {
+        if self.topology_version == GENESIS_VERSION
+            && self.genesis_fingerprint == genesis.genesis_fingerprint
+        {
+            self.topology = genesis.topology.clone();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! This node's latest snapshot and the changes that led to it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_runtime::encode_message;
+use cutwise_transport::{Class, Mesh, Service};
+use cutwise_types::NodeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{CatalogChange, CatalogSnapshot};
+
+/// A neighbour that is further behind gets a whole snapshot.
+const MAX_RETAINED_CHANGES: usize = 64;
+const MAX_CONTROL_MESSAGE_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub genesis_fingerprint: u64,
+    pub version: u64,
+}
+
+impl CatalogSnapshot {
+    pub(crate) fn get_position(&self) -> Position {
+        Position { genesis_fingerprint: self.genesis_fingerprint, version: self.version }
+    }
+}
+
+/// A message between neighbours. It carries committed state only.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// The sender's position. Whichever end is ahead then sends what the other lacks.
+    Announcement(Position),
+    /// The changes that follow `base`, one for each version.
+    Changes {
+        base: Position,
+        changes: Vec<CatalogChange>,
+    },
+    Snapshot(Arc<CatalogSnapshot>),
+}
+
+/// Keeps large messages, such as topologies, from delaying control frames.
+pub(crate) fn choose_class(payload: &Bytes) -> Class {
+    if payload.len() <= MAX_CONTROL_MESSAGE_BYTES { Class::Control } else { Class::Write }
+}
+
+pub(crate) struct History {
+    pub mesh: Mesh,
+    genesis: CatalogSnapshot,
+    snapshot: watch::Sender<Arc<CatalogSnapshot>>,
+    /// Invariant: the last change produced `snapshot`, which changes only under this lock.
+    recent_changes: Mutex<VecDeque<CatalogChange>>,
+}
+
+impl History {
+    pub fn new(mesh: Mesh, genesis: CatalogSnapshot, initial: CatalogSnapshot) -> Self {
+        let snapshot = watch::Sender::new(Arc::new(genesis.clone()));
+        let history = Self { mesh, genesis, snapshot, recent_changes: Mutex::default() };
+        history.publish_snapshot(initial);
+        history
+    }
+
+    pub fn get_snapshot(&self) -> Arc<CatalogSnapshot> {
+        self.snapshot.borrow().clone()
+    }
+
+    pub fn watch_snapshot(&self) -> watch::Receiver<Arc<CatalogSnapshot>> {
+        self.snapshot.subscribe()
+    }
+
+    /// Returns the first current or later snapshot that satisfies `condition`.
+    pub async fn wait_for_snapshot(
+        &self,
+        condition: impl Fn(&CatalogSnapshot) -> bool,
+    ) -> Arc<CatalogSnapshot> {
+        let mut snapshots = self.watch_snapshot();
+        snapshots
+            .wait_for(|snapshot| condition(snapshot))
+            .await
+            .expect("self holds the sender")
+            .clone()
+    }
+
+    /// Applies and floods a committed change if `base` is this node's position.
+    pub fn append_change(&self, base: Position, change: CatalogChange, source: NodeId) {
+        let mut recent_changes = self.recent_changes.lock();
+        let previous = self.get_snapshot();
+        if previous.get_position() != base {
+            return;
+        }
+        match previous.apply_change(&change) {
+            Ok(next) => self.publish_snapshot(next),
+            Err(error) => {
+                return tracing::error!(%error, base.version, "cannot apply a committed change");
+            }
+        }
+        if recent_changes.len() == MAX_RETAINED_CHANGES {
+            recent_changes.pop_front();
+        }
+        recent_changes.push_back(change.clone());
+        self.send_to_neighbours(&Update::Changes { base, changes: vec![change] }, source);
+    }
+
+    /// Installs and announces a committed snapshot if it is newer.
+    pub fn install_snapshot(&self, snapshot: &CatalogSnapshot) {
+        let mut recent_changes = self.recent_changes.lock();
+        if snapshot.version > self.get_snapshot().version {
+            recent_changes.clear();
+            self.publish_snapshot(snapshot.clone());
+            self.announce_to_neighbours();
+        }
+    }
+
+    fn publish_snapshot(&self, mut snapshot: CatalogSnapshot) {
+        snapshot.apply_configuration(&self.genesis);
+        if snapshot.topology != self.mesh.get_topology() {
+            self.mesh.set_topology(snapshot.topology.clone());
+        }
+        self.snapshot.send_replace(Arc::new(snapshot));
+    }
+
+    /// Sends `neighbour`, which is at the earlier position `base`, what it lacks.
+    pub fn send_missing_state(&self, neighbour: NodeId, base: Position) {
+        let recent_changes = self.recent_changes.lock();
+        let snapshot = self.get_snapshot();
+        let missing_count = snapshot.version.saturating_sub(base.version) as usize;
+        let update = match recent_changes.len().checked_sub(missing_count) {
+            Some(start) if base.genesis_fingerprint == snapshot.genesis_fingerprint => {
+                Update::Changes { base, changes: recent_changes.range(start..).cloned().collect() }
+            }
+            _ => Update::Snapshot(snapshot),
+        };
+        self.send_update(neighbour, encode_message(&update));
+    }
+
+    pub fn announce_to_neighbour(&self, neighbour: NodeId) {
+        self.send_update(neighbour, encode_message(&self.create_announcement()));
+    }
+
+    pub fn announce_to_neighbours(&self) {
+        self.send_to_neighbours(&self.create_announcement(), self.mesh.get_node());
+    }
+
+    fn create_announcement(&self) -> Update {
+        Update::Announcement(self.get_snapshot().get_position())
+    }
+
+    fn send_to_neighbours(&self, update: &Update, excluded: NodeId) {
+        let (topology, payload) = (self.mesh.get_topology(), encode_message(update));
+        for &neighbour in topology.get_neighbours(self.mesh.get_node()) {
+            if neighbour != excluded {
+                self.send_update(neighbour, payload.clone());
+            }
+        }
+    }
+
+    /// A lost update is repaired by the announcements at the start of the next session.
+    fn send_update(&self, neighbour: NodeId, payload: Bytes) {
+        if self.mesh.is_neighbour_up(neighbour) {
+            let _ = self.mesh.send(neighbour, Service::CATALOG, choose_class(&payload), payload);
+        }
+    }
+}
