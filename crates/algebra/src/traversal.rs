@@ -132,7 +132,7 @@ fn create_field(id: ColumnId, data_type: &DataType) -> Field {
 }
 
 fn list_computed_fields(columns: &[(ColumnId, Expr)]) -> Vec<Field> {
-    columns.iter().map(|(id, expr)| create_field(*id, get_type(expr))).collect()
+    columns.iter().map(|(id, expr)| create_field(*id, expr.get_type())).collect()
 }
 
 impl Plan {
@@ -172,7 +172,7 @@ impl Plan {
             Self::Unnest { input, arrays, ordinality } => {
                 let mut fields = input.get_fields();
                 for (id, array) in arrays {
-                    let element_type = get_type(array).get_element_type();
+                    let element_type = array.get_type().get_element_type();
                     fields.push(create_field(*id, element_type.expect("Unnest takes arrays")));
                 }
                 fields.extend(ordinality.map(|id| create_field(id, &DataType::BigInt)));
@@ -260,12 +260,5 @@ impl Plan {
             _ => {}
         });
         scans
-    }
-}
-
-fn get_type(expr: &Expr) -> &DataType {
-    match expr {
-        Expr::Column(field) => &field.data_type,
-        Expr::Literal { data_type, .. } | Expr::Call { data_type, .. } => data_type,
     }
 }

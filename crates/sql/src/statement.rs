@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
-use cutwise_types::{ColumnSchema, DataType, TableSchema};
+use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -39,6 +39,10 @@ pub enum Statement {
         column: ColumnSchema,
         if_not_exists: bool,
     },
+    SetRetention {
+        table: Arc<TableSchema>,
+        retention: Option<Retention>,
+    },
     /// `sql` is a query with the view's column names. It reads the relations in `dependencies`.
     CreateView {
         name: String,
@@ -71,6 +75,9 @@ pub enum Statement {
     },
     Commit,
     Rollback,
+    Savepoint(String),
+    ReleaseSavepoint(String),
+    RollbackToSavepoint(String),
     /// `name` is in lower case. `value` is `None` for `DEFAULT`.
     Set {
         name: String,
@@ -145,7 +152,7 @@ pub struct CopyIn {
     /// The table's column index for each input field.
     pub column_indexes: Vec<usize>,
     /// A value for each column of `table`, for the columns that the input leaves out.
-    pub default_row: Vec<cutwise_types::Value>,
+    pub default_row: Vec<Value>,
     pub options: CopyOptions,
 }
 

@@ -1,0 +1,102 @@
+//! Type names.
+
+use cutwise_types::{DataType, Error, Result};
+use sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo};
+
+use super::naming::get_unqualified_name;
+
+const MAX_NUMERIC_PRECISION: u64 = 1000;
+const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
+
+pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
+    use ast::DataType as Syntax;
+    let create_error =
+        || Error::unsupported(format_args!("type {}", syntax.to_string().to_lowercase()));
+    Ok(match syntax {
+        Syntax::Bool | Syntax::Boolean => DataType::Boolean,
+        Syntax::SmallInt(None) | Syntax::Int2(None) => DataType::SmallInt,
+        Syntax::Int(None) | Syntax::Integer(None) | Syntax::Int4(None) => DataType::Integer,
+        Syntax::BigInt(None) | Syntax::Int8(None) => DataType::BigInt,
+        Syntax::Numeric(digits) | Syntax::Decimal(digits) | Syntax::Dec(digits) => match *digits {
+            ExactNumberInfo::None => DataType::Numeric(None),
+            ExactNumberInfo::Precision(precision) => bind_numeric(precision, 0)?,
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => bind_numeric(precision, scale)?,
+        },
+        Syntax::Real | Syntax::Float4 | Syntax::Float(ExactNumberInfo::Precision(1..=24)) => {
+            DataType::Real
+        }
+        Syntax::DoublePrecision
+        | Syntax::Float8
+        | Syntax::Double(ExactNumberInfo::None)
+        | Syntax::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => {
+            DataType::Double
+        }
+        Syntax::Text => DataType::Text,
+        Syntax::Varchar(length)
+        | Syntax::CharacterVarying(length)
+        | Syntax::CharVarying(length) => match length {
+            None => DataType::Varchar(None),
+            Some(CharacterLength::IntegerLength {
+                length: length @ 1..=MAX_VARCHAR_LENGTH,
+                unit: None,
+            }) => DataType::Varchar(Some(*length as u32)),
+            Some(_) => return Err(create_error()),
+        },
+        Syntax::Date => DataType::Date,
+        Syntax::Timestamp(None | Some(6), zone) => match zone {
+            TimezoneInfo::None | TimezoneInfo::WithoutTimeZone => DataType::Timestamp,
+            TimezoneInfo::Tz | TimezoneInfo::WithTimeZone => DataType::TimestampTz,
+        },
+        Syntax::Interval { fields: None, precision: None } => DataType::Interval,
+        Syntax::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
+        ) => match &**element {
+            Syntax::Array(_) => return Err(Error::unsupported("a multidimensional array")),
+            element => bind_data_type(element)?.to_array(),
+        },
+        Syntax::Custom(name, modifiers) if modifiers.is_empty() => {
+            let name = get_unqualified_name(name)?;
+            let mut types = CATALOG_NAMES.into_iter();
+            types.find(|(type_name, _)| *type_name == name).ok_or_else(create_error)?.1
+        }
+        _ => return Err(create_error()),
+    })
+}
+
+fn bind_numeric(precision: u64, scale: i64) -> Result<DataType> {
+    if !(1..=MAX_NUMERIC_PRECISION).contains(&precision) {
+        return Err(Error::invalid_parameter(format!(
+            "NUMERIC precision {precision} must be between 1 and {MAX_NUMERIC_PRECISION}"
+        )));
+    }
+    if !(0..=precision as i64).contains(&scale) {
+        return Err(Error::invalid_parameter(format!(
+            "NUMERIC scale {scale} must be between 0 and precision {precision}"
+        )));
+    }
+    Ok(DataType::Numeric(Some((precision as u16, scale as u16))))
+}
+
+/// The names in PostgreSQL's `pg_type`.
+const CATALOG_NAMES: [(&str, DataType); 14] = [
+    ("bool", DataType::Boolean),
+    ("int2", DataType::SmallInt),
+    ("int4", DataType::Integer),
+    ("int8", DataType::BigInt),
+    ("numeric", DataType::Numeric(None)),
+    ("float4", DataType::Real),
+    ("float8", DataType::Double),
+    ("text", DataType::Text),
+    ("name", DataType::Text),
+    ("varchar", DataType::Varchar(None)),
+    ("date", DataType::Date),
+    ("timestamp", DataType::Timestamp),
+    ("timestamptz", DataType::TimestampTz),
+    ("interval", DataType::Interval),
+];
+
+/// Returns the `pg_type` name of `data_type`, or of its elements.
+pub fn get_catalog_name(data_type: &DataType) -> Option<&'static str> {
+    let base_type = data_type.get_element_type().unwrap_or(data_type).strip_modifiers();
+    CATALOG_NAMES.into_iter().find(|entry| entry.1 == base_type).map(|entry| entry.0)
+}

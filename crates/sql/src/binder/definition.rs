@@ -1,0 +1,293 @@
+//! Definitions of tables and views.
+
+use cutwise_types::{
+    ColumnSchema, DataType, Error, ForeignKey, NodeSet, Result, Retention, SqlState, TableId,
+    TableSchema, parse_value,
+};
+use itertools::Itertools;
+use sqlparser::ast::{self, AlterTableOperation, ColumnOption, TableConstraint};
+
+use super::data_type::bind_data_type;
+use super::naming::{get_unqualified_name, split_object_name};
+use super::select::MAX_COLUMN_COUNT;
+use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
+use super::{Binder, HOME_COLUMN_NAME, create_syntax_error, reject_features};
+use crate::Statement;
+use crate::parser::{create_limit_error, fold_identifier, parse_query};
+
+/// Returns the name of a table or view in the only user schema.
+pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
+    match split_object_name(name)? {
+        (Some(schema), _) if schema != "public" => {
+            Err(Error::unsupported(format_args!("schema \"{schema}\"")))
+        }
+        (_, name) => Ok(name),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_create_table(&mut self, create: &ast::CreateTable) -> Result<Statement> {
+        reject_features(&[
+            (create.temporary, "a temporary table"),
+            (create.or_replace || create.external, "CREATE OR REPLACE or EXTERNAL TABLE"),
+            (create.query.is_some(), "CREATE TABLE AS"),
+            (create.like.is_some() || create.clone.is_some(), "CREATE TABLE LIKE"),
+            (create.inherits.is_some(), "table inheritance"),
+            (create.partition_by.is_some() || create.partition_of.is_some(), "table partitioning"),
+            (create.columns.is_empty(), "a table without columns"),
+        ])?;
+        if create.columns.len() > MAX_COLUMN_COUNT {
+            return Err(create_limit_error("table columns", MAX_COLUMN_COUNT));
+        }
+        let mut schema = TableSchema {
+            id: TableId(0),
+            name: get_public_name(&create.name)?,
+            columns: create
+                .columns
+                .iter()
+                .map(|column| self.bind_column_definition(column))
+                .try_collect()?,
+            primary_key: Vec::new(),
+            foreign_keys: Vec::new(),
+            pinned_nodes: None,
+            retention: None,
+        };
+        reject_duplicate_names(schema.columns.iter().map(|column| &column.name))?;
+        self.bind_constraints(create, &mut schema)?;
+        match &create.table_options {
+            ast::CreateTableOptions::None => {}
+            ast::CreateTableOptions::With(options) => {
+                self.apply_table_options(options, &mut schema)?
+            }
+            options => return Err(create_syntax_error(format!("invalid table options {options}"))),
+        }
+        Ok(Statement::CreateTable { schema, if_not_exists: create.if_not_exists })
+    }
+
+    fn bind_column_definition(&mut self, definition: &ast::ColumnDef) -> Result<ColumnSchema> {
+        let mut column = ColumnSchema {
+            name: fold_identifier(&definition.name),
+            data_type: bind_data_type(&definition.data_type)?,
+            is_nullable: true,
+            default_sql: None,
+        };
+        if column.name == HOME_COLUMN_NAME {
+            let message =
+                format!("column name \"{HOME_COLUMN_NAME}\" conflicts with a system column name");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        for option in &definition.options {
+            match &option.option {
+                ColumnOption::Null | ColumnOption::ForeignKey(_) => {}
+                ColumnOption::Collation(name) if get_unqualified_name(name)? == "C" => {}
+                ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => column.is_nullable = false,
+                ColumnOption::Default(expr) => column.default_sql = Some(expr.to_string()),
+                other => return Err(Error::unsupported(format_args!("the column option {other}"))),
+            }
+        }
+        self.bind_default(&column)?;
+        Ok(column)
+    }
+
+    fn bind_constraints(
+        &mut self,
+        create: &ast::CreateTable,
+        schema: &mut TableSchema,
+    ) -> Result<()> {
+        let (mut primary_keys, mut foreign_keys) = (Vec::new(), Vec::new());
+        for (index, column) in create.columns.iter().enumerate() {
+            for option in &column.options {
+                match &option.option {
+                    ColumnOption::PrimaryKey(_) => primary_keys.push(vec![index]),
+                    ColumnOption::ForeignKey(key) => foreign_keys.push((vec![index], key)),
+                    _ => {}
+                }
+            }
+        }
+        for constraint in &create.constraints {
+            match constraint {
+                TableConstraint::PrimaryKey(key) => {
+                    let names = key.columns.iter().map(|column| match &column.column.expr {
+                        ast::Expr::Identifier(name) => fold_identifier(name),
+                        expr => expr.to_string(),
+                    });
+                    primary_keys.push(find_column_indexes(schema, &names.collect_vec())?);
+                }
+                TableConstraint::ForeignKey(key) => {
+                    let names = key.columns.iter().map(fold_identifier).collect_vec();
+                    foreign_keys.push((find_column_indexes(schema, &names)?, key));
+                }
+                _ => return Err(Error::unsupported(format_args!("the constraint {constraint}"))),
+            }
+        }
+        if primary_keys.len() > 1 {
+            let message =
+                format!("multiple primary keys for table \"{}\" are not allowed", schema.name);
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        schema.primary_key = primary_keys.pop().unwrap_or_default();
+        schema.primary_key.iter().for_each(|&index| schema.columns[index].is_nullable = false);
+        for (columns, key) in foreign_keys {
+            let key = self.bind_foreign_key(schema, columns, key)?;
+            schema.foreign_keys.push(key);
+        }
+        Ok(())
+    }
+
+    fn bind_foreign_key(
+        &mut self,
+        schema: &TableSchema,
+        columns: Vec<usize>,
+        key: &ast::ForeignKeyConstraint,
+    ) -> Result<ForeignKey> {
+        use ast::ReferentialAction::{NoAction, Restrict};
+        let has_action = key
+            .on_delete
+            .iter()
+            .chain(&key.on_update)
+            .any(|action| !matches!(action, NoAction | Restrict));
+        reject_features(&[(has_action, "a referential action")])?;
+        let referenced_table = get_public_name(&key.foreign_table)?;
+        let other_table = (referenced_table != schema.name)
+            .then(|| self.find_table(&key.foreign_table))
+            .transpose()?;
+        let referenced = other_table.as_deref().unwrap_or(schema);
+        let names = key.referred_columns.iter().map(fold_identifier).collect_vec();
+        let referenced_columns = if names.is_empty() {
+            referenced.primary_key.clone()
+        } else {
+            find_column_indexes(referenced, &names)?
+        };
+        if referenced_columns.len() != columns.len() {
+            let message = format!(
+                "a foreign key of {} columns references {} columns of table \"{referenced_table}\"",
+                columns.len(),
+                referenced_columns.len()
+            );
+            return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
+        }
+        Ok(ForeignKey { columns, referenced_table, referenced_columns })
+    }
+
+    fn apply_table_options(
+        &mut self,
+        options: &[ast::SqlOption],
+        schema: &mut TableSchema,
+    ) -> Result<()> {
+        let (mut column, mut period) =
+            schema.retention.as_ref().map(|old| (old.column, old.period)).unzip();
+        for option in options {
+            let ast::SqlOption::KeyValue { key, value } = option else {
+                return Err(Error::invalid_parameter(format!(
+                    "table option {option} has no value"
+                )));
+            };
+            let value = match value {
+                ast::Expr::Identifier(name) => fold_identifier(name).into(),
+                _ => self.bind_constant(value, &DataType::Text, "a table option")?,
+            };
+            let text = value.as_text().unwrap_or_default();
+            match get_unqualified_name(key)?.as_str() {
+                "nodes" => schema.pinned_nodes = Some(self.parse_node_list(text)?),
+                "retention_column" => column = Some(find_column_index(schema, text)?),
+                "retention" => period = parse_value(text, &DataType::Interval)?.as_interval(),
+                name => {
+                    return Err(Error::invalid_parameter(format!(
+                        "unrecognized table option \"{name}\"; the options are nodes, retention and retention_column"
+                    )));
+                }
+            }
+        }
+        schema.retention = match (column, period) {
+            (None, None) => None,
+            (Some(column), Some(period))
+                if schema.columns[column].data_type.is_datetime()
+                    && period.get_total_microseconds() > 0 =>
+            {
+                Some(Retention { column, period })
+            }
+            _ => {
+                return Err(Error::invalid_parameter(
+                    "retention must be a positive interval, and retention_column a date or timestamp column",
+                ));
+            }
+        };
+        Ok(())
+    }
+
+    fn parse_node_list(&self, text: &str) -> Result<NodeSet> {
+        let nodes = self.context.get_nodes();
+        let find_node = |name: &str| {
+            nodes.iter().find(|&node| self.context.get_node_name(node) == name).ok_or_else(|| {
+                Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
+            })
+        };
+        text.split(',').map(str::trim).map(find_node).collect()
+    }
+
+    pub(super) fn bind_alter_table(&mut self, alter: &ast::AlterTable) -> Result<Statement> {
+        let table = self.find_table(&alter.name)?;
+        match &alter.operations[..] {
+            [
+                AlterTableOperation::AddColumn {
+                    if_not_exists,
+                    column_def,
+                    column_position: None,
+                    ..
+                },
+            ] => {
+                let column = self.bind_column_definition(column_def)?;
+                let changes_rows = !column.is_nullable || column.default_sql.is_some();
+                reject_features(&[(changes_rows, "adding a column with NOT NULL or DEFAULT")])?;
+                Ok(Statement::AddColumn { table, column, if_not_exists: *if_not_exists })
+            }
+            [AlterTableOperation::SetOptionsParens { options }] => {
+                let mut schema = TableSchema::clone(&table);
+                self.apply_table_options(options, &mut schema)?;
+                reject_features(&[(
+                    schema.pinned_nodes != table.pinned_nodes,
+                    "changing a table's nodes",
+                )])?;
+                Ok(Statement::SetRetention { table, retention: schema.retention })
+            }
+            [AlterTableOperation::ResetOptions { options }] => {
+                for option in options {
+                    if !matches!(
+                        get_unqualified_name(option)?.as_str(),
+                        "retention" | "retention_column"
+                    ) {
+                        return Err(Error::unsupported(format_args!(
+                            "resetting table option {option}"
+                        )));
+                    }
+                }
+                Ok(Statement::SetRetention { table, retention: None })
+            }
+            operations => Err(Error::unsupported(format_args!(
+                "ALTER TABLE {}",
+                operations.iter().join(", ")
+            ))),
+        }
+    }
+
+    pub(super) fn bind_create_view(&mut self, create: &ast::CreateView) -> Result<Statement> {
+        reject_features(&[
+            (create.materialized, "a materialized view"),
+            (create.temporary, "a temporary view"),
+            (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
+        ])?;
+        let mut sql = create.query.to_string();
+        if !create.columns.is_empty() {
+            let names = create.columns.iter().map(|column| &column.name).join(", ");
+            sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
+        }
+        reject_duplicate_names(&self.bind_query(&*parse_query(&sql)?)?.names)?;
+        let name = get_public_name(&create.name)?;
+        reject_features(&[(
+            create.or_replace && self.relation_names.contains(&name),
+            "a view that reads itself",
+        )])?;
+        let dependencies = self.relation_names.iter().cloned().collect();
+        Ok(Statement::CreateView { name, sql, dependencies, or_replace: create.or_replace })
+    }
+}

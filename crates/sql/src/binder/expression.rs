@@ -1,0 +1,312 @@
+//! Scalar expressions. Overload resolution and coercion belong to `cutwise_expression`.
+
+use cutwise_expression::{
+    Coercion, Expr, Function, Operand, coerce, coerce_to_common_type, evaluate_constant,
+    resolve_call, resolve_signature,
+};
+use cutwise_types::{DataType, Error, Result, Value};
+use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+
+use super::Binder;
+use super::data_type::bind_data_type;
+use super::literal::bind_number;
+use super::naming::{get_trim_function, get_unqualified_name};
+use super::scope::Scope;
+use crate::predicate::{build_not, count_nodes};
+
+pub fn strip_parentheses(mut syntax: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = syntax {
+        syntax = inner;
+    }
+    syntax
+}
+
+pub fn get_operator_name(operator: &BinaryOperator) -> String {
+    match operator {
+        BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
+        _ => operator.to_string(),
+    }
+}
+
+impl Binder<'_> {
+    /// Binds an expression in a context that needs no particular type.
+    pub(super) fn bind_expr(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        Ok(self.bind_operand(syntax)?.into_expr())
+    }
+
+    pub(super) fn bind_coerced(
+        &mut self,
+        syntax: &ast::Expr,
+        data_type: &DataType,
+        coercion: Coercion,
+    ) -> Result<Expr> {
+        let operand = self.bind_operand(syntax)?;
+        self.infer_parameter_type(syntax, data_type);
+        coerce(operand, data_type, coercion)
+    }
+
+    pub(super) fn bind_boolean(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        self.bind_coerced(syntax, &DataType::Boolean, Coercion::Implicit)
+    }
+
+    pub(super) fn bind_constant(
+        &mut self,
+        syntax: &ast::Expr,
+        data_type: &DataType,
+        clause_name: &'static str,
+    ) -> Result<Value> {
+        let expr = self.enter_row_level(Scope::default(), clause_name, |binder| {
+            binder.bind_coerced(syntax, data_type, Coercion::Assignment)
+        })?;
+        if !expr.is_constant() {
+            return Err(Error::unsupported(format_args!("a column reference in {clause_name}")));
+        }
+        evaluate_constant(&expr)
+    }
+
+    pub(super) fn bind_operands(&mut self, syntax: &[&ast::Expr]) -> Result<Vec<Operand>> {
+        syntax.iter().map(|operand| self.bind_operand(operand)).collect()
+    }
+
+    /// Converts the expressions to the common type that `construct` gives them.
+    pub(super) fn bind_to_common_type(
+        &mut self,
+        construct: &str,
+        syntax: &[&ast::Expr],
+    ) -> Result<(Vec<Expr>, DataType)> {
+        let (exprs, data_type) = coerce_to_common_type(construct, self.bind_operands(syntax)?)?;
+        syntax.iter().for_each(|operand| self.infer_parameter_type(operand, &data_type));
+        Ok((exprs, data_type))
+    }
+
+    pub(super) fn bind_call(&mut self, name: &str, arguments: &[&ast::Expr]) -> Result<Expr> {
+        let operands = self.bind_operands(arguments)?;
+        self.resolve_bound_call(name, arguments, operands)
+    }
+
+    /// `operands` are the bound `arguments`.
+    pub(super) fn resolve_bound_call(
+        &mut self,
+        name: &str,
+        arguments: &[&ast::Expr],
+        operands: Vec<Operand>,
+    ) -> Result<Expr> {
+        if self.is_describing() {
+            let types: Vec<_> = operands.iter().map(Operand::get_type).collect();
+            let signature = resolve_signature(name, &types)?;
+            for (argument, data_type) in arguments.iter().zip(&signature.parameter_types) {
+                self.infer_parameter_type(argument, data_type);
+            }
+        }
+        resolve_call(name, operands)
+    }
+
+    /// Copies an operand that a construct evaluates more than once.
+    pub(super) fn copy_operand(&mut self, operand: &Operand) -> Result<Operand> {
+        if let Operand::Typed(expr) = operand {
+            self.factory.record_copy(count_nodes(expr))?;
+        }
+        Ok(operand.clone())
+    }
+
+    pub(super) fn bind_operand(&mut self, syntax: &ast::Expr) -> Result<Operand> {
+        match strip_parentheses(syntax) {
+            ast::Expr::Value(literal) => self.bind_literal(&literal.value),
+            syntax => Ok(self.descend(|binder| binder.bind_typed(syntax))?.into()),
+        }
+    }
+
+    fn bind_typed(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Syntax;
+        match syntax {
+            Syntax::Identifier(identifier) => self
+                .resolve_column(std::slice::from_ref(identifier))
+                .or_else(|error| self.bind_keyword_function(identifier).ok_or(error)),
+            Syntax::CompoundIdentifier(identifiers) => self.resolve_column(identifiers),
+            Syntax::CompoundFieldAccess { root, access_chain } => {
+                self.bind_subscripts(root, access_chain)
+            }
+            Syntax::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+                self.bind_connective(syntax, op)
+            }
+            Syntax::BinaryOp { left, op, right } => self.bind_binary(left, op, right),
+            Syntax::UnaryOp { op, expr } => self.bind_unary(op, expr),
+            Syntax::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => self.bind_cast(expr, &bind_data_type(data_type)?),
+            Syntax::TypedString(literal) => {
+                let data_type = bind_data_type(&literal.data_type)?;
+                coerce(self.bind_literal(&literal.value.value)?, &data_type, Coercion::Explicit)
+            }
+            Syntax::Interval(interval) => self.bind_interval(interval),
+            Syntax::Collate { expr, collation } => {
+                match get_unqualified_name(collation)?.as_str() {
+                    "C" | "POSIX" | "default" | "ucs_basic" => self.bind_expr(expr),
+                    name => Err(Error::unsupported(format_args!("collation \"{name}\""))),
+                }
+            }
+            Syntax::Case { operand, conditions, else_result, .. } => {
+                self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Syntax::Array(array) => self.bind_call("array", &Vec::from_iter(&array.elem)),
+            Syntax::Extract { field, expr, .. } => {
+                let unit = field.to_string().trim_matches('\'').to_lowercase();
+                resolve_call("extract", vec![Expr::text(&unit).into(), self.bind_operand(expr)?])
+            }
+            Syntax::Function(function) => self.bind_function(function),
+            Syntax::Subquery(query) => self.bind_scalar_subquery(query),
+            _ => match match_special_call(syntax) {
+                Some((name, arguments)) => self.bind_call(name, &arguments),
+                None => self.bind_predicate(syntax),
+            },
+        }
+    }
+
+    /// Flattens a chain of one connective without recursion, because generated SQL has long ones.
+    fn bind_connective(&mut self, mut syntax: &ast::Expr, op: &BinaryOperator) -> Result<Expr> {
+        let mut operands = Vec::new();
+        while let ast::Expr::BinaryOp { left, op: next_op, right } = syntax
+            && next_op == op
+        {
+            operands.push(&**right);
+            syntax = left;
+        }
+        operands.push(syntax);
+        let operands = operands.iter().rev().map(|operand| self.bind_boolean(operand));
+        let function = if *op == BinaryOperator::And { Function::And } else { Function::Or };
+        Ok(Expr::predicate(function, operands.collect::<Result<_>>()?))
+    }
+
+    fn bind_unary(&mut self, operator: &UnaryOperator, operand: &ast::Expr) -> Result<Expr> {
+        if *operator == UnaryOperator::Not {
+            return Ok(build_not(self.bind_boolean(operand)?));
+        }
+        // In PostgreSQL a sign binds more tightly than `^`; in sqlparser it does not.
+        if let (
+            UnaryOperator::Minus,
+            ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right },
+        ) = (operator, operand)
+        {
+            let base = self.descend(|binder| binder.bind_unary(operator, left))?;
+            let operands = vec![base.into(), self.bind_operand(right)?];
+            return self.resolve_bound_call("^", &[left, right], operands);
+        }
+        if let (UnaryOperator::Minus, ast::Expr::Value(literal)) =
+            (operator, strip_parentheses(operand))
+            && let ast::Value::Number(digits, _) = &literal.value
+        {
+            return bind_number(&format!("-{digits}"));
+        }
+        self.bind_call(&operator.to_string(), &[operand])
+    }
+
+    fn bind_cast(&mut self, operand: &ast::Expr, data_type: &DataType) -> Result<Expr> {
+        if let (ast::Expr::Array(array), Some(element_type)) =
+            (strip_parentheses(operand), data_type.get_element_type())
+        {
+            let elements = (array.elem.iter())
+                .map(|element| match element {
+                    ast::Expr::Array(_) => Err(Error::unsupported("a multidimensional array")),
+                    _ => self.bind_coerced(element, element_type, Coercion::Explicit),
+                })
+                .collect::<Result<_>>()?;
+            let constructor = Function::Array(cutwise_expression::ArrayFunction::Construct);
+            return Ok(Expr::call(constructor, elements, data_type.clone()));
+        }
+        self.bind_coerced(operand, data_type, Coercion::Explicit)
+    }
+
+    fn bind_case(
+        &mut self,
+        subject: Option<&ast::Expr>,
+        branches: &[ast::CaseWhen],
+        default: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let subject = subject.map(|subject| self.bind_row(subject)).transpose()?;
+        let mut conditions = Vec::new();
+        for branch in branches {
+            conditions.push(match &subject {
+                Some(subject) => self.compare_with_syntax(subject, "=", &branch.condition)?,
+                None => self.bind_boolean(&branch.condition)?,
+            });
+        }
+        // PostgreSQL considers the `ELSE` result first when it selects the type.
+        let null = ast::Expr::value(ast::Value::Null);
+        let mut results = vec![default.unwrap_or(&null)];
+        results.extend(branches.iter().map(|branch| &branch.result));
+        let (mut results, data_type) = self.bind_to_common_type("CASE", &results)?;
+        results.rotate_left(1);
+        let arguments = itertools::interleave(conditions, results).collect();
+        Ok(Expr::call(Function::Case, arguments, data_type))
+    }
+
+    fn bind_subscripts(&mut self, root: &ast::Expr, mut chain: &[ast::AccessExpr]) -> Result<Expr> {
+        let array = if let ast::Expr::Identifier(first) = root {
+            let mut identifiers = vec![first.clone()];
+            while let [ast::AccessExpr::Dot(ast::Expr::Identifier(next)), rest @ ..] = chain {
+                identifiers.push(next.clone());
+                chain = rest;
+            }
+            self.resolve_column(&identifiers)?
+        } else {
+            self.bind_expr(root)?
+        };
+        let mut bind_index = |index: Option<&ast::Expr>, default: i32| match index {
+            Some(index) => self.bind_coerced(index, &DataType::Integer, Coercion::Assignment),
+            None => Ok(Expr::bigint(default.into())),
+        };
+        match chain {
+            [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] => {
+                resolve_call("[]", vec![array, bind_index(Some(index), 0)?])
+            }
+            [
+                ast::AccessExpr::Subscript(ast::Subscript::Slice {
+                    lower_bound,
+                    upper_bound,
+                    stride: None,
+                }),
+            ] => {
+                let lower = bind_index(lower_bound.as_ref(), 1)?;
+                resolve_call("[:]", vec![array, lower, bind_index(upper_bound.as_ref(), i32::MAX)?])
+            }
+            _ => Err(Error::unsupported("a field selection or a multidimensional subscript")),
+        }
+    }
+}
+
+/// Matches the calls that have their own syntax, and returns the function and its arguments.
+fn match_special_call(syntax: &ast::Expr) -> Option<(&'static str, Vec<&ast::Expr>)> {
+    use ast::CeilFloorKind::DateTimeField as Unit;
+    use ast::DateTimeField::NoDateTime;
+    use ast::Expr::*;
+    let (name, required, optional): (_, Vec<&ast::Expr>, Vec<&Option<Box<ast::Expr>>>) =
+        match syntax {
+            Ceil { expr, field: Unit(NoDateTime) } => ("ceil", vec![expr], vec![]),
+            Floor { expr, field: Unit(NoDateTime) } => ("floor", vec![expr], vec![]),
+            Position { expr, r#in } => ("strpos", vec![r#in, expr], vec![]),
+            AtTimeZone { timestamp, time_zone } => ("timezone", vec![time_zone, timestamp], vec![]),
+            Substring { expr, substring_from: None, substring_for: Some(length), .. } => {
+                ("substring", vec![expr, &FIRST_POSITION, length], vec![])
+            }
+            Substring { expr, substring_from, substring_for, shorthand, .. } => {
+                let name = if *shorthand { "substr" } else { "substring" };
+                (name, vec![expr], vec![substring_from, substring_for])
+            }
+            Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                ("overlay", vec![expr, overlay_what, overlay_from], vec![overlay_for])
+            }
+            Trim { trim_where, trim_what, expr, trim_characters } => {
+                let arguments = std::iter::once(&**expr).chain(trim_characters.iter().flatten());
+                (get_trim_function(trim_where.as_ref()), arguments.collect(), vec![trim_what])
+            }
+            _ => return None,
+        };
+    let optional = optional.into_iter().filter_map(Option::as_deref);
+    Some((name, required.into_iter().chain(optional).collect()))
+}
+
+static FIRST_POSITION: std::sync::LazyLock<ast::Expr> =
+    std::sync::LazyLock::new(|| ast::Expr::value(ast::Value::Number("1".into(), false)));

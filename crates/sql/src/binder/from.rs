@@ -1,0 +1,246 @@
+//! `FROM` lists and joins.
+
+use cutwise_algebra::{JoinKind, Plan};
+use cutwise_expression::{Expr, coerce_to_common_type, resolve_call};
+use cutwise_types::{Error, Result, SqlState};
+use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+
+use super::function::list_arguments;
+use super::naming::get_unqualified_name;
+use super::scope::{Clause, Relation, Scope};
+use super::table_function::TableCall;
+use super::{Binder, check_depth, create_syntax_error, reject_features};
+use crate::decorrelate::build_dependent_join;
+use crate::predicate::{build_coalesce, references_any, simplify_predicate};
+use crate::properties::{get_column_set, plan_references};
+
+impl Binder<'_> {
+    /// Returns the cross product of `first` and `items`.
+    pub(super) fn bind_from(
+        &mut self,
+        first: Option<Relation>,
+        items: &[ast::TableWithJoins],
+    ) -> Result<Relation> {
+        let mut product = first;
+        for item in items {
+            let right =
+                self.bind_join_tree(item, &Vec::from_iter(product.iter().map(|left| &left.scope)))?;
+            product = Some(match product {
+                None => right,
+                Some(Relation { plan, mut scope }) => {
+                    scope.append(right.scope)?;
+                    Relation {
+                        plan: self.join_plans(JoinKind::Inner, plan, right.plan, Vec::new())?,
+                        scope,
+                    }
+                }
+            });
+        }
+        Ok(product.unwrap_or(Relation { plan: Plan::unit(), scope: Scope::default() }))
+    }
+
+    fn join_plans(
+        &mut self,
+        kind: JoinKind,
+        left: Plan,
+        right: Plan,
+        conditions: Vec<Expr>,
+    ) -> Result<Plan> {
+        check_depth(build_dependent_join(&mut self.factory, kind, left, right, conditions)?)
+    }
+
+    /// `preceding` are the items that `LATERAL` makes visible.
+    fn bind_join_tree(
+        &mut self,
+        tree: &ast::TableWithJoins,
+        preceding: &[&Scope],
+    ) -> Result<Relation> {
+        let mut left = self.bind_table_factor(&tree.relation, preceding)?;
+        for join in &tree.joins {
+            let right =
+                self.bind_table_factor(&join.relation, &[preceding, &[&left.scope]].concat())?;
+            left = self.bind_join(left, right, &join.join_operator)?;
+        }
+        Ok(left)
+    }
+
+    fn bind_table_factor(
+        &mut self,
+        factor: &TableFactor,
+        preceding: &[&Scope],
+    ) -> Result<Relation> {
+        let build_lateral_scope = || Scope {
+            columns: preceding.iter().flat_map(|scope| scope.columns.clone()).collect(),
+        };
+        let (mut relation, alias) = match factor {
+            TableFactor::Table { name, alias, args: None, sample: None, with_hints, .. }
+                if with_hints.is_empty() =>
+            {
+                (self.bind_named_relation(name)?, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let scope = if *lateral { build_lateral_scope() } else { Scope::default() };
+                let query =
+                    self.enter_level(scope, Clause::Output, |binder| binder.bind_query(subquery))?;
+                (Relation::new(query.plan, None, query.names), alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                (self.descend(|binder| binder.bind_join_tree(table_with_joins, preceding))?, alias)
+            }
+            _ => {
+                let call = parse_table_call(factor)?;
+                let clause = Clause::Scalar("functions in FROM");
+                let relation = self.enter_level(build_lateral_scope(), clause, |binder| {
+                    binder.bind_table_function(&call)
+                });
+                (relation?, call.alias)
+            }
+        };
+        if let Some(alias) = alias {
+            relation.scope.apply_alias(alias)?;
+        }
+        Ok(relation)
+    }
+
+    fn bind_join(
+        &mut self,
+        left: Relation,
+        right: Relation,
+        operator: &JoinOperator,
+    ) -> Result<Relation> {
+        use JoinOperator::*;
+        let (kind, constraint) = match operator {
+            Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
+                (JoinKind::Inner, constraint)
+            }
+            Left(constraint)
+            | LeftOuter(constraint)
+            | Right(constraint)
+            | RightOuter(constraint) => (JoinKind::Left, constraint),
+            FullOuter(constraint) => (JoinKind::Full, constraint),
+            _ => {
+                return Err(Error::unsupported(
+                    "a join other than INNER, LEFT, RIGHT, FULL or CROSS",
+                ));
+            }
+        };
+        let is_swapped = matches!(operator, Right(_) | RightOuter(_));
+        let (first, second) =
+            if is_swapped { (right.plan, left.plan) } else { (left.plan, right.plan) };
+        let is_lateral = is_swapped && plan_references(&first, &get_column_set(&second));
+        reject_features(&[(is_lateral, "a LATERAL reference across a RIGHT JOIN")])?;
+        let names = match constraint {
+            JoinConstraint::Using(names) => {
+                names.iter().map(get_unqualified_name).collect::<Result<_>>()?
+            }
+            JoinConstraint::Natural => list_common_names(&left.scope, &right.scope),
+            JoinConstraint::UsingAlias(..) => return Err(Error::unsupported("an alias for USING")),
+            JoinConstraint::None if !matches!(operator, CrossJoin(_)) => {
+                return Err(create_syntax_error("JOIN requires an ON or USING clause"));
+            }
+            _ => Vec::new(),
+        };
+        let merge_values = |left, right| match kind {
+            JoinKind::Full => build_coalesce(left, right),
+            _ if is_swapped => right,
+            _ => left,
+        };
+        let (scope, equalities) = merge_scopes(left.scope, right.scope, &names, merge_values)?;
+        let plan = match constraint {
+            JoinConstraint::On(condition) => {
+                self.enter_level(scope.clone(), Clause::Scalar("JOIN conditions"), |binder| {
+                    let condition = binder.bind_boolean(condition)?;
+                    binder.join_on_condition(kind, first, second, simplify_predicate(condition))
+                })?
+            }
+            _ => self.join_plans(kind, first, second, equalities)?,
+        };
+        Ok(Relation { plan, scope })
+    }
+
+    fn join_on_condition(
+        &mut self,
+        kind: JoinKind,
+        mut left: Plan,
+        mut right: Plan,
+        condition: Expr,
+    ) -> Result<Plan> {
+        if kind == JoinKind::Inner {
+            let product = self.join_plans(kind, left, right, Vec::new())?;
+            return self.apply_predicate(product, condition);
+        }
+        let right_columns = get_column_set(&right);
+        let needs_right = self.get_level().subqueries.iter().any(|subquery| {
+            plan_references(&subquery.plan, &right_columns)
+                || subquery.conditions.iter().any(|expr| references_any(expr, &right_columns))
+        });
+        if needs_right {
+            right = self.attach_subqueries(right, [&condition])?;
+        } else {
+            left = self.attach_subqueries(left, [&condition])?;
+        }
+        self.join_plans(kind, left, right, condition.split_conjuncts())
+    }
+}
+
+fn parse_table_call(factor: &TableFactor) -> Result<TableCall<'_>> {
+    let (name, arguments, has_ordinality, alias) = match factor {
+        TableFactor::Table {
+            name,
+            args: Some(ast::TableFunctionArgs { args, .. }),
+            with_ordinality,
+            alias,
+            sample: None,
+            ..
+        }
+        | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+            (get_unqualified_name(name)?, list_arguments(args)?, *with_ordinality, alias)
+        }
+        TableFactor::UNNEST { array_exprs, with_offset: false, with_ordinality, alias, .. } => {
+            ("unnest".into(), array_exprs.iter().collect(), *with_ordinality, alias)
+        }
+        _ => return Err(Error::unsupported(format_args!("the FROM item {factor}"))),
+    };
+    Ok(TableCall { name, arguments, has_ordinality, alias })
+}
+
+fn list_common_names(left: &Scope, right: &Scope) -> Vec<String> {
+    let right_columns = right.expand_wildcard(None);
+    let names = left.expand_wildcard(None).into_iter().map(|column| column.name);
+    let common = names.filter(|name| right_columns.iter().any(|column| column.name == *name));
+    common.map(|name| name.to_string()).collect()
+}
+
+/// Returns the scope of a join `USING (names)`, and the equalities that are its condition.
+fn merge_scopes(
+    mut left: Scope,
+    mut right: Scope,
+    names: &[String],
+    merge_values: impl Fn(Expr, Expr) -> Expr,
+) -> Result<(Scope, Vec<Expr>)> {
+    let (mut merged_columns, mut equalities) = (Vec::new(), Vec::new());
+    for name in names {
+        let operands = vec![
+            take_column(&mut left, name, "left")?.into(),
+            take_column(&mut right, name, "right")?.into(),
+        ];
+        let (mut values, _) = coerce_to_common_type("JOIN/USING", operands.clone())?;
+        merged_columns.push((name, merge_values(values.remove(0), values.remove(0))));
+        equalities.push(resolve_call("=", operands)?);
+    }
+    let mut scope = Scope::new(None, merged_columns);
+    scope.columns.extend(left.columns);
+    scope.append(right)?;
+    Ok((scope, equalities))
+}
+
+/// Returns the column `name`, and hides it from unqualified references.
+fn take_column(scope: &mut Scope, name: &str, side: &str) -> Result<Expr> {
+    let expr = scope.find_column(None, name)?.cloned().ok_or_else(|| {
+        let message =
+            format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+        Error::new(SqlState::UNDEFINED_COLUMN, message)
+    })?;
+    scope.columns.iter_mut().for_each(|column| column.requires_qualifier |= &*column.name == name);
+    Ok(expr)
+}

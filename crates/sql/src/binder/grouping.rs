@@ -1,0 +1,328 @@
+//! `GROUP BY` and grouping sets.
+
+use std::collections::BTreeSet;
+
+use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Plan, pass_fields};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{DataType, Error, Result, SqlState};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::expression::strip_parentheses;
+use super::literal::build_integer;
+use super::scope::{Clause, Level};
+use super::select::OutputItem;
+use super::{Binder, reject_features};
+use crate::parser::{create_limit_error, fold_identifier};
+use crate::predicate::{ColumnSet, build_coalesce, references_any, replace_subexpressions};
+use crate::properties::{get_column_set, operator_references};
+
+/// PostgreSQL's limit.
+const MAX_GROUPING_SETS: usize = 4096;
+
+/// Indexes into [`Grouping::keys`].
+type GroupingSet = BTreeSet<usize>;
+
+pub struct Grouping {
+    keys: Vec<Expr>,
+    sets: Vec<GroupingSet>,
+}
+
+impl Default for Grouping {
+    fn default() -> Self {
+        Self { keys: Vec::new(), sets: vec![GroupingSet::new()] }
+    }
+}
+
+impl Grouping {
+    fn add_key(&mut self, key: Expr) -> usize {
+        self.keys.iter().position(|other| *other == key).unwrap_or_else(|| {
+            self.keys.push(key);
+            self.keys.len() - 1
+        })
+    }
+
+    fn is_always_grouped(&self, column: ColumnId) -> bool {
+        let index = self.keys.iter().position(|key| key.as_column() == Some(column));
+        index.is_some_and(|index| self.sets.iter().all(|set| set.contains(&index)))
+    }
+}
+
+/// A query that groups by a table's primary key may select its other columns.
+pub struct KeyDependency {
+    pub key: Vec<ColumnId>,
+    pub columns: Vec<Field>,
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_group_by(
+        &mut self,
+        syntax: &ast::GroupByExpr,
+        items: &[OutputItem],
+    ) -> Result<Option<Grouping>> {
+        let ast::GroupByExpr::Expressions(elements, modifiers) = syntax else {
+            return Err(Error::unsupported("GROUP BY ALL"));
+        };
+        reject_features(&[(!modifiers.is_empty(), "GROUP BY ... WITH")])?;
+        let mut grouping = Grouping::default();
+        for element in elements {
+            let sets = self.enter_clause(Clause::Scalar("GROUP BY"), |binder| {
+                binder.bind_grouping_element(element, items, &mut grouping)
+            })?;
+            if grouping.sets.len() * sets.len() > MAX_GROUPING_SETS {
+                return Err(create_limit_error("grouping sets", MAX_GROUPING_SETS));
+            }
+            let pairs = grouping.sets.iter().cartesian_product(&sets);
+            grouping.sets = pairs.map(|(first, second)| first | second).collect();
+        }
+        Ok((!elements.is_empty()).then_some(grouping))
+    }
+
+    fn bind_grouping_element(
+        &mut self,
+        element: &ast::Expr,
+        items: &[OutputItem],
+        grouping: &mut Grouping,
+    ) -> Result<Vec<GroupingSet>> {
+        use ast::Expr::{Cube, GroupingSets, Rollup, Tuple};
+        let lists: Vec<&[ast::Expr]> = match element {
+            GroupingSets(lists) | Cube(lists) | Rollup(lists) => {
+                lists.iter().map(Vec::as_slice).collect()
+            }
+            Tuple(list) => vec![list],
+            _ => vec![std::slice::from_ref(element)],
+        };
+        let mut sets: Vec<GroupingSet> = Vec::new();
+        for list in lists {
+            let indexes =
+                list.iter().map(|key| Ok(grouping.add_key(self.bind_group_key(key, items)?)));
+            sets.push(indexes.collect::<Result<_>>()?);
+        }
+        let unite = |sets: Vec<&GroupingSet>| sets.into_iter().flatten().copied().collect();
+        Ok(match element {
+            Cube(_) => sets.iter().powerset().take(MAX_GROUPING_SETS + 1).map(unite).collect(),
+            Rollup(_) => {
+                (0..=sets.len()).rev().map(|count| unite(sets[..count].iter().collect())).collect()
+            }
+            _ => sets,
+        })
+    }
+
+    /// Unlike in `ORDER BY`, an input column takes precedence over an output column's name.
+    fn bind_group_key(&mut self, syntax: &ast::Expr, items: &[OutputItem]) -> Result<Expr> {
+        if let ast::Expr::Identifier(name) = strip_parentheses(syntax)
+            && let Some(column) =
+                self.get_level().scope.find_column(None, &fold_identifier(name))?
+        {
+            return Ok(column.clone());
+        }
+        let key = self.bind_output_reference(syntax, items, "GROUP BY")?;
+        let level = self.get_level();
+        let later_columns = (level.aggregates.iter().map(|(id, _)| *id))
+            .chain(level.grouping_calls.iter().map(|(field, _)| field.id))
+            .chain(level.windows.iter().flat_map(Plan::get_column_ids));
+        if references_any(&key, &later_columns.collect()) {
+            let message = "aggregate and window functions are not allowed in GROUP BY";
+            return Err(Error::new(SqlState::GROUPING_ERROR, message));
+        }
+        let is_set = references_any(&key, &level.arrays.iter().map(|(id, _)| *id).collect());
+        reject_features(&[(
+            is_set && level.arrays.len() > 1,
+            "GROUP BY over several set-returning functions",
+        )])?;
+        Ok(key)
+    }
+
+    pub(super) fn bind_grouping_call(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        if let Clause::Scalar(name) = self.get_level().clause {
+            let message = format!("grouping operations are not allowed in {name}");
+            return Err(Error::new(SqlState::GROUPING_ERROR, message));
+        }
+        if arguments.len() > 31 {
+            return Err(create_limit_error("GROUPING arguments", 31));
+        }
+        let keys: Vec<Expr> = self.enter_clause(Clause::Scalar("GROUPING"), |binder| {
+            arguments.iter().map(|argument| binder.bind_expr(argument)).collect()
+        })?;
+        let field = self.factory.columns.allocate_field(DataType::Integer);
+        self.get_level().grouping_calls.push((field.clone(), keys));
+        Ok(Expr::Column(field))
+    }
+
+    /// Adds the aggregation, and rewrites `outputs` and the level's pending operators over it.
+    pub(super) fn apply_grouping(
+        &mut self,
+        mut input: Plan,
+        mut grouping: Grouping,
+        mut outputs: Vec<&mut Expr>,
+    ) -> Result<Plan> {
+        let calls = std::mem::take(&mut self.get_level().aggregates);
+        let key_columns: ColumnSet = grouping.keys.iter().flat_map(Expr::get_columns).collect();
+        let arrays: Vec<_> =
+            self.get_level().arrays.extract_if(.., |(id, _)| key_columns.contains(id)).collect();
+        let arguments = calls.iter().flat_map(|(_, call)| call.list_expressions());
+        let exprs = arguments.chain(&grouping.keys).chain(arrays.iter().map(|(_, array)| array));
+        input = self.attach_subqueries(input, exprs)?;
+        if !arrays.is_empty() {
+            input = Plan::Unnest { input: Box::new(input), arrays, ordinality: None };
+            let has_aggregate =
+                operator_references(&input, &calls.iter().map(|(id, _)| *id).collect());
+            reject_features(&[(has_aggregate, "GROUP BY over the elements of an aggregate")])?;
+        }
+        let mut group_by = self.factory.assign_ids(grouping.keys.clone());
+        let remaining_columns = replace_keys(&group_by, &mut outputs, self.get_level());
+        let ungrouped_columns = &remaining_columns & &get_column_set(&input);
+        // A primary key is unique only within a fragment, so its dependents become keys too.
+        for &id in &ungrouped_columns {
+            let column = self.find_dependent_column(id, &grouping)?;
+            let index = grouping.add_key(column.clone());
+            grouping.sets.iter_mut().for_each(|set| set.extend([index]));
+            group_by.extend(self.factory.assign_ids([column]));
+        }
+        if !ungrouped_columns.is_empty() {
+            replace_keys(&group_by, &mut outputs, self.get_level());
+        }
+        self.build_grouping_sets(Aggregate { input, group_by, calls }, &grouping)
+    }
+
+    fn find_dependent_column(&mut self, id: ColumnId, grouping: &Grouping) -> Result<Expr> {
+        let mut columns = (self.key_dependencies.iter())
+            .filter(|dependency| dependency.key.iter().all(|&key| grouping.is_always_grouped(key)))
+            .flat_map(|dependency| &dependency.columns);
+        columns.find(|field| field.id == id).map(Field::to_expr).ok_or_else(|| {
+            let message = format!(
+                "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                self.get_level().scope.describe_column(id)
+            );
+            Error::new(SqlState::GROUPING_ERROR, message)
+        })
+    }
+
+    /// Outputs the columns of `aggregate`, followed by those of the level's `GROUPING` calls.
+    fn build_grouping_sets(
+        &mut self,
+        mut aggregate: Aggregate,
+        grouping: &Grouping,
+    ) -> Result<Plan> {
+        let grouping_calls = std::mem::take(&mut self.get_level().grouping_calls);
+        let compute_masks = |set: &GroupingSet| -> Result<Vec<(ColumnId, Expr)>> {
+            let calls = grouping_calls.iter();
+            calls.map(|(field, keys)| Ok((field.id, compute_mask(keys, grouping, set)?))).collect()
+        };
+        if let [set] = &grouping.sets[..] {
+            return Ok(Plan::Aggregate(Box::new(aggregate)).append_columns(compute_masks(set)?));
+        }
+        let is_count: Vec<bool> = aggregate
+            .calls
+            .iter()
+            .map(|(_, call)| call.function == AggregateFunction::Count)
+            .collect();
+        let shared = self.share_finest_groups(&mut aggregate)?;
+        let mut fields = Plan::Aggregate(Box::new(aggregate.clone())).get_fields();
+        let mut inputs = Vec::new();
+        for set in &grouping.sets {
+            let mut columns = pass_fields(fields.clone());
+            for (index, (_, expr)) in columns.iter_mut().enumerate() {
+                match index.checked_sub(grouping.keys.len()) {
+                    None if !set.contains(&index) => *expr = Expr::null(expr.get_type().clone()),
+                    Some(call) if is_count[call] => {
+                        *expr = build_coalesce(expr.clone(), Expr::bigint(0))
+                    }
+                    _ => {}
+                }
+            }
+            let exprs = columns.into_iter().chain(compute_masks(set)?).map(|(_, expr)| expr);
+            let group_by = set.iter().map(|&index| aggregate.group_by[index].clone()).collect();
+            let groups = aggregate.input.clone().aggregate(group_by, aggregate.calls.clone());
+            let branch = groups.project(self.factory.assign_ids(exprs));
+            inputs.push(self.factory.copy_plan(&branch)?);
+        }
+        fields.extend(grouping_calls.into_iter().map(|(field, _)| field));
+        let body = Plan::UnionAll { inputs, fields };
+        Ok(match shared {
+            Some((id, value)) => Plan::Let { id, value: Box::new(value), body: Box::new(body) },
+            None => body,
+        })
+    }
+
+    /// If its calls can be merged, makes `aggregate` merge the groups of the returned relation,
+    /// which groups by all keys, so that the input is read once for all sets.
+    fn share_finest_groups(
+        &mut self,
+        aggregate: &mut Aggregate,
+    ) -> Result<Option<(cutwise_algebra::RelationId, Plan)>> {
+        use AggregateFunction::{Count, Max, Min, Sum};
+        let is_mergeable = |call: &AggregateCall| {
+            !call.is_distinct && matches!(call.function, Count | Sum | Min | Max)
+        };
+        if !aggregate.calls.iter().all(|(_, call)| is_mergeable(call)) {
+            return Ok(None);
+        }
+        let value = self.factory.copy_plan(&Plan::Aggregate(Box::new(aggregate.clone())))?;
+        let (id, fields) =
+            (self.factory.allocate_relation(), self.factory.copy_fields(&value.get_fields()));
+        let mut columns = fields.iter().map(Field::to_expr);
+        for ((_, key), column) in aggregate.group_by.iter_mut().zip(&mut columns) {
+            *key = column;
+        }
+        for ((_, call), column) in aggregate.calls.iter_mut().zip(columns) {
+            let function = if call.function == Count { Sum } else { call.function };
+            *call = AggregateCall::new(function, vec![column], call.data_type.clone());
+        }
+        aggregate.input = Plan::Reference { id, fields };
+        Ok(Some((id, value)))
+    }
+}
+
+/// Returns the value of `GROUPING(arguments)` in the rows of `set`.
+fn compute_mask(arguments: &[Expr], grouping: &Grouping, set: &GroupingSet) -> Result<Expr> {
+    let mut mask = 0;
+    for argument in arguments {
+        let index = grouping.keys.iter().position(|key| key == argument).ok_or_else(|| {
+            Error::new(
+                SqlState::GROUPING_ERROR,
+                "arguments to GROUPING must be grouping expressions",
+            )
+        })?;
+        mask = mask << 1 | i64::from(!set.contains(&index));
+    }
+    Ok(build_integer(mask))
+}
+
+/// Replaces group keys with their columns in everything that is evaluated after grouping. Returns
+/// the columns that are referenced afterwards.
+fn replace_keys(
+    keys: &[(ColumnId, Expr)],
+    outputs: &mut [&mut Expr],
+    level: &mut Level,
+) -> ColumnSet {
+    let find_column = |expr: &Expr| {
+        let (id, _) = keys.iter().find(|(_, key)| key == expr)?;
+        Some(Expr::column(*id, expr.get_type().clone()))
+    };
+    let mut columns = ColumnSet::new();
+    let mut rewrite = |expr: &mut Expr| {
+        replace_subexpressions(expr, &|expr| {
+            find_column(expr).filter(|_| expr.as_literal().is_none())
+        });
+        columns.extend(expr.get_columns());
+    };
+    for output in outputs {
+        // A literal is a key only as a whole output, which GROUP BY named by position or alias.
+        match find_column(output) {
+            Some(column) => **output = column,
+            None => rewrite(output),
+        }
+    }
+    level.arrays.iter_mut().for_each(|(_, array)| rewrite(array));
+    let mut plans: Vec<&mut Plan> = level.windows.iter_mut().collect();
+    for subquery in &mut level.subqueries {
+        subquery.conditions.iter_mut().for_each(&mut rewrite);
+        plans.push(&mut subquery.plan);
+    }
+    while let Some(plan) = plans.pop() {
+        plan.list_expressions_mut().into_iter().for_each(&mut rewrite);
+        plans.extend(plan.list_children_mut());
+    }
+    columns
+}

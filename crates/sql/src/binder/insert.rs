@@ -1,0 +1,239 @@
+//! `INSERT` and `COPY`.
+
+use std::sync::Arc;
+
+use cutwise_algebra::Plan;
+use cutwise_expression::{Coercion, Expr, Operand, coerce, evaluate_constant, fold_constants};
+use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::naming::get_unqualified_name;
+use super::query::count_values_columns;
+use super::scope::{Clause, Scope};
+use super::table::find_column_indexes;
+use super::{Binder, create_syntax_error, reject_features};
+use crate::parser::{Copy, CopySource, fold_identifier, parse_expression, parse_query};
+use crate::{CopyIn, Insert, OnConflict, Statement};
+
+fn is_default_keyword(syntax: &ast::Expr) -> bool {
+    matches!(syntax, ast::Expr::Identifier(name)
+        if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
+}
+
+pub fn coerce_to_column(value: impl Into<Operand>, column: &ColumnSchema) -> Result<Expr> {
+    coerce(value, &column.data_type, Coercion::Assignment).map_err(|error| {
+        Error::new(error.state, format!("{} (column \"{}\")", error.message, column.name))
+    })
+}
+
+/// No `names` select every column.
+fn list_target_columns(table: &TableSchema, names: &[String]) -> Result<Vec<usize>> {
+    if names.is_empty() {
+        Ok((0..table.columns.len()).collect())
+    } else {
+        find_column_indexes(table, names)
+    }
+}
+
+/// Matches a `VALUES` list without other clauses, whose cells take their columns' types.
+fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
+    match (query, &*query.body) {
+        (
+            ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, .. },
+            ast::SetExpr::Values(values),
+        ) => Some(values),
+        _ => None,
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_insert(&mut self, insert: &ast::Insert) -> Result<Insert> {
+        let ast::TableObject::TableName(name) = &insert.table else {
+            return Err(Error::unsupported("INSERT into a function or a query"));
+        };
+        reject_features(&[
+            (insert.or.is_some() || insert.replace_into || insert.ignore, "INSERT OR ..."),
+            (insert.overwrite || insert.partitioned.is_some(), "INSERT OVERWRITE or PARTITION"),
+            (insert.by_name, "INSERT BY NAME"),
+            (insert.output.is_some(), "OUTPUT"),
+        ])?;
+        let table = self.find_local_table(name)?;
+        let alias = insert
+            .table_alias
+            .as_ref()
+            .map_or(table.name.clone(), |alias| fold_identifier(&alias.alias));
+        let on_conflict = match &insert.on {
+            None => None,
+            Some(ast::OnInsert::OnConflict(clause)) => {
+                Some(self.bind_on_conflict(&table, &alias, clause)?)
+            }
+            Some(_) => return Err(Error::unsupported("ON DUPLICATE KEY UPDATE")),
+        };
+        let returning = self.bind_returning(&table, &alias, insert.returning.as_deref())?;
+        let source = self.bind_insert_source(&table, insert)?;
+        Ok(Insert { source: self.finish_plan(source)?, table, on_conflict, returning })
+    }
+
+    fn find_local_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
+        let table = self.find_table(name)?;
+        let current_node = self.context.get_current_node();
+        let Some(homes) = table.pinned_nodes.as_ref().filter(|homes| !homes.contains(current_node))
+        else {
+            return Ok(table);
+        };
+        let message = format!(
+            "table \"{}\" has no fragment on node {}; connect to one of its home nodes: {}",
+            table.name,
+            self.context.get_node_name(current_node),
+            self.format_node_names(homes)
+        );
+        Err(Error::new(SqlState::UNSUPPORTED, message))
+    }
+
+    fn bind_insert_source(&mut self, table: &TableSchema, insert: &ast::Insert) -> Result<Plan> {
+        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
+        let targets = list_target_columns(table, &names)?;
+        let check_width = |width: usize| {
+            if width > targets.len() || width < names.len() {
+                let message =
+                    format!("INSERT has {width} expressions for {} target columns", targets.len());
+                return Err(create_syntax_error(message));
+            }
+            Ok(())
+        };
+        let mut row = self.bind_default_row(table)?;
+        let Some(source) = &insert.source else { return self.build_values(vec![row]) };
+        if let Some(values) = match_plain_values(source) {
+            check_width(count_values_columns(values)?)?;
+            return self.enter_level(Scope::default(), Clause::Scalar("VALUES"), |binder| {
+                let mut rows = vec![row; values.rows.len()];
+                for (row, cells) in rows.iter_mut().zip(&values.rows) {
+                    for (&index, cell) in targets.iter().zip(&cells.content) {
+                        row[index] = binder.bind_column_value(cell, &table.columns[index])?;
+                    }
+                }
+                binder.build_values(rows)
+            });
+        }
+        let query = self.bind_query(source)?;
+        check_width(query.names.len())?;
+        for (position, (field, &index)) in query.plan.get_fields().iter().zip(&targets).enumerate()
+        {
+            let column = &table.columns[index];
+            row[index] =
+                coerce_to_column(query.resolve_column(position, field, &column.data_type), column)?;
+            if let Some(select) = source
+                .body
+                .as_select()
+                .filter(|select| select.projection.len() == query.names.len())
+                && let ast::SelectItem::UnnamedExpr(expr)
+                | ast::SelectItem::ExprWithAlias { expr, .. } = &select.projection[position]
+            {
+                self.infer_parameter_type(expr, &column.data_type);
+            }
+        }
+        Ok(query.plan.project(self.factory.assign_ids(row)))
+    }
+
+    /// Binds an expression or `DEFAULT` that is stored in `column`.
+    pub(super) fn bind_column_value(
+        &mut self,
+        syntax: &ast::Expr,
+        column: &ColumnSchema,
+    ) -> Result<Expr> {
+        if is_default_keyword(syntax) {
+            return self.bind_default(column);
+        }
+        let value = self.bind_operand(syntax)?;
+        self.infer_parameter_type(syntax, &column.data_type);
+        coerce_to_column(value, column)
+    }
+
+    pub(super) fn bind_default(&mut self, column: &ColumnSchema) -> Result<Expr> {
+        let Some(text) = &column.default_sql else {
+            return Ok(Expr::null(column.data_type.clone()));
+        };
+        let syntax = parse_expression(text)?;
+        let value = self
+            .enter_row_level(Scope::default(), "DEFAULT", |binder| binder.bind_operand(&syntax))?;
+        coerce_to_column(value, column)
+    }
+
+    fn bind_default_row(&mut self, table: &TableSchema) -> Result<Vec<Expr>> {
+        table.columns.iter().map(|column| self.bind_default(column)).collect()
+    }
+
+    fn bind_on_conflict(
+        &mut self,
+        table: &TableSchema,
+        alias: &str,
+        clause: &ast::OnConflict,
+    ) -> Result<OnConflict> {
+        let is_primary_key = match &clause.conflict_target {
+            None => clause.action == ast::OnConflictAction::DoNothing,
+            Some(ast::ConflictTarget::Columns { columns, .. }) => {
+                let names = columns.iter().map(fold_identifier).collect_vec();
+                find_column_indexes(table, &names)?
+                    .iter()
+                    .sorted()
+                    .eq(table.primary_key.iter().sorted())
+            }
+            Some(ast::ConflictTarget::OnConstraint(name)) => {
+                !table.primary_key.is_empty()
+                    && get_unqualified_name(name)? == format!("{}_pkey", table.name)
+            }
+        };
+        if !is_primary_key {
+            let message = format!(
+                "the ON CONFLICT target is not the primary key of table \"{}\"",
+                table.name
+            );
+            return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        let ast::OnConflictAction::DoUpdate(update) = &clause.action else {
+            return Ok(OnConflict::DoNothing);
+        };
+        let mut scope = self.build_row_scope(table, alias, 0);
+        scope.append(self.build_row_scope(table, "excluded", table.columns.len()))?;
+        self.enter_row_level(scope, "ON CONFLICT DO UPDATE", |binder| {
+            let new_row = binder.bind_assignments(table, &update.assignments)?;
+            let predicate =
+                update.selection.as_ref().map(|predicate| binder.bind_boolean(predicate));
+            Ok(OnConflict::DoUpdate {
+                new_row: new_row.into_iter().map(fold_constants).try_collect()?,
+                predicate: predicate.transpose()?,
+            })
+        })
+    }
+
+    pub(super) fn bind_copy(&mut self, copy: &Copy) -> Result<Statement> {
+        let options = copy.options.clone();
+        let query = match (&copy.source, copy.is_import) {
+            (CopySource::Query(_), true) => {
+                return Err(create_syntax_error("COPY FROM requires a table"));
+            }
+            (CopySource::Table { name, columns }, true) => {
+                let table = self.find_local_table(name)?;
+                let column_indexes = list_target_columns(
+                    &table,
+                    &columns.iter().map(fold_identifier).collect_vec(),
+                )?;
+                let default_row =
+                    self.bind_default_row(&table)?.iter().map(evaluate_constant).try_collect()?;
+                return Ok(Statement::CopyIn(CopyIn {
+                    table,
+                    column_indexes,
+                    default_row,
+                    options,
+                }));
+            }
+            (CopySource::Query(query), false) => self.bind_result_query(query)?,
+            (CopySource::Table { name, columns }, false) => {
+                let list = if columns.is_empty() { "*".into() } else { columns.iter().join(", ") };
+                self.bind_result_query(&*parse_query(&format!("SELECT {list} FROM {name}"))?)?
+            }
+        };
+        Ok(Statement::CopyOut { query, options })
+    }
+}

@@ -1,0 +1,107 @@
+//! Literals and parameters.
+
+use cutwise_expression::{Expr, Operand};
+use cutwise_types::{DataType, Error, Interval, Result, SqlState, Value, parse_value};
+use sqlparser::ast;
+
+use super::expression::strip_parentheses;
+use super::{Binder, Parameters, reject_features};
+
+impl Binder<'_> {
+    pub(super) fn bind_literal(&mut self, literal: &ast::Value) -> Result<Operand> {
+        Ok(match literal {
+            ast::Value::Number(text, _) => bind_number(text)?.into(),
+            ast::Value::SingleQuotedString(text)
+            | ast::Value::EscapedStringLiteral(text)
+            | ast::Value::UnicodeStringLiteral(text)
+            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                Operand::Unknown(Some(text.as_str().into()))
+            }
+            ast::Value::Boolean(value) => Expr::boolean(*value).into(),
+            ast::Value::Null => Operand::Unknown(None),
+            ast::Value::Placeholder(name) => self.bind_parameter(name).ok_or_else(|| {
+                Error::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {name}"))
+            })?,
+            _ => return Err(Error::unsupported(format_args!("the literal {literal}"))),
+        })
+    }
+
+    fn bind_parameter(&mut self, name: &str) -> Option<Operand> {
+        let index = parse_parameter_index(name)?;
+        match &mut self.parameters {
+            Parameters::Values(parameters) => {
+                let parameter = parameters.get(index)?.clone();
+                Some(Expr::literal(parameter.value, parameter.data_type).into())
+            }
+            Parameters::Types(types) => {
+                types.resize(types.len().max(index + 1), None);
+                Some(
+                    types[index].clone().map(Expr::null).map_or(Operand::Unknown(None), Into::into),
+                )
+            }
+        }
+    }
+
+    /// If `syntax` is a parameter without a type, records that its context needs `data_type`.
+    pub(super) fn infer_parameter_type(&mut self, syntax: &ast::Expr, data_type: &DataType) {
+        if let Parameters::Types(types) = &mut self.parameters
+            && let ast::Expr::Value(literal) = strip_parentheses(syntax)
+            && let ast::Value::Placeholder(name) = &literal.value
+            && let Some(index) = parse_parameter_index(name)
+        {
+            types[index].get_or_insert_with(|| data_type.strip_modifiers());
+        }
+    }
+
+    pub(super) fn bind_interval(&mut self, syntax: &ast::Interval) -> Result<Expr> {
+        let has_precision = syntax.leading_precision.or(syntax.fractional_seconds_precision);
+        reject_features(&[
+            (has_precision.is_some(), "an interval precision"),
+            (syntax.last_field.is_some(), "an interval literal with a field range"),
+        ])?;
+        let Operand::Unknown(Some(text)) = self.bind_operand(&syntax.value)? else {
+            return Err(super::create_syntax_error("INTERVAL requires a string literal"));
+        };
+        let Some(field) = &syntax.leading_field else {
+            return Ok(Expr::literal(parse_value(&text, &DataType::Interval)?, DataType::Interval));
+        };
+        let is_bare_number = text.trim().parse::<f64>().is_ok();
+        let text = if is_bare_number { format!("{text} {field}").into() } else { text };
+        let interval = parse_value(&text, &DataType::Interval)?.as_interval().unwrap_or_default();
+        Ok(Expr::literal(Value::Interval(truncate_interval(interval, field)?), DataType::Interval))
+    }
+}
+
+fn parse_parameter_index(name: &str) -> Option<usize> {
+    usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+}
+
+/// Gives a number the narrowest of the types `INTEGER`, `BIGINT` and `NUMERIC`.
+pub fn bind_number(text: &str) -> Result<Expr> {
+    Ok(match text.parse::<i64>() {
+        Ok(value) if i32::try_from(value).is_ok() => build_integer(value),
+        Ok(value) => Expr::bigint(value),
+        Err(_) => Expr::literal(Value::Numeric(text.parse()?), DataType::Numeric(None)),
+    })
+}
+
+pub fn build_integer(value: i64) -> Expr {
+    Expr::literal(Value::Integer(value), DataType::Integer)
+}
+
+/// Discards the parts of `interval` that are less significant than `field`.
+fn truncate_interval(interval: Interval, field: &ast::DateTimeField) -> Result<Interval> {
+    let truncate_time =
+        |unit: i64| Interval { microseconds: interval.microseconds / unit * unit, ..interval };
+    let truncate_months =
+        |unit: i32| Interval { months: interval.months / unit * unit, ..Interval::default() };
+    Ok(match field {
+        ast::DateTimeField::Year => truncate_months(12),
+        ast::DateTimeField::Month => truncate_months(1),
+        ast::DateTimeField::Day => Interval { microseconds: 0, ..interval },
+        ast::DateTimeField::Hour => truncate_time(3_600_000_000),
+        ast::DateTimeField::Minute => truncate_time(60_000_000),
+        ast::DateTimeField::Second => interval,
+        _ => return Err(Error::unsupported(format_args!("the interval qualifier {field}"))),
+    })
+}

@@ -1,0 +1,147 @@
+//! Resolves names and types by PostgreSQL's rules, and builds plans.
+
+mod aggregate;
+mod comparison;
+mod cte;
+mod data_type;
+mod definition;
+mod expression;
+mod from;
+mod function;
+mod grouping;
+mod insert;
+mod literal;
+mod modification;
+mod naming;
+mod query;
+mod scope;
+mod select;
+mod set_operation;
+mod statement;
+mod subquery;
+mod table;
+mod table_function;
+mod window;
+
+use std::collections::BTreeSet;
+
+use cutwise_algebra::Plan;
+use cutwise_types::{DataType, Error, Result, SqlState};
+
+use crate::normalize::normalize_plan;
+use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
+use crate::plan_factory::PlanFactory;
+use crate::properties::{NotNullColumns, measure_depth};
+use crate::{BindContext, Description, Parameter, ParsedStatement, Statement};
+use cte::Cte;
+use grouping::KeyDependency;
+use scope::Level;
+pub use table::HOME_COLUMN_NAME;
+
+const MAX_PLAN_DEPTH: usize = 400;
+/// The stack that a pass over a plan and an expression of the maximum depths may need.
+const STACK_RESERVE_BYTES: usize = 1 << 20;
+const STACK_SEGMENT_BYTES: usize = 8 << 20;
+
+/// Resolves names and types, substitutes `parameters` and normalizes the statement's plans.
+pub fn bind(
+    statement: &ParsedStatement,
+    context: &dyn BindContext,
+    parameters: &[Parameter],
+) -> Result<Statement> {
+    let mut binder = Binder::new(context, Parameters::Values(parameters));
+    binder.descend(|binder| binder.bind_statement(&statement.syntax))
+}
+
+/// Infers the result columns, and the types of the parameters that have no `declared_types`.
+pub fn describe(
+    statement: &ParsedStatement,
+    context: &dyn BindContext,
+    declared_types: &[Option<DataType>],
+) -> Result<Description> {
+    let mut binder = Binder::new(context, Parameters::Types(declared_types.to_vec()));
+    let columns = binder.descend(|binder| binder.bind_statement(&statement.syntax))?.get_columns();
+    let Parameters::Types(types) = binder.parameters else { unreachable!() };
+    let parameter_types = types.into_iter().map(|data_type| data_type.unwrap_or(DataType::Text));
+    Ok(Description { parameter_types: parameter_types.collect(), columns })
+}
+
+enum Parameters<'a> {
+    Values(&'a [Parameter]),
+    /// The types declared or inferred so far. Every parameter binds to NULL.
+    Types(Vec<Option<DataType>>),
+}
+
+struct Binder<'a> {
+    context: &'a dyn BindContext,
+    parameters: Parameters<'a>,
+    factory: PlanFactory,
+    /// The enclosing queries, innermost last.
+    levels: Vec<Level>,
+    /// The visible CTEs, innermost last.
+    ctes: Vec<Cte>,
+    not_null: NotNullColumns,
+    key_dependencies: Vec<KeyDependency>,
+    /// The tables and views that the statement reads.
+    relation_names: BTreeSet<String>,
+    nesting_depth: usize,
+}
+
+impl<'a> Binder<'a> {
+    fn new(context: &'a dyn BindContext, parameters: Parameters<'a>) -> Self {
+        Self {
+            context,
+            parameters,
+            factory: PlanFactory::default(),
+            levels: Vec::new(),
+            ctes: Vec::new(),
+            not_null: NotNullColumns::new(),
+            key_dependencies: Vec::new(),
+            relation_names: BTreeSet::new(),
+            nesting_depth: 0,
+        }
+    }
+
+    fn is_describing(&self) -> bool {
+        matches!(self.parameters, Parameters::Types(_))
+    }
+
+    /// Runs a recursive step within the nesting limit, on a new stack segment if necessary.
+    fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.nesting_depth >= MAX_NESTING_DEPTH {
+            return Err(create_limit_error("nesting levels", MAX_NESTING_DEPTH));
+        }
+        self.nesting_depth += 1;
+        let result = stacker::maybe_grow(STACK_RESERVE_BYTES, STACK_SEGMENT_BYTES, || bind(self));
+        self.nesting_depth -= 1;
+        result
+    }
+
+    fn finish_plan(&mut self, plan: Plan) -> Result<Plan> {
+        let plan = self.close_ctes(0, plan)?;
+        if self.is_describing() || matches!(plan, Plan::Values { .. }) {
+            return Ok(plan);
+        }
+        normalize_plan(check_depth(plan)?, &mut self.factory, &self.not_null, self.context)
+    }
+}
+
+fn check_depth(plan: Plan) -> Result<Plan> {
+    if measure_depth(&plan) > MAX_PLAN_DEPTH {
+        return Err(create_limit_error("nested plan operators", MAX_PLAN_DEPTH));
+    }
+    Ok(plan)
+}
+
+fn create_syntax_error(message: impl Into<String>) -> Error {
+    Error::new(SqlState::SYNTAX_ERROR, message)
+}
+
+/// Fails with the name of the first feature that is present. sqlparser accepts the clauses of many
+/// dialects, and ignoring one would change a result.
+fn reject_features(features: &[(bool, &str)]) -> Result<()> {
+    match features.iter().find(|(is_present, _)| *is_present) {
+        Some((_, name)) => Err(Error::unsupported(name)),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,225 @@
+//! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only the current node's fragment.
+
+use std::sync::Arc;
+
+use cutwise_algebra::{Plan, ScanColumn};
+use cutwise_expression::{Expr, fold_constants};
+use cutwise_types::{DataType, Error, Result, SqlState, TableSchema};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::expression::strip_parentheses;
+use super::insert::coerce_to_column;
+use super::naming::get_unqualified_name;
+use super::scope::{Clause, Relation};
+use super::table::find_column_indexes;
+use super::{Binder, create_syntax_error, reject_features};
+use crate::parser::fold_identifier;
+use crate::plan_factory::Ranking;
+use crate::{Modification, OutputColumn, Returning};
+
+/// The clauses that the three statements share.
+struct Clauses<'a> {
+    command: &'static str,
+    name: &'a ast::ObjectName,
+    alias: Option<&'a ast::TableAlias>,
+    other_tables: &'a [ast::TableWithJoins],
+    selection: Option<&'a ast::Expr>,
+    assignments: &'a [ast::Assignment],
+    returning: Option<&'a [ast::SelectItem]>,
+}
+
+impl<'a> Clauses<'a> {
+    fn new(command: &'static str, name: &'a ast::ObjectName) -> Self {
+        Self {
+            command,
+            name,
+            alias: None,
+            other_tables: &[],
+            selection: None,
+            assignments: &[],
+            returning: None,
+        }
+    }
+
+    fn from_target(command: &'static str, targets: &'a [ast::TableWithJoins]) -> Result<Self> {
+        match targets {
+            [
+                ast::TableWithJoins {
+                    relation: ast::TableFactor::Table { name, alias, args: None, sample: None, .. },
+                    joins,
+                },
+            ] if joins.is_empty() => Ok(Self { alias: alias.as_ref(), ..Self::new(command, name) }),
+            _ => Err(create_syntax_error(format!("the target of {command} must be one table"))),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_update(&mut self, update: &ast::Update) -> Result<Modification> {
+        use ast::UpdateTableFromKind::{AfterSet, BeforeSet};
+        reject_features(&[
+            (update.limit.is_some() || !update.order_by.is_empty(), "ORDER BY or LIMIT in UPDATE"),
+            (update.or.is_some() || update.output.is_some(), "UPDATE OR or OUTPUT"),
+        ])?;
+        self.bind_modification(Clauses {
+            other_tables: update
+                .from
+                .as_ref()
+                .map_or(&[], |(AfterSet(tables) | BeforeSet(tables))| tables),
+            selection: update.selection.as_ref(),
+            assignments: &update.assignments,
+            returning: update.returning.as_deref(),
+            ..Clauses::from_target("UPDATE", std::slice::from_ref(&update.table))?
+        })
+    }
+
+    pub(super) fn bind_delete(&mut self, delete: &ast::Delete) -> Result<Modification> {
+        reject_features(&[
+            (delete.limit.is_some() || !delete.order_by.is_empty(), "ORDER BY or LIMIT in DELETE"),
+            (!delete.tables.is_empty() || delete.output.is_some(), "multi-table DELETE or OUTPUT"),
+        ])?;
+        let (ast::FromTable::WithFromKeyword(targets) | ast::FromTable::WithoutKeyword(targets)) =
+            &delete.from;
+        self.bind_modification(Clauses {
+            other_tables: delete.using.as_deref().unwrap_or_default(),
+            selection: delete.selection.as_ref(),
+            returning: delete.returning.as_deref(),
+            ..Clauses::from_target("DELETE", targets)?
+        })
+    }
+
+    pub(super) fn bind_truncate(&mut self, truncate: &ast::Truncate) -> Result<Vec<Modification>> {
+        reject_features(&[(truncate.partitions.is_some(), "TRUNCATE PARTITION")])?;
+        let targets = truncate.table_names.iter();
+        let deletions: Vec<Modification> = targets
+            .map(|target| self.bind_modification(Clauses::new("TRUNCATE", &target.name)))
+            .try_collect()?;
+        Ok(deletions.into_iter().unique_by(|deletion| deletion.table.id).collect())
+    }
+
+    fn bind_modification(&mut self, clauses: Clauses) -> Result<Modification> {
+        let table = self.find_table(clauses.name)?;
+        let (mut scan, mut scope) = self.build_scan(&table);
+        let row_id = self.factory.columns.allocate_field(DataType::BigInt);
+        scan.columns.push((ScanColumn::RowId, row_id.clone()));
+        if let Some(alias) = clauses.alias {
+            scope.apply_alias(alias)?;
+        }
+        let name = clauses.alias.map_or(table.name.clone(), |alias| fold_identifier(&alias.name));
+        let returning = self.bind_returning(&table, &name, clauses.returning)?;
+        let target = Relation { plan: Plan::Scan(scan), scope };
+        let Relation { plan, scope } = self.bind_from(Some(target), clauses.other_tables)?;
+        let plan = self.enter_level(scope, Clause::Scalar(clauses.command), |binder| {
+            let mut plan = binder.bind_where(plan, clauses.selection)?;
+            if !clauses.other_tables.is_empty() {
+                // A row with several join partners is changed once, with an arbitrary partner.
+                let ranking = Ranking::number_rows(vec![row_id.to_expr()], Vec::new());
+                plan = binder.factory.limit_partitions(plan, ranking, 0, Some(1));
+            }
+            let mut exprs = vec![row_id.to_expr()];
+            if !clauses.assignments.is_empty() || returning.is_some() {
+                exprs.extend(binder.bind_assignments(&table, clauses.assignments)?);
+            }
+            Ok(binder.attach_subqueries(plan, &exprs)?.project(binder.factory.assign_ids(exprs)))
+        })?;
+        let plan = self.finish_plan(plan)?;
+        self.check_confinement(&plan, &table, clauses.command)?;
+        Ok(Modification { table, plan, returning })
+    }
+
+    /// Checks that pruning left no home but the current node in the scan that yields row ids.
+    fn check_confinement(
+        &self,
+        plan: &Plan,
+        table: &Arc<TableSchema>,
+        command: &str,
+    ) -> Result<()> {
+        let current_node = self.context.get_current_node();
+        let is_unconfined = plan.list_scans().iter().any(|scan| {
+            scan.columns.iter().any(|(column, _)| *column == ScanColumn::RowId)
+                && scan.homes.iter().any(|home| home != current_node)
+        });
+        if !is_unconfined {
+            return Ok(());
+        }
+        let homes = table
+            .pinned_nodes
+            .as_ref()
+            .map_or("every node".into(), |homes| self.format_node_names(homes));
+        let message = format!(
+            "{command} must be confined to the fragment of the connected node {}, but table \"{}\" \
+             has fragments on {homes}: add the predicate cutwise_node = current_node(), or SET \
+             cutwise.scope = 'local'",
+            self.context.get_node_name(current_node),
+            table.name
+        );
+        Err(Error::new(SqlState::UNSUPPORTED, message))
+    }
+
+    /// Returns the new row. The level's scope starts with the columns of the old row.
+    pub(super) fn bind_assignments(
+        &mut self,
+        table: &TableSchema,
+        assignments: &[ast::Assignment],
+    ) -> Result<Vec<Expr>> {
+        let old_row = &self.get_level().scope.columns[..table.columns.len()];
+        let mut row: Vec<Expr> = old_row.iter().map(|column| column.expr.clone()).collect();
+        let names: Vec<String> =
+            assignments.iter().flat_map(list_targets).map(get_unqualified_name).try_collect()?;
+        let mut indexes = find_column_indexes(table, &names)?.into_iter();
+        for assignment in assignments {
+            let targets = indexes.by_ref().take(list_targets(assignment).len()).collect_vec();
+            let columns = targets.iter().map(|&index| &table.columns[index]).cycle();
+            let values: Vec<Expr> = match strip_parentheses(&assignment.value) {
+                ast::Expr::Subquery(query) => {
+                    let values = self.bind_row_subquery(query)?.into_iter();
+                    values
+                        .zip(columns)
+                        .map(|(value, column)| coerce_to_column(value, column))
+                        .try_collect()?
+                }
+                ast::Expr::Tuple(values) => values
+                    .iter()
+                    .zip(columns)
+                    .map(|(value, column)| self.bind_column_value(value, column))
+                    .try_collect()?,
+                value => vec![self.bind_column_value(value, &table.columns[targets[0]])?],
+            };
+            if values.len() != targets.len() {
+                return Err(create_syntax_error(
+                    "number of columns does not match number of values",
+                ));
+            }
+            targets.into_iter().zip(values).for_each(|(index, value)| row[index] = value);
+        }
+        Ok(row)
+    }
+
+    pub(super) fn bind_returning(
+        &mut self,
+        table: &TableSchema,
+        name: &str,
+        list: Option<&[ast::SelectItem]>,
+    ) -> Result<Option<Returning>> {
+        let Some(list) = list else { return Ok(None) };
+        let scope = self.build_row_scope(table, name, 0);
+        let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
+        for item in
+            self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?
+        {
+            returning
+                .columns
+                .push(OutputColumn { name: item.name, data_type: item.expr.get_type().clone() });
+            returning.exprs.push(fold_constants(item.expr)?);
+        }
+        Ok(Some(returning))
+    }
+}
+
+fn list_targets(assignment: &ast::Assignment) -> &[ast::ObjectName] {
+    match &assignment.target {
+        ast::AssignmentTarget::ColumnName(name) => std::slice::from_ref(name),
+        ast::AssignmentTarget::Tuple(names) => names,
+    }
+}

@@ -1,0 +1,96 @@
+//! Object names, and the names that PostgreSQL gives to result columns.
+
+use cutwise_types::Result;
+use sqlparser::ast;
+
+use super::create_syntax_error;
+use super::data_type::{bind_data_type, get_catalog_name};
+use crate::parser::fold_identifier;
+
+/// Returns the schema, if any, and the name.
+pub fn split_object_name(name: &ast::ObjectName) -> Result<(Option<String>, String)> {
+    let parts: Option<Vec<String>> =
+        name.0.iter().map(|part| part.as_ident().map(fold_identifier)).collect();
+    let mut parts = parts.filter(|parts| parts.len() <= 3).unwrap_or_default();
+    let last = parts.pop().ok_or_else(|| create_syntax_error(format!("invalid name {name}")))?;
+    Ok((parts.pop(), last))
+}
+
+pub fn get_unqualified_name(name: &ast::ObjectName) -> Result<String> {
+    Ok(split_object_name(name)?.1)
+}
+
+pub fn derive_column_name(expr: &ast::Expr) -> String {
+    find_own_name(expr).unwrap_or_else(|| find_fallback_name(expr).unwrap_or("?column?").into())
+}
+
+/// Returns a name that a cast or a `CASE` around `expr` inherits.
+fn find_own_name(expr: &ast::Expr) -> Option<String> {
+    use ast::Expr::*;
+    let name = match expr {
+        Identifier(identifier) => return Some(fold_identifier(identifier)),
+        CompoundIdentifier(identifiers) => return identifiers.last().map(fold_identifier),
+        CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain.iter().rev().find_map(|access| match access {
+                ast::AccessExpr::Dot(field) => Some(field),
+                ast::AccessExpr::Subscript(_) => None,
+            });
+            return find_own_name(field.unwrap_or(root));
+        }
+        Function(function) => return get_unqualified_name(&function.name).ok(),
+        Nested(expr) | Cast { expr, .. } | Collate { expr, .. } => return find_own_name(expr),
+        Case { else_result, .. } => return find_own_name(else_result.as_deref()?),
+        Subquery(query) => return find_first_column_name(&query.body),
+        Exists { negated: false, .. } => "exists",
+        Array(_) => "array",
+        Extract { .. } => "extract",
+        Ceil { .. } => "ceil",
+        Floor { .. } => "floor",
+        Position { .. } => "position",
+        Substring { shorthand: true, .. } => "substr",
+        Substring { .. } => "substring",
+        Overlay { .. } => "overlay",
+        AtTimeZone { .. } => "timezone",
+        Trim { trim_where, .. } => get_trim_function(trim_where.as_ref()),
+        _ => return None,
+    };
+    Some(name.into())
+}
+
+fn find_fallback_name(expr: &ast::Expr) -> Option<&'static str> {
+    match expr {
+        ast::Expr::Nested(expr) => find_fallback_name(expr),
+        ast::Expr::Cast { data_type, .. }
+        | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            get_catalog_name(&bind_data_type(data_type).ok()?)
+        }
+        ast::Expr::Interval(_) => Some("interval"),
+        ast::Expr::Case { .. } => Some("case"),
+        _ => None,
+    }
+}
+
+fn find_first_column_name(mut body: &ast::SetExpr) -> Option<String> {
+    loop {
+        body = match body {
+            ast::SetExpr::Query(query) => &query.body,
+            ast::SetExpr::SetOperation { left, .. } => left,
+            ast::SetExpr::Select(select) => {
+                return match select.projection.first()? {
+                    ast::SelectItem::UnnamedExpr(expr) => Some(derive_column_name(expr)),
+                    ast::SelectItem::ExprWithAlias { alias, .. } => Some(fold_identifier(alias)),
+                    _ => None,
+                };
+            }
+            _ => return Some("column1".into()),
+        };
+    }
+}
+
+pub fn get_trim_function(side: Option<&ast::TrimWhereField>) -> &'static str {
+    match side {
+        Some(ast::TrimWhereField::Leading) => "ltrim",
+        Some(ast::TrimWhereField::Trailing) => "rtrim",
+        _ => "btrim",
+    }
+}

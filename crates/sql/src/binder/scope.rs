@@ -1,0 +1,229 @@
+//! The columns that names can refer to, and the state of one query level.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{AggregateCall, Plan};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{Error, Result, SqlState};
+use sqlparser::ast;
+
+use super::Binder;
+use super::subquery::Subquery;
+use crate::parser::fold_identifier;
+
+#[derive(Clone)]
+pub struct ScopeColumn {
+    /// `None` for the merged column of a `USING` clause.
+    pub relation: Option<Rc<str>>,
+    pub name: Rc<str>,
+    pub expr: Expr,
+    /// Whether `*` leaves the column out.
+    pub is_hidden: bool,
+    /// Whether a merged column replaces this one for unqualified references.
+    pub requires_qualifier: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    pub columns: Vec<ScopeColumn>,
+}
+
+impl Scope {
+    pub fn new<N: AsRef<str>>(
+        relation: Option<&str>,
+        columns: impl IntoIterator<Item = (N, Expr)>,
+    ) -> Self {
+        let relation: Option<Rc<str>> = relation.map(Into::into);
+        let columns = columns.into_iter().map(|(name, expr)| ScopeColumn {
+            relation: relation.clone(),
+            name: name.as_ref().into(),
+            expr,
+            is_hidden: false,
+            requires_qualifier: false,
+        });
+        Self { columns: columns.collect() }
+    }
+
+    fn has_relation(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.relation.as_deref() == Some(name))
+    }
+
+    /// Lists the columns of `relation`, or those that need no qualifier.
+    fn list_columns(&self, relation: Option<&str>) -> impl Iterator<Item = &ScopeColumn> {
+        self.columns.iter().filter(move |column| match relation {
+            Some(_) => column.relation.as_deref() == relation,
+            None => !column.requires_qualifier,
+        })
+    }
+
+    /// Expands `relation.*` or `*`.
+    pub fn expand_wildcard(&self, relation: Option<&str>) -> Vec<ScopeColumn> {
+        self.list_columns(relation).filter(|column| !column.is_hidden).cloned().collect()
+    }
+
+    pub fn find_column(&self, relation: Option<&str>, name: &str) -> Result<Option<&Expr>> {
+        let mut matches = self.list_columns(relation).filter(|column| &*column.name == name);
+        match (matches.next(), matches.next()) {
+            (column, None) => Ok(column.map(|column| &column.expr)),
+            _ => Err(Error::new(
+                SqlState::AMBIGUOUS_COLUMN,
+                format!("column reference \"{name}\" is ambiguous"),
+            )),
+        }
+    }
+
+    /// Returns the qualified name of a column, for error messages.
+    pub fn describe_column(&self, id: ColumnId) -> String {
+        let column = self.columns.iter().rfind(|column| column.expr.get_columns().contains(&id));
+        match column.map(|column| (&column.relation, &column.name)) {
+            Some((Some(relation), name)) => format!("{relation}.{name}"),
+            Some((None, name)) => name.to_string(),
+            None => "?column?".into(),
+        }
+    }
+
+    pub fn append(&mut self, other: Self) -> Result<()> {
+        let mut relations = other.columns.iter().filter_map(|column| column.relation.as_deref());
+        if let Some(name) = relations.find(|name| self.has_relation(name)) {
+            let message = format!("table name \"{name}\" specified more than once");
+            return Err(Error::new(SqlState::DUPLICATE_ALIAS, message));
+        }
+        self.columns.extend(other.columns);
+        Ok(())
+    }
+
+    pub fn apply_alias(&mut self, alias: &ast::TableAlias) -> Result<()> {
+        let relation: Rc<str> = fold_identifier(&alias.name).into();
+        self.columns.retain(|column| !column.requires_qualifier);
+        self.columns.iter_mut().for_each(|column| column.relation = Some(relation.clone()));
+        let columns: Vec<_> = self.columns.iter_mut().filter(|column| !column.is_hidden).collect();
+        if alias.columns.len() > columns.len() {
+            let message = format!(
+                "table \"{relation}\" has {} columns available but {} columns specified",
+                columns.len(),
+                alias.columns.len()
+            );
+            return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        for (column, definition) in columns.into_iter().zip(&alias.columns) {
+            column.name = fold_identifier(&definition.name).into();
+        }
+        Ok(())
+    }
+}
+
+/// A plan with names for its columns.
+pub struct Relation {
+    pub plan: Plan,
+    pub scope: Scope,
+}
+
+impl Relation {
+    pub fn new(
+        plan: Plan,
+        name: Option<&str>,
+        column_names: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> Self {
+        let exprs = plan.get_fields().into_iter().map(Expr::Column);
+        Self { scope: Scope::new(name, column_names.into_iter().zip(exprs)), plan }
+    }
+}
+
+/// The part of a query that is being bound, which decides the kinds of functions allowed.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Clause {
+    /// The select list, `ORDER BY` or `DISTINCT ON`: every kind.
+    #[default]
+    Output,
+    /// Aggregates and scalar functions.
+    Grouped(&'static str),
+    /// Only scalar functions.
+    Scalar(&'static str),
+}
+
+/// A bound expression refers to subqueries and to non-scalar functions by column. They are pending
+/// here until the operators that compute those columns are added to the plan.
+#[derive(Default)]
+pub struct Level {
+    pub scope: Scope,
+    pub clause: Clause,
+    pub subqueries: Vec<Subquery>,
+    pub aggregates: Vec<(ColumnId, AggregateCall)>,
+    /// The calls of `GROUPING`, with their arguments.
+    pub grouping_calls: Vec<(Field, Vec<Expr>)>,
+    /// `Window` operators without inputs.
+    pub windows: Vec<Plan>,
+    pub named_windows: Vec<ast::NamedWindowDefinition>,
+    /// The set-returning functions, each as the array of its rows.
+    pub arrays: Vec<(ColumnId, Expr)>,
+}
+
+impl Binder<'_> {
+    pub(super) fn get_level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound inside a level")
+    }
+
+    pub(super) fn enter_level<T>(
+        &mut self,
+        scope: Scope,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.levels.push(Level { scope, clause, ..Level::default() });
+        let result = bind(self);
+        self.levels.pop();
+        result
+    }
+
+    pub(super) fn enter_clause<T>(
+        &mut self,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let previous = std::mem::replace(&mut self.get_level().clause, clause);
+        let result = bind(self);
+        self.get_level().clause = previous;
+        result
+    }
+
+    /// Enters a level whose expressions are evaluated outside any plan, so without subqueries.
+    pub(super) fn enter_row_level<T>(
+        &mut self,
+        scope: Scope,
+        clause_name: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.enter_level(scope, Clause::Scalar(clause_name), |binder| {
+            let result = bind(binder)?;
+            if !binder.get_level().subqueries.is_empty() {
+                return Err(Error::unsupported(format_args!("a subquery in {clause_name}")));
+            }
+            Ok(result)
+        })
+    }
+
+    /// Returns the innermost scope that has `relation`.
+    pub(super) fn find_relation_scope(&self, relation: &str) -> Result<&Scope> {
+        let mut scopes = self.levels.iter().map(|level| &level.scope);
+        scopes.rfind(|scope| scope.has_relation(relation)).ok_or_else(|| {
+            let message = format!("missing FROM-clause entry for table \"{relation}\"");
+            Error::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+
+    pub(super) fn resolve_column(&self, identifiers: &[ast::Ident]) -> Result<Expr> {
+        let names: Vec<String> = identifiers.iter().map(fold_identifier).collect();
+        let column = match &names[..] {
+            [.., relation, name] => {
+                self.find_relation_scope(relation)?.find_column(Some(relation), name)?
+            }
+            _ => (self.levels.iter().rev())
+                .find_map(|level| level.scope.find_column(None, &names[0]).transpose())
+                .transpose()?,
+        };
+        column.cloned().ok_or_else(|| {
+            let message = format!("column \"{}\" does not exist", names.join("."));
+            Error::new(SqlState::UNDEFINED_COLUMN, message)
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! Dispatch on the kind of statement.
+
+use cutwise_types::{Error, Result};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::definition::get_public_name;
+use super::{Binder, reject_features};
+use crate::parser::{Syntax, fold_identifier};
+use crate::{Query, Statement};
+
+impl Binder<'_> {
+    pub(super) fn bind_statement(&mut self, syntax: &Syntax) -> Result<Statement> {
+        match syntax {
+            Syntax::General(statement) => self.bind_general(statement),
+            Syntax::Copy(copy) => self.bind_copy(copy),
+            Syntax::Command(command) => Ok(Statement::clone(command)),
+        }
+    }
+
+    fn bind_general(&mut self, statement: &ast::Statement) -> Result<Statement> {
+        use ast::SetExpr::{Delete, Insert, Update};
+        match statement {
+            ast::Statement::Query(query) => match &*query.body {
+                Insert(statement) | Update(statement) | Delete(statement) => {
+                    self.declare_ctes(query.with.as_ref())?;
+                    self.bind_general(statement)
+                }
+                _ => self.bind_result_query(query).map(Statement::Query),
+            },
+            ast::Statement::Explain { statement, analyze, options, format: None, .. } => {
+                let ast::Statement::Query(query) = &**statement else {
+                    return Err(Error::unsupported("EXPLAIN of a statement other than a query"));
+                };
+                let is_analyze =
+                    parse_analyze_option(options.as_deref().unwrap_or_default())? || *analyze;
+                Ok(Statement::Explain { query: self.bind_result_query(query)?, is_analyze })
+            }
+            ast::Statement::Insert(insert) => self.bind_insert(insert).map(Statement::Insert),
+            ast::Statement::Update(update) => self.bind_update(update).map(Statement::Update),
+            ast::Statement::Delete(delete) => self.bind_delete(delete).map(Statement::Delete),
+            ast::Statement::Truncate(truncate) => {
+                self.bind_truncate(truncate).map(Statement::Truncate)
+            }
+            ast::Statement::CreateTable(create) => self.bind_create_table(create),
+            ast::Statement::AlterTable(alter) => self.bind_alter_table(alter),
+            ast::Statement::CreateView(create) => self.bind_create_view(create),
+            &ast::Statement::Drop {
+                object_type,
+                if_exists,
+                ref names,
+                cascade: is_cascade,
+                ..
+            } => {
+                let names = names.iter().map(get_public_name).try_collect()?;
+                match object_type {
+                    ast::ObjectType::Table => {
+                        Ok(Statement::DropTable { names, if_exists, is_cascade })
+                    }
+                    ast::ObjectType::View => {
+                        Ok(Statement::DropView { names, if_exists, is_cascade })
+                    }
+                    _ => Err(Error::unsupported(format_args!("DROP {object_type}"))),
+                }
+            }
+            _ => {
+                let text = statement.to_string();
+                let is_keyword = |word: &&str| word.bytes().all(|byte| byte.is_ascii_uppercase());
+                Err(Error::unsupported(text.split(' ').take(3).take_while(is_keyword).join(" ")))
+            }
+        }
+    }
+
+    pub(super) fn bind_result_query(&mut self, query: &ast::Query) -> Result<Query> {
+        let query = self.bind_query(query)?;
+        Ok(Query { columns: query.get_columns(), plan: self.finish_plan(query.plan)? })
+    }
+}
+
+/// Accepts and ignores the options that only select details of PostgreSQL's text output.
+fn parse_analyze_option(options: &[ast::UtilityOption]) -> Result<bool> {
+    let mut is_analyze = false;
+    for option in options {
+        let value =
+            option.arg.as_ref().map_or("true".into(), |value| value.to_string().to_lowercase());
+        match fold_identifier(&option.name).as_str() {
+            "analyze" | "analyse" => is_analyze = !matches!(value.as_str(), "false" | "off" | "0"),
+            "format" => reject_features(&[(value != "text", "an EXPLAIN format other than TEXT")])?,
+            "verbose" | "costs" | "buffers" | "timing" | "summary" | "settings" => {}
+            name => return Err(Error::unsupported(format_args!("EXPLAIN option \"{name}\""))),
+        }
+    }
+    Ok(is_analyze)
+}

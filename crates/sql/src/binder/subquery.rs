@@ -1,0 +1,230 @@
+//! Subqueries in expressions. Each becomes a join that adds columns to the enclosing query's rows.
+
+use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan};
+use cutwise_expression::{Expr, Function};
+use cutwise_types::{DataType, Error, Result, SqlState, Value};
+use sqlparser::ast;
+
+use super::comparison::Row;
+use super::{Binder, check_depth, create_syntax_error};
+use crate::decorrelate::build_dependent_join;
+use crate::predicate::{
+    ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, negate_if,
+    references_any, simplify_predicate,
+};
+use crate::properties::{find_non_null_columns, get_column_set, is_correlated, is_never_null};
+
+pub struct Subquery {
+    pub kind: JoinKind,
+    pub plan: Plan,
+    pub conditions: Vec<Expr>,
+}
+
+impl Subquery {
+    fn get_output_columns(&self) -> ColumnSet {
+        match self.kind {
+            JoinKind::Mark(id) => ColumnSet::from([id]),
+            _ => get_column_set(&self.plan),
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// Joins `plan` with the pending subqueries whose columns `exprs` need.
+    pub(super) fn attach_subqueries<'e>(
+        &mut self,
+        mut plan: Plan,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Plan> {
+        if self.get_level().subqueries.is_empty() {
+            return Ok(plan);
+        }
+        let columns: ColumnSet = exprs.into_iter().flat_map(Expr::get_columns).collect();
+        let is_needed = |subquery: &Subquery| !subquery.get_output_columns().is_disjoint(&columns);
+        while let Some(index) = self.get_level().subqueries.iter().position(is_needed) {
+            let Subquery { kind, plan: right, conditions } =
+                self.get_level().subqueries.remove(index);
+            let left = self.attach_subqueries(plan, conditions.as_slice())?;
+            plan = check_depth(build_dependent_join(
+                &mut self.factory,
+                kind,
+                left,
+                right,
+                conditions,
+            )?)?;
+        }
+        Ok(plan)
+    }
+
+    /// Applies the conjuncts without subqueries first, which shrinks the subqueries' domains.
+    pub(super) fn apply_predicate(&mut self, plan: Plan, predicate: Expr) -> Result<Plan> {
+        let subqueries = self.get_level().subqueries.iter();
+        let pending_columns = subqueries.flat_map(Subquery::get_output_columns).collect();
+        let conjuncts = simplify_predicate(predicate).split_conjuncts().into_iter();
+        let (dependent, independent): (Vec<Expr>, _) =
+            conjuncts.partition(|conjunct| references_any(conjunct, &pending_columns));
+        let plan = self.attach_subqueries(apply_filters(plan, independent), &dependent)?;
+        Ok(apply_filters(plan, dependent))
+    }
+
+    fn add_single_join(&mut self, plan: Plan) -> Vec<Expr> {
+        let columns = plan.get_fields().into_iter().map(Expr::Column).collect();
+        let subquery = Subquery { kind: JoinKind::Single, plan, conditions: Vec::new() };
+        self.get_level().subqueries.push(subquery);
+        columns
+    }
+
+    /// Returns whether some row of `plan` satisfies `condition`.
+    fn add_mark_join(&mut self, plan: Plan, condition: Expr) -> Expr {
+        let mark = self.factory.columns.allocate_field(DataType::Boolean);
+        let conditions = simplify_predicate(condition).split_conjuncts();
+        let subquery = Subquery { kind: JoinKind::Mark(mark.id), plan, conditions };
+        self.get_level().subqueries.push(subquery);
+        Expr::Column(mark)
+    }
+
+    fn add_aggregate_join<const N: usize>(
+        &mut self,
+        plan: Plan,
+        calls: [AggregateCall; N],
+    ) -> [Expr; N] {
+        let calls = calls.map(|call| (self.factory.columns.allocate_id(), call));
+        let columns = self.add_single_join(plan.aggregate(Vec::new(), calls.into()));
+        columns.try_into().expect("an ungrouped aggregate outputs one column for each call")
+    }
+
+    pub(super) fn bind_row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
+        let plan = self.bind_query(query)?.plan;
+        Ok(self.add_single_join(plan))
+    }
+
+    fn bind_one_column_query(&mut self, query: &ast::Query) -> Result<(Plan, Expr)> {
+        let plan = self.bind_query(query)?.plan;
+        match &plan.get_fields()[..] {
+            [field] => Ok((plan, field.to_expr())),
+            _ => Err(create_syntax_error("subquery must return only one column")),
+        }
+    }
+
+    pub(super) fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (plan, column) = self.bind_one_column_query(query)?;
+        self.add_single_join(plan);
+        Ok(column)
+    }
+
+    /// Binds `ARRAY(query)`.
+    pub(super) fn bind_array_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (plan, column) = self.bind_one_column_query(query)?;
+        let data_type = super::aggregate::get_array_type(column.get_type())?;
+        let call = AggregateCall::new(AggregateFunction::ArrayAgg, vec![column], data_type.clone());
+        let [array] = self.add_aggregate_join(plan, [call]);
+        Ok(build_coalesce(array, Expr::literal(Value::Array([].into()), data_type)))
+    }
+
+    pub(super) fn bind_exists(&mut self, query: &ast::Query) -> Result<Expr> {
+        let plan = self.bind_query(query)?.plan;
+        Ok(self.add_mark_join(strip_for_existence(plan), Expr::boolean(true)))
+    }
+
+    /// Binds `left operator ANY (query)`, or `ALL`, which is `NOT (NOT (...) ANY ...)`.
+    ///
+    /// `ANY` is true if the test is true for some row, else NULL if it is NULL for some row. Those
+    /// are two two-valued facts, so the first remains an equijoin, and a `WHERE` clause that does
+    /// not distinguish NULL from false never computes the second.
+    pub(super) fn bind_quantified_subquery(
+        &mut self,
+        left: &ast::Expr,
+        operator: &str,
+        is_all: bool,
+        query: &ast::Query,
+    ) -> Result<Expr> {
+        let left = self.bind_row(left)?;
+        let plan = self.bind_query(query)?.plan;
+        let copy = self.factory.copy_plan(&plan)?;
+        let test = self.build_row_test(&left, operator, is_all, &plan)?;
+        let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;
+        let has_true = self.find_true_test(plan, test);
+        let has_null = self.find_null_test(copy, copy_test);
+        let unknown = Expr::predicate(Function::And, vec![has_null, Expr::null(DataType::Boolean)]);
+        Ok(negate_if(is_all, Expr::predicate(Function::Or, vec![has_true, unknown])))
+    }
+
+    fn build_row_test(
+        &mut self,
+        left: &Row,
+        operator: &str,
+        is_negated: bool,
+        plan: &Plan,
+    ) -> Result<Expr> {
+        let right = plan.get_fields().iter().map(|field| (None, field.to_expr().into())).collect();
+        let test = self.compare_rows(left, operator, &right)?;
+        if *test.get_type() != DataType::Boolean {
+            let message = format!("operator {operator} must return type boolean");
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(match test.as_call().and_then(|(function, _)| function.negate_comparison()) {
+            Some(negation) if is_negated => Expr::predicate(negation, test.get_arguments().into()),
+            _ => negate_if(is_negated, test),
+        })
+    }
+
+    /// Returns whether `test` is true for some row. An inequality needs only the extreme values.
+    fn find_true_test(&mut self, plan: Plan, test: Expr) -> Expr {
+        let comparison = match_uncorrelated_comparison(&plan, &test);
+        let Some((function, value, column)) = comparison.filter(|test| test.0 != Function::Equal)
+        else {
+            return self.add_mark_join(plan, test);
+        };
+        let calls = [AggregateFunction::Min, AggregateFunction::Max].map(|extreme| {
+            AggregateCall::new(extreme, vec![column.clone()], column.get_type().clone())
+        });
+        let [minimum_test, maximum_test] = (self.add_aggregate_join(plan, calls))
+            .map(|extreme| Expr::predicate(function, vec![value.clone(), extreme]));
+        build_is_true(match function {
+            Function::Greater | Function::GreaterOrEqual => minimum_test,
+            Function::Less | Function::LessOrEqual => maximum_test,
+            _ => Expr::join_disjuncts([minimum_test, maximum_test]),
+        })
+    }
+
+    /// Returns whether `test` is NULL for some row. One comparison needs only two counts.
+    fn find_null_test(&mut self, plan: Plan, test: Expr) -> Expr {
+        let Some((_, value, column)) = match_uncorrelated_comparison(&plan, &test) else {
+            return self.add_mark_join(plan, build_is_null(test));
+        };
+        let is_nullable = !is_never_null(column, &find_non_null_columns(&plan, &self.not_null));
+        let count_values =
+            AggregateCall::new(AggregateFunction::Count, vec![column.clone()], DataType::BigInt);
+        let [row_count, value_count] =
+            self.add_aggregate_join(plan, [AggregateCall::count_rows(), count_values]);
+        let has_more_rows =
+            |count| Expr::predicate(Function::Greater, vec![row_count.clone(), count]);
+        let has_null_value =
+            Expr::join_conjuncts([build_is_null(value.clone()), has_more_rows(Expr::bigint(0))]);
+        let has_null_row = is_nullable.then(|| has_more_rows(value_count));
+        Expr::join_disjuncts([has_null_value].into_iter().chain(has_null_row))
+    }
+}
+
+/// Returns the comparison, the outer operand and the operand over `plan`.
+fn match_uncorrelated_comparison<'a>(
+    plan: &Plan,
+    test: &'a Expr,
+) -> Option<(Function, &'a Expr, &'a Expr)> {
+    let (function, [value, column]) = test.as_call()? else { return None };
+    (function.is_comparison() && !is_correlated(plan)).then_some((function, value, column))
+}
+
+/// Removes the root operators that do not affect whether `plan` has a row.
+fn strip_for_existence(plan: Plan) -> Plan {
+    match plan {
+        Plan::Project { input, .. }
+        | Plan::Sort { input, offset: 0, limit: None | Some(1..), .. } => {
+            strip_for_existence(*input)
+        }
+        Plan::Aggregate(aggregate) if !aggregate.group_by.is_empty() => {
+            strip_for_existence(aggregate.input)
+        }
+        _ => plan,
+    }
+}

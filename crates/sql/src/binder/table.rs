@@ -1,0 +1,143 @@
+//! Tables, views and system tables.
+
+use std::sync::Arc;
+
+use cutwise_algebra::{Plan, Scan, ScanColumn};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{DataType, Error, NodeSet, Result, SqlState, TableSchema};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::Binder;
+use super::grouping::KeyDependency;
+use super::naming::split_object_name;
+use super::scope::{Relation, Scope};
+use crate::CatalogRelation;
+use crate::parser::parse_query;
+
+/// The hidden column that names a row's home node.
+pub const HOME_COLUMN_NAME: &str = "cutwise_node";
+
+pub fn find_column_index(table: &TableSchema, name: &str) -> Result<usize> {
+    table.columns.iter().position(|column| column.name == name).ok_or_else(|| {
+        let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
+        Error::new(SqlState::UNDEFINED_COLUMN, message)
+    })
+}
+
+/// Resolves a list of distinct column names.
+pub fn find_column_indexes(table: &TableSchema, names: &[String]) -> Result<Vec<usize>> {
+    reject_duplicate_names(names)?;
+    names.iter().map(|name| find_column_index(table, name)).collect()
+}
+
+pub fn reject_duplicate_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    match names.into_iter().duplicates().next() {
+        Some(name) => Err(Error::new(
+            SqlState::DUPLICATE_COLUMN,
+            format!("column \"{name}\" specified more than once"),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// `exprs` are the stored columns, followed by the home's name.
+fn build_table_scope(table: &TableSchema, name: &str, exprs: impl Iterator<Item = Expr>) -> Scope {
+    let names = table.columns.iter().map(|column| column.name.as_str()).chain([HOME_COLUMN_NAME]);
+    let mut scope = Scope::new(Some(name), names.zip(exprs));
+    scope.columns[table.columns.len()].is_hidden = true;
+    scope
+}
+
+impl Binder<'_> {
+    fn find_relation(&mut self, schema: Option<&str>, name: &str) -> Result<CatalogRelation> {
+        self.relation_names.insert(name.into());
+        self.context.get_relation(schema, name)?.ok_or_else(|| {
+            let name = schema.into_iter().chain([name]).join(".");
+            Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+        })
+    }
+
+    pub(super) fn find_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
+        let (schema, name) = split_object_name(name)?;
+        match self.find_relation(schema.as_deref(), &name)? {
+            CatalogRelation::Table(table) => Ok(table),
+            _ => Err(Error::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a table"))),
+        }
+    }
+
+    pub(super) fn bind_named_relation(&mut self, name: &ast::ObjectName) -> Result<Relation> {
+        let (schema, name) = split_object_name(name)?;
+        if schema.is_none()
+            && let Some(relation) = self.bind_cte_reference(&name)?
+        {
+            return Ok(relation);
+        }
+        match self.find_relation(schema.as_deref(), &name)? {
+            CatalogRelation::Table(table) => {
+                let (scan, scope) = self.build_scan(&table);
+                Ok(Relation { plan: Plan::Scan(scan), scope })
+            }
+            CatalogRelation::View(text) => {
+                self.factory.record_copy(text.len())?;
+                let enclosing = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes));
+                let query = parse_query(&text).and_then(|query| self.bind_query(&query));
+                (self.levels, self.ctes) = enclosing;
+                query.map(|query| Relation::new(query.plan, Some(&name), query.names))
+            }
+            CatalogRelation::Virtual { columns, rows } => {
+                let types = columns.iter().map(|column| column.data_type.clone());
+                let fields =
+                    types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect();
+                let names = columns.into_iter().map(|column| column.name);
+                Ok(Relation::new(Plan::Values { fields, rows }, Some(&name), names))
+            }
+        }
+    }
+
+    /// Reads the stored columns and the home's name from every fragment in the session's scope.
+    pub(super) fn build_scan(&mut self, table: &TableSchema) -> (Scan, Scope) {
+        let mut homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
+        if self.context.is_local_scope() {
+            homes = homes.intersection(&NodeSet::single(self.context.get_current_node()));
+        }
+        let mut scan = Scan { table: table.id, columns: Vec::new(), homes };
+        for (index, column) in table.columns.iter().enumerate() {
+            let field = self.factory.columns.allocate_field(column.data_type.clone());
+            scan.columns.push((ScanColumn::Stored(index), field));
+            if !column.is_nullable {
+                self.not_null.insert((table.id, index));
+            }
+        }
+        scan.columns
+            .push((ScanColumn::HomeName, self.factory.columns.allocate_field(DataType::Text)));
+        let columns = scan.get_fields();
+        let scope =
+            build_table_scope(table, &table.name, columns.iter().map(|field| field.to_expr()));
+        if !table.primary_key.is_empty() {
+            let key = table.primary_key.iter().map(|&index| columns[index].id).collect();
+            self.key_dependencies.push(KeyDependency { key, columns });
+        }
+        (scan, scope)
+    }
+
+    /// Names the columns of a row of the current node's fragment, with ids from `first_id`.
+    pub(super) fn build_row_scope(
+        &self,
+        table: &TableSchema,
+        name: &str,
+        first_id: usize,
+    ) -> Scope {
+        let columns = table.columns.iter().zip(first_id as u32..);
+        let exprs =
+            columns.map(|(column, id)| Expr::column(ColumnId(id), column.data_type.clone()));
+        let home = Expr::text(self.context.get_node_name(self.context.get_current_node()));
+        build_table_scope(table, name, exprs.chain([home]))
+    }
+
+    pub(super) fn format_node_names(&self, nodes: &NodeSet) -> String {
+        const MAX_NAME_COUNT: usize = 20;
+        let names = nodes.iter().take(MAX_NAME_COUNT).map(|node| self.context.get_node_name(node));
+        names.chain((nodes.len() > MAX_NAME_COUNT).then_some("...")).join(", ")
+    }
+}

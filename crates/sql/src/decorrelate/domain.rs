@@ -1,0 +1,210 @@
+//! General decorrelation.
+//!
+//! The *domain* is the set of distinct values of the outer columns that a subquery references. It
+//! is joined to the subquery's leaves, and every operator above them carries the domain columns
+//! and treats each domain row separately. The result joins the outer rows on those columns.
+
+use cutwise_algebra::{Aggregate, Join, JoinKind, Plan, RelationId, pass_fields, rename_columns};
+use cutwise_expression::{Expr, Field};
+use cutwise_types::{Error, Result};
+
+use super::replace_counts;
+use crate::plan_factory::{PlanFactory, Ranking};
+use crate::predicate::{ColumnSet, build_coalesce, build_conjunction, build_null_safe_keys};
+use crate::properties::{
+    depends_on_row_order, get_column_set, is_correlated, list_referenced_columns,
+    operator_references,
+};
+
+pub fn join_rows(
+    factory: &mut PlanFactory,
+    kind: JoinKind,
+    left: Plan,
+    right: Plan,
+    conditions: Vec<Expr>,
+) -> Result<Plan> {
+    join_on_domain(factory, kind, left, right, conditions, |domain, right| domain.push(right))
+}
+
+/// Left-joins the ungrouped aggregate `right`, which has no row for an empty input afterwards.
+pub fn join_groups(factory: &mut PlanFactory, left: Plan, right: Plan) -> Result<Plan> {
+    join_on_domain(factory, JoinKind::Left, left, right, Vec::new(), |domain, right| {
+        domain.push_into_input(right)
+    })
+}
+
+fn join_on_domain(
+    factory: &mut PlanFactory,
+    kind: JoinKind,
+    mut left: Plan,
+    right: Plan,
+    conditions: Vec<Expr>,
+    push: impl FnOnce(&mut Domain, Plan) -> Result<Pushed>,
+) -> Result<Plan> {
+    let outer_columns = &list_referenced_columns(&right) & &get_column_set(&left);
+    let source = find_domain_source(&mut left, &outer_columns);
+    let mut outer_fields = source.get_fields();
+    outer_fields.retain(|field| outer_columns.contains(&field.id));
+    // A second evaluation of the source must not miss a value of the first.
+    let mut shared_source = None;
+    if depends_on_row_order(source) && !is_correlated(source) {
+        let id = factory.allocate_relation();
+        shared_source = Some((id, Box::new(factory.copy_plan(source)?)));
+        *source = Plan::Reference { id, fields: source.get_fields() };
+    }
+    let plan = source.clone().aggregate(pass_fields(outer_fields.clone()), Vec::new());
+    let mut domain = Domain { factory, plan, outer_columns, extended_relations: Vec::new() };
+    let (right, domain_fields) = push(&mut domain, right)?;
+    let keys = build_null_safe_keys(&outer_fields, &domain_fields);
+    let join = left.join(kind, right, keys, build_conjunction(conditions));
+    Ok(match shared_source {
+        Some((id, value)) => Plan::Let { id, value, body: Box::new(join) },
+        None => join,
+    })
+}
+
+/// Skips joins that add no values to `columns`, such as those of earlier subqueries.
+fn find_domain_source<'a>(plan: &'a mut Plan, columns: &ColumnSet) -> &'a mut Plan {
+    let is_skipped = matches!(plan, Plan::Join(join)
+        if matches!(join.kind, JoinKind::Left | JoinKind::Single | JoinKind::Mark(_))
+            && columns.is_subset(&get_column_set(&join.left)));
+    if is_skipped {
+        find_domain_source(plan.list_children_mut().swap_remove(0), columns)
+    } else {
+        plan
+    }
+}
+
+/// A plan without outer references, and its columns that hold the domain.
+type Pushed = (Plan, Vec<Field>);
+
+struct Domain<'a> {
+    factory: &'a mut PlanFactory,
+    /// Outputs `outer_columns`.
+    plan: Plan,
+    outer_columns: ColumnSet,
+    /// The `Let` and `Recursive` relations whose rows end with the domain columns.
+    extended_relations: Vec<RelationId>,
+}
+
+impl Domain<'_> {
+    fn is_dependent(&self, plan: &Plan) -> bool {
+        plan.contains_operator(&|operator| match operator {
+            Plan::Reference { id, .. } => self.extended_relations.contains(id),
+            _ => operator_references(operator, &self.outer_columns),
+        })
+    }
+
+    fn allocate_fields(&mut self) -> Vec<Field> {
+        self.factory.copy_fields(&self.plan.get_fields())
+    }
+
+    /// Appends new domain columns to `fields`, and returns them.
+    fn extend_fields(&mut self, fields: &mut Vec<Field>) -> Vec<Field> {
+        let domain_fields = self.allocate_fields();
+        fields.extend(domain_fields.clone());
+        domain_fields
+    }
+
+    fn rename_outer_columns(&self, mut plan: Plan, fields: &[Field]) -> Plan {
+        let new_ids = fields.iter().map(|field| field.id);
+        let new_ids = self.plan.get_column_ids().into_iter().zip(new_ids).collect();
+        plan.list_expressions_mut().into_iter().for_each(|expr| rename_columns(expr, &new_ids));
+        plan
+    }
+
+    fn push(&mut self, mut plan: Plan) -> Result<Pushed> {
+        if !self.is_dependent(&plan) {
+            let domain = self.factory.copy_plan(&self.plan)?;
+            let fields = domain.get_fields();
+            return Ok((domain.join(JoinKind::Inner, plan, Vec::new(), None), fields));
+        }
+        let domain_fields = match plan {
+            Plan::Join(join) => return self.push_into_join(*join),
+            Plan::Aggregate(aggregate) if aggregate.group_by.is_empty() => {
+                return self.push_into_ungrouped(aggregate);
+            }
+            Plan::Let { id, mut value, body } => {
+                if self.is_dependent(&value) {
+                    *value = self.push_positionally(*value)?;
+                    self.extended_relations.push(id);
+                }
+                let (body, fields) = self.push(*body)?;
+                return Ok((Plan::Let { id, value, body: Box::new(body) }, fields));
+            }
+            Plan::UnionAll { ref mut fields, .. } | Plan::Reference { ref mut fields, .. } => {
+                self.extend_fields(fields)
+            }
+            Plan::Recursive(ref mut recursive) => {
+                self.extended_relations.push(recursive.id);
+                self.extend_fields(&mut recursive.fields)
+            }
+            _ => return self.push_into_input(plan),
+        };
+        Ok((plan.try_map_children(|child| self.push_positionally(child))?, domain_fields))
+    }
+
+    /// Outputs the columns of `plan`, followed by the domain columns.
+    fn push_positionally(&mut self, plan: Plan) -> Result<Plan> {
+        let fields = plan.get_fields();
+        let (plan, domain_fields) = self.push(plan)?;
+        Ok(plan.select_fields([fields, domain_fields].concat()))
+    }
+
+    /// Handles the operators with one input.
+    fn push_into_input(&mut self, plan: Plan) -> Result<Pushed> {
+        let mut fields = Vec::new();
+        let plan = plan.try_map_children(|mut input| {
+            (input, fields) = self.push(input)?;
+            Ok::<_, Error>(input)
+        })?;
+        let mut plan = self.rename_outer_columns(plan, &fields);
+        let partition_by = fields.iter().map(Field::to_expr);
+        match plan {
+            Plan::Project { ref mut columns, .. } => columns.extend(pass_fields(fields.clone())),
+            Plan::Aggregate(ref mut aggregate) => {
+                aggregate.group_by.extend(pass_fields(fields.clone()));
+            }
+            Plan::Window(ref mut window) => window.partition_by.extend(partition_by),
+            Plan::Sort { input, keys, offset, limit } => {
+                let ranking = Ranking::number_rows(partition_by.collect(), keys.clone());
+                let rows = self.factory.limit_partitions(*input, ranking, offset, limit);
+                plan = rows.sort(keys, 0, None);
+            }
+            _ => {}
+        }
+        Ok((plan, fields))
+    }
+
+    fn push_into_ungrouped(&mut self, mut aggregate: Box<Aggregate>) -> Result<Pushed> {
+        let counts = replace_counts(self.factory, &mut aggregate);
+        let (groups, group_fields) = self.push_into_input(Plan::Aggregate(aggregate))?;
+        let domain = self.factory.copy_plan(&self.plan)?;
+        let fields = domain.get_fields();
+        let join =
+            domain.join(JoinKind::Left, groups, build_null_safe_keys(&fields, &group_fields), None);
+        Ok((join.append_columns(counts), fields))
+    }
+
+    fn push_into_join(&mut self, mut join: Join) -> Result<Pushed> {
+        let is_full = join.kind == JoinKind::Full;
+        let is_right_dependent = is_full || self.is_dependent(&join.right);
+        let (mut fields, mut right_fields) = (Vec::new(), Vec::new());
+        if is_right_dependent {
+            (join.right, right_fields) = self.push(join.right)?;
+            fields.clone_from(&right_fields);
+        }
+        if !is_right_dependent || join.kind != JoinKind::Inner || self.is_dependent(&join.left) {
+            (join.left, fields) = self.push(join.left)?;
+            join.keys.extend(build_null_safe_keys(&fields, &right_fields));
+        }
+        let plan = self.rename_outer_columns(Plan::Join(Box::new(join)), &fields);
+        if !is_full {
+            return Ok((plan, fields));
+        }
+        let merged_fields = self.allocate_fields();
+        let columns = merged_fields.iter().zip(build_null_safe_keys(&fields, &right_fields));
+        let columns = columns.map(|(merged, key)| (merged.id, build_coalesce(key.left, key.right)));
+        Ok((plan.append_columns(columns.collect()), merged_fields))
+    }
+}

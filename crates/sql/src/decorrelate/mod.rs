@@ -1,0 +1,98 @@
+//! Turns a join whose right side references columns of its left side into ordinary joins.
+//!
+//! The strategies, cheapest result first: move the operators at the top of the right side above the
+//! join; pull its correlated predicates up into the join condition; or evaluate it once for each
+//! distinct value of the referenced columns.
+
+mod domain;
+mod pull_up;
+
+use cutwise_algebra::{Aggregate, AggregateFunction, JoinKind, Plan};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{Error, Result};
+
+use crate::plan_factory::PlanFactory;
+use crate::predicate::{apply_filters, build_coalesce, build_conjunction, count_nodes};
+use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
+
+/// The result may output additional columns. It keeps references to enclosing queries.
+pub fn build_dependent_join(
+    factory: &mut PlanFactory,
+    kind: JoinKind,
+    left: Plan,
+    right: Plan,
+    mut conditions: Vec<Expr>,
+) -> Result<Plan> {
+    let always_matches = conditions.is_empty() && has_exactly_one_row(&right);
+    let kind = match kind {
+        JoinKind::Left | JoinKind::Single if always_matches => JoinKind::Inner,
+        _ => kind,
+    };
+    let outer_columns = get_column_set(&left);
+    if !plan_references(&right, &outer_columns) {
+        return Ok(left.join(kind, right, Vec::new(), build_conjunction(conditions)));
+    }
+    let (is_inner, is_existential) = (kind == JoinKind::Inner, !kind.outputs_right_columns());
+    match right {
+        _ if kind == JoinKind::Full => {
+            Err(Error::unsupported("a subquery or LATERAL reference across a FULL JOIN"))
+        }
+        Plan::Filter { input, predicate } => {
+            conditions.splice(0..0, predicate.split_conjuncts());
+            build_dependent_join(factory, kind, left, *input, conditions)
+        }
+        Plan::Project { input, columns } if is_inner => {
+            let join = build_dependent_join(factory, kind, left, *input, Vec::new())?;
+            let passed_columns = get_column_set(&join);
+            let computed = columns.into_iter().filter(|(id, _)| !passed_columns.contains(id));
+            Ok(apply_filters(join.append_columns(computed.collect()), conditions))
+        }
+        Plan::Project { input, columns } if is_existential => {
+            let find_definition =
+                |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
+            let condition = Expr::join_conjuncts(conditions).substitute_columns(&find_definition);
+            factory.record_copy(count_nodes(&condition))?;
+            build_dependent_join(factory, kind, left, *input, condition.split_conjuncts())
+        }
+        Plan::Sort { input, offset: 0, limit: None | Some(1..), .. }
+            if is_existential && conditions.is_empty() =>
+        {
+            build_dependent_join(factory, kind, left, *input, conditions)
+        }
+        Plan::Unnest { input, arrays, ordinality } if is_inner => {
+            let input = Box::new(build_dependent_join(factory, kind, left, *input, Vec::new())?);
+            Ok(apply_filters(Plan::Unnest { input, arrays, ordinality }, conditions))
+        }
+        Plan::Aggregate(mut aggregate) if is_inner && aggregate.group_by.is_empty() => {
+            let counts = replace_counts(factory, &mut aggregate);
+            let right = Plan::Aggregate(aggregate);
+            let join = match pull_up::pull_through_root(factory, right.clone(), &outer_columns) {
+                Some((groups, keys)) => {
+                    left.join(JoinKind::Left, groups, Vec::new(), build_conjunction(keys))
+                }
+                None => domain::join_groups(factory, left, right)?,
+            };
+            Ok(apply_filters(join.append_columns(counts), conditions))
+        }
+        _ => match pull_up::pull_predicates(factory, right.clone(), &outer_columns) {
+            Some((right, mut predicates)) => {
+                predicates.extend(conditions);
+                Ok(left.join(kind, right, Vec::new(), build_conjunction(predicates)))
+            }
+            None => domain::join_rows(factory, kind, left, right, conditions),
+        },
+    }
+}
+
+/// Prepares an ungrouped aggregate for grouping and an outer join, after which a missing group has
+/// NULL counts. Gives each count a new id, and returns the columns that restore the zeros.
+fn replace_counts(factory: &mut PlanFactory, aggregate: &mut Aggregate) -> Vec<(ColumnId, Expr)> {
+    let counts =
+        aggregate.calls.iter_mut().filter(|(_, call)| call.function == AggregateFunction::Count);
+    counts
+        .map(|(id, call)| {
+            let count = factory.columns.allocate_field(call.data_type.clone());
+            (std::mem::replace(id, count.id), build_coalesce(count.to_expr(), Expr::bigint(0)))
+        })
+        .collect()
+}

@@ -1,0 +1,46 @@
+//! Rewrites that are beneficial whatever the data and its placement.
+//!
+//! In a normalized plan, a predicate over one table is in a `Filter` directly above its `Scan`,
+//! equalities between two sides of a join are its keys, and no operator computes an unused column.
+//! A `Project` remains only where columns correspond by position, where an outer join must
+//! NULL-extend a computed value, or where inlining would copy a large expression. Join order and
+//! the placement of aggregates are left to the planner.
+
+mod constraints;
+mod exact_product;
+mod inline_projections;
+mod prune_columns;
+mod prune_homes;
+mod push_filters;
+mod simplify;
+
+use cutwise_algebra::Plan;
+use cutwise_types::Result;
+
+use crate::BindContext;
+use crate::plan_factory::PlanFactory;
+use crate::properties::{NotNullColumns, get_column_set};
+use inline_projections::inline_projections;
+use prune_columns::prune_columns;
+
+/// Preserves the output columns and their order.
+pub fn normalize_plan(
+    mut plan: Plan,
+    factory: &mut PlanFactory,
+    not_null: &NotNullColumns,
+    context: &dyn BindContext,
+) -> Result<Plan> {
+    let (fields, columns) = (plan.get_fields(), get_column_set(&plan));
+    // An error in an unused expression is not raised.
+    plan = prune_columns(plan, &columns);
+    // The second pass transfers the predicates that the first one placed, and merges the
+    // projections below outer joins that the first one made inner.
+    for _ in 0..2 {
+        plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
+        plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
+    }
+    plan = plan.rewrite_bottom_up(&mut |operator| prune_homes::prune_homes(operator, context));
+    plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
+    plan = prune_columns(inline_projections(plan), &columns);
+    Ok(plan.rewrite_bottom_up(&mut exact_product::make_products_exact).select_fields(fields))
+}

@@ -1,0 +1,213 @@
+//! Moves predicates toward the scans, and derives the keys and the strictest kind of each join.
+
+use cutwise_algebra::{ColumnAllocator, Join, JoinKind, Plan, rename_columns};
+use cutwise_expression::{ColumnId, Expr, Field, Function, fold_constants};
+
+use super::constraints::transfer_constraints;
+use crate::predicate::{
+    ColumnSet, apply_filters, build_conjunction, count_nodes, derive_implied_predicate,
+    match_join_key, negate_if, references_only, simplify_predicate, take_join_conditions,
+};
+use crate::properties::get_column_set;
+
+/// A predicate that would grow by more than this stays above the definitions of its columns.
+const MAX_ADDED_NODES: usize = 1_000;
+
+/// Returns `plan` filtered by the conjunction of `predicates`. Preserves the output columns.
+pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {
+    let pushed = match plan {
+        Plan::Filter { input, predicate } => {
+            predicates.splice(0..0, simplify_predicate(predicate).split_conjuncts());
+            return push_filters(*input, predicates, ids);
+        }
+        Plan::Join(join) => return push_into_join(*join, predicates, ids),
+        Plan::Let { id, value, body } => {
+            let value = Box::new(push_filters(*value, Vec::new(), ids));
+            return Plan::Let { id, value, body: Box::new(push_filters(*body, predicates, ids)) };
+        }
+        Plan::UnionAll { .. } => {
+            let column_ids = plan.get_column_ids();
+            return plan.map_children(|input| {
+                let new_ids = column_ids.iter().copied().zip(input.get_column_ids()).collect();
+                let mut predicates = predicates.clone();
+                predicates.iter_mut().for_each(|predicate| rename_columns(predicate, &new_ids));
+                push_filters(input, predicates, ids)
+            });
+        }
+        Plan::Project { ref columns, .. } => extract_substituted(&mut predicates, columns),
+        Plan::Aggregate(ref aggregate) if !aggregate.group_by.is_empty() => {
+            extract_substituted(&mut predicates, &aggregate.group_by)
+        }
+        Plan::Window(ref window) => {
+            let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
+            extract_predicates(&mut predicates, &keys)
+        }
+        Plan::Sort { offset: 0, limit: None, .. } => std::mem::take(&mut predicates),
+        Plan::Unnest { ref input, .. } => {
+            extract_predicates(&mut predicates, &get_column_set(input))
+        }
+        _ => Vec::new(),
+    };
+    apply_filters(plan.map_children(|child| push_filters(child, pushed.clone(), ids)), predicates)
+}
+
+fn extract_predicates(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<Expr> {
+    predicates.extract_if(.., |predicate| references_only(predicate, columns)).collect()
+}
+
+/// Also returns what the remaining predicates imply about `columns`.
+fn extract_with_implied(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<Expr> {
+    let mut extracted = extract_predicates(predicates, columns);
+    let implied = predicates.iter().filter_map(|rest| derive_implied_predicate(rest, columns));
+    extracted.extend(implied.map(simplify_predicate).flat_map(Expr::split_conjuncts));
+    extracted
+}
+
+/// Removes the predicates over `columns`, and returns them over the columns' definitions.
+fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
+    let find_definition = |id| columns.iter().find(|column| column.0 == id).map(|column| &column.1);
+    let mut extracted = Vec::new();
+    predicates.retain(|predicate| {
+        if !predicate.references_only(&|id| find_definition(id).is_some()) {
+            return true;
+        }
+        let expr = predicate.clone().substitute_columns(&|id| find_definition(id).cloned());
+        if count_nodes(&expr) > count_nodes(predicate) + MAX_ADDED_NODES {
+            return true;
+        }
+        let Ok(expr) = fold_constants(expr) else { return true };
+        extracted.extend(simplify_predicate(expr).split_conjuncts());
+        false
+    });
+    extracted
+}
+
+fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {
+    let condition = Expr::join_conjuncts(take_join_conditions(&mut join));
+    let mut conditions = simplify_predicate(condition).split_conjuncts();
+    if matches!(join.kind, JoinKind::Inner | JoinKind::Semi | JoinKind::Anti) {
+        return distribute_predicates(join, conditions, predicates, ids);
+    }
+    let mut fields = join.left.get_fields();
+    let constants = if let JoinKind::Mark(id) = join.kind {
+        let mark = Field::new(id, cutwise_types::DataType::Boolean);
+        fields.push(mark.clone());
+        convert_mark_join(&mut join, &mark, &mut predicates)
+    } else {
+        fields.extend(join.right.get_fields());
+        remove_null_extension(&mut join, &predicates);
+        convert_to_anti_join(&mut join, &mut conditions, &predicates, ids)
+    };
+    if !constants.is_empty() {
+        let mut columns = cutwise_algebra::pass_fields(join.left.get_fields());
+        columns.extend(constants.clone());
+        let pushed = extract_substituted(&mut predicates, &columns);
+        let plan = distribute_predicates(join, conditions, pushed, ids).project(columns);
+        return apply_filters(plan, predicates);
+    }
+    distribute_predicates(join, conditions, predicates, ids).select_fields(fields)
+}
+
+/// Makes `join` a semi or anti join if `predicates` fix its mark, and returns the mark's value.
+fn convert_mark_join(
+    join: &mut Join,
+    mark: &Field,
+    predicates: &mut Vec<Expr>,
+) -> Vec<(ColumnId, Expr)> {
+    for (value, kind) in [(true, JoinKind::Semi), (false, JoinKind::Anti)] {
+        let test = negate_if(!value, mark.to_expr());
+        if predicates.extract_if(.., |predicate| *predicate == test).count() > 0 {
+            join.kind = kind;
+            return vec![(mark.id, Expr::boolean(value))];
+        }
+    }
+    Vec::new()
+}
+
+/// Stops an outer join from producing NULL-extended rows that `predicates` reject.
+fn remove_null_extension(join: &mut Join, predicates: &[Expr]) {
+    let rejects_nulls = |side: &Plan| {
+        let columns = get_column_set(side);
+        predicates.iter().any(|predicate| predicate.rejects_nulls(&|id| columns.contains(&id)))
+    };
+    if join.kind == JoinKind::Full {
+        if rejects_nulls(&join.left) {
+            join.kind = JoinKind::Left;
+        } else if rejects_nulls(&join.right) {
+            std::mem::swap(&mut join.left, &mut join.right);
+            join.kind = JoinKind::Left;
+        }
+    }
+    if join.kind == JoinKind::Left && rejects_nulls(&join.right) {
+        join.kind = JoinKind::Inner;
+    }
+}
+
+/// Makes a left join an anti join if `predicates` keep only its NULL-extended rows, and returns the
+/// NULLs that replace the right columns.
+fn convert_to_anti_join(
+    join: &mut Join,
+    conditions: &mut [Expr],
+    predicates: &[Expr],
+    ids: &mut ColumnAllocator,
+) -> Vec<(ColumnId, Expr)> {
+    let fields = join.right.get_fields();
+    let rejects_matches = |predicate: &Expr| {
+        matches!(predicate.as_call(), Some((Function::IsNull, [Expr::Column(field)]))
+            if fields.contains(field)
+                && conditions.iter().any(|condition| condition.rejects_nulls(&|id| id == field.id)))
+    };
+    if join.kind != JoinKind::Left || !predicates.iter().any(rejects_matches) {
+        return Vec::new();
+    }
+    let (right, new_ids) = ids.copy_plan(&join.right);
+    conditions.iter_mut().for_each(|condition| rename_columns(condition, &new_ids));
+    (join.kind, join.right) = (JoinKind::Anti, right);
+    fields.into_iter().map(|field| (field.id, Expr::null(field.data_type))).collect()
+}
+
+/// `conditions` decide which rows match, and `predicates` filter the join's output.
+fn distribute_predicates(
+    join: Join,
+    mut conditions: Vec<Expr>,
+    mut predicates: Vec<Expr>,
+    ids: &mut ColumnAllocator,
+) -> Plan {
+    let Join { kind, left, right, .. } = join;
+    let (left_columns, right_columns) = (get_column_set(&left), get_column_set(&right));
+    let requires_match = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+    let (mut left_predicates, mut right_predicates) = (Vec::new(), Vec::new());
+    if kind == JoinKind::Inner {
+        conditions.append(&mut predicates);
+    }
+    if kind != JoinKind::Full {
+        left_predicates = extract_with_implied(&mut predicates, &left_columns);
+        right_predicates = extract_with_implied(&mut conditions, &right_columns);
+    }
+    if requires_match {
+        left_predicates.extend(extract_with_implied(&mut conditions, &left_columns));
+    }
+    let mut keys = Vec::new();
+    conditions.retain(|condition| {
+        let Some(key) = match_join_key(condition, &left_columns) else { return true };
+        if !keys.contains(&key) {
+            keys.push(key);
+        }
+        false
+    });
+    for key in keys.iter().filter(|_| kind != JoinKind::Full) {
+        let to_right = transfer_constraints(&left, &left_predicates, &key.left, &key.right);
+        if requires_match {
+            left_predicates.extend(transfer_constraints(
+                &right,
+                &right_predicates,
+                &key.right,
+                &key.left,
+            ));
+        }
+        right_predicates.extend(to_right);
+    }
+    let left = push_filters(left, left_predicates, ids);
+    let right = push_filters(right, right_predicates, ids);
+    apply_filters(left.join(kind, right, keys, build_conjunction(conditions)), predicates)
+}

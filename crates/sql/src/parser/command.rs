@@ -1,0 +1,142 @@
+//! Session, transaction and role commands. sqlparser covers only part of their grammar.
+
+use cutwise_types::Error;
+use sqlparser::ast::{TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
+
+use super::{
+    ParseResult, consume_any_words, consume_words, is_at_statement_end, parse_name,
+    parse_option_value,
+};
+use crate::{IsolationLevel, RoleOptions, Statement, TransactionModes};
+
+/// Returns `None`, and consumes nothing, if the next statement is not a command.
+pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement>> {
+    Ok(Some(if consume_any_words(parser, &["begin", "start transaction"]) {
+        consume_any_words(parser, &["work", "transaction"]);
+        Statement::Begin(parse_transaction_modes(parser)?)
+    } else if consume_any_words(parser, &["commit", "end"]) {
+        parse_transaction_end(parser)?;
+        Statement::Commit
+    } else if consume_any_words(parser, &["rollback", "abort"]) {
+        parse_transaction_end(parser)?;
+        if consume_any_words(parser, &["to savepoint", "to"]) {
+            Statement::RollbackToSavepoint(parse_name(parser)?)
+        } else {
+            Statement::Rollback
+        }
+    } else if consume_words(parser, "savepoint") {
+        Statement::Savepoint(parse_name(parser)?)
+    } else if consume_any_words(parser, &["release savepoint", "release"]) {
+        Statement::ReleaseSavepoint(parse_name(parser)?)
+    } else if consume_words(parser, "set") {
+        parse_set(parser)?
+    } else if consume_words(parser, "reset") {
+        Statement::Reset(parse_name_or_all(parser)?)
+    } else if consume_words(parser, "show") {
+        Statement::Show(parse_name_or_all(parser)?)
+    } else if consume_any_words(parser, &["deallocate prepare", "deallocate"]) {
+        let is_all = consume_words(parser, "all");
+        Statement::Deallocate(if is_all { None } else { Some(parse_name(parser)?) })
+    } else if consume_words(parser, "discard all") {
+        Statement::DiscardAll
+    } else if consume_any_words(parser, &["create role", "create user"]) {
+        Statement::CreateRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
+    } else if consume_any_words(parser, &["alter role", "alter user"]) {
+        Statement::AlterRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
+    } else if consume_any_words(parser, &["drop role", "drop user"]) {
+        let if_exists = consume_words(parser, "if exists");
+        Statement::DropRole { names: parser.parse_comma_separated(parse_name)?, if_exists }
+    } else {
+        return Ok(None);
+    }))
+}
+
+fn parse_transaction_modes(parser: &mut Parser) -> ParseResult<TransactionModes> {
+    let mut modes = TransactionModes::default();
+    for mode in parser.parse_transaction_modes()? {
+        match mode {
+            TransactionMode::AccessMode(mode) => {
+                modes.is_read_only = Some(mode == TransactionAccessMode::ReadOnly);
+            }
+            TransactionMode::IsolationLevel(level) => {
+                modes.isolation_level = Some(match level {
+                    TransactionIsolationLevel::ReadUncommitted
+                    | TransactionIsolationLevel::ReadCommitted => IsolationLevel::ReadCommitted,
+                    TransactionIsolationLevel::RepeatableRead
+                    | TransactionIsolationLevel::Snapshot => IsolationLevel::RepeatableRead,
+                    TransactionIsolationLevel::Serializable => IsolationLevel::Serializable,
+                });
+            }
+        }
+    }
+    consume_any_words(parser, &["deferrable", "not deferrable"]);
+    Ok(modes)
+}
+
+fn parse_transaction_end(parser: &mut Parser) -> ParseResult<()> {
+    consume_any_words(parser, &["work", "transaction"]);
+    consume_words(parser, "and no chain");
+    let clauses = [("and chain", "AND CHAIN"), ("prepared", "two-phase commit")];
+    match clauses.iter().find(|(words, _)| consume_words(parser, words)) {
+        Some((_, feature)) => Err(Error::unsupported(feature).into()),
+        None => Ok(()),
+    }
+}
+
+fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
+    let is_session = consume_words(parser, "session characteristics as transaction");
+    if is_session || consume_words(parser, "transaction") {
+        let modes = parse_transaction_modes(parser)?;
+        return Ok(Statement::SetTransaction { modes, is_session });
+    }
+    let is_local = !consume_words(parser, "session") && consume_words(parser, "local");
+    let name = parse_setting_name(parser)?;
+    if !consume_words(parser, "to") && !parser.consume_token(&Token::Eq) && name != "timezone" {
+        parser.expected("TO or =", parser.peek_token())?
+    }
+    let value = if consume_words(parser, "default") {
+        None
+    } else {
+        Some(parser.parse_comma_separated(parse_option_value)?.join(", "))
+    };
+    Ok(Statement::Set { name, value, is_local })
+}
+
+fn parse_name_or_all(parser: &mut Parser) -> ParseResult<Option<String>> {
+    if consume_words(parser, "all") { Ok(None) } else { parse_setting_name(parser).map(Some) }
+}
+
+fn parse_setting_name(parser: &mut Parser) -> ParseResult<String> {
+    let aliases = [
+        ("time zone", "timezone"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("session authorization", "session_authorization"),
+    ];
+    if let Some((_, name)) = aliases.iter().find(|(words, _)| consume_words(parser, words)) {
+        return Ok(name.to_string());
+    }
+    let mut parts = vec![parse_name(parser)?];
+    while parser.consume_token(&Token::Period) {
+        parts.push(parse_name(parser)?);
+    }
+    Ok(parts.join(".").to_ascii_lowercase())
+}
+
+fn parse_role_options(parser: &mut Parser) -> ParseResult<RoleOptions> {
+    let mut options = RoleOptions::default();
+    consume_words(parser, "with");
+    while !is_at_statement_end(parser) {
+        if consume_words(parser, "password null") {
+            options.password = Some(None);
+        } else if consume_any_words(parser, &["password", "encrypted password"]) {
+            options.password = Some(Some(parser.parse_literal_string()?));
+        } else if consume_any_words(parser, &["in role", "in group"]) {
+            options.parent_roles.extend(parser.parse_comma_separated(parse_name)?);
+        } else {
+            options.attributes.push(parse_option_value(parser)?);
+        }
+    }
+    Ok(options)
+}

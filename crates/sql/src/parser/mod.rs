@@ -1,0 +1,167 @@
+//! Turns SQL text into syntax trees, within limits that bound memory and stack depth.
+
+mod command;
+mod copy;
+mod limits;
+
+use std::sync::Arc;
+
+use cutwise_types::{Error, Result, SqlState};
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+use crate::Statement;
+pub(crate) use copy::{Copy, CopySource};
+pub use limits::MAX_STATEMENT_BYTES;
+pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
+
+#[derive(Clone, Debug)]
+pub struct ParsedStatement {
+    pub(crate) syntax: Arc<Syntax>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Syntax {
+    General(Box<ast::Statement>),
+    Copy(Copy),
+    /// A statement that needs no binding.
+    Command(Box<Statement>),
+}
+
+impl ParsedStatement {
+    /// Whether this is `COMMIT` or `ROLLBACK [TO]`, which a failed transaction still accepts.
+    pub fn ends_transaction(&self) -> bool {
+        matches!(&*self.syntax, Syntax::Command(command)
+            if matches!(**command, Statement::Commit | Statement::Rollback | Statement::RollbackToSavepoint(_)))
+    }
+}
+
+/// Splits `text` at semicolons and parses each statement.
+pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
+    parse_text(text, |parser| {
+        let mut statements = Vec::new();
+        loop {
+            while parser.consume_token(&Token::SemiColon) {}
+            if is_at_statement_end(parser) {
+                return Ok(statements);
+            }
+            statements.push(ParsedStatement { syntax: Arc::new(parse_statement(parser)?) });
+            if !is_at_statement_end(parser) {
+                parser.expected("end of statement", parser.peek_token())?
+            }
+        }
+    })
+}
+
+pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
+    parse_text(text, |parser| Ok(parser.parse_query()?))
+}
+
+pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
+    parse_text(text, |parser| Ok(parser.parse_expr()?))
+}
+
+pub(crate) fn parse_object_name(text: &str) -> Result<ast::ObjectName> {
+    parse_text(text, |parser| {
+        let name = parser.parse_object_name(false)?;
+        parser.expect_token(&Token::EOF)?;
+        Ok(name)
+    })
+}
+
+/// Folds an unquoted identifier to lower case.
+pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
+    match identifier.quote_style {
+        None => identifier.value.to_ascii_lowercase(),
+        Some(_) => identifier.value.clone(),
+    }
+}
+
+/// Lets `?` convert both sqlparser's errors and ours.
+struct ParseError(Error);
+
+type ParseResult<T> = Result<T, ParseError>;
+
+impl From<Error> for ParseError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<ParserError> for ParseError {
+    fn from(error: ParserError) -> Self {
+        Self(match error {
+            ParserError::RecursionLimitExceeded => {
+                create_limit_error("nesting levels", MAX_NESTING_DEPTH)
+            }
+            ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+                Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {message}"))
+            }
+        })
+    }
+}
+
+fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) -> Result<T> {
+    if text.len() > MAX_STATEMENT_BYTES {
+        return Err(create_limit_error("bytes", MAX_STATEMENT_BYTES));
+    }
+    let dialect = PostgreSqlDialect {};
+    let tokens = Tokenizer::new(&dialect, text.trim_start_matches('\u{feff}'))
+        .tokenize_with_location()
+        .map_err(|error| ParseError::from(ParserError::from(error)).0)?;
+    limits::check_tree_depth(&tokens)?;
+    let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
+    parse(&mut parser.with_tokens_with_locations(tokens)).map_err(|error| error.0)
+}
+
+fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
+    if parser.parse_keyword(Keyword::COPY) {
+        return Ok(Syntax::Copy(copy::parse_copy(parser)?));
+    }
+    Ok(match command::parse_command(parser)? {
+        Some(command) => Syntax::Command(Box::new(command)),
+        None => Syntax::General(Box::new(parser.parse_statement()?)),
+    })
+}
+
+fn is_at_statement_end(parser: &Parser) -> bool {
+    matches!(parser.peek_token_ref().token, Token::EOF | Token::SemiColon)
+}
+
+/// Consumes the space-separated unquoted `words` if they all come next.
+fn consume_words(parser: &mut Parser, words: &str) -> bool {
+    let is_match = words.split(' ').enumerate().all(|(index, expected)| {
+        matches!(&parser.peek_nth_token_ref(index).token, Token::Word(word)
+            if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+    });
+    if is_match {
+        words.split(' ').for_each(|_| parser.advance_token());
+    }
+    is_match
+}
+
+fn consume_any_words(parser: &mut Parser, alternatives: &[&str]) -> bool {
+    alternatives.iter().any(|words| consume_words(parser, words))
+}
+
+fn parse_name(parser: &mut Parser) -> Result<String, ParserError> {
+    Ok(fold_identifier(&parser.parse_identifier()?))
+}
+
+/// Parses a word, a string or a signed number as text.
+fn parse_option_value(parser: &mut Parser) -> Result<String, ParserError> {
+    let sign = if parser.consume_token(&Token::Minus) { "-" } else { "" };
+    let token = parser.next_token();
+    let value = match token.token {
+        Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
+        Token::Word(word) => word.value,
+        Token::Number(text, _)
+        | Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text) => text,
+        _ => return parser.expected("a value", token),
+    };
+    Ok(format!("{sign}{value}"))
+}

@@ -1,0 +1,111 @@
+//! Allocates the ids of one statement, and bounds the growth of its plans by copying.
+
+use cutwise_algebra::{
+    ColumnAllocator, FrameBound, FrameUnit, Plan, RelationId, SortKey, Window, WindowCall,
+    WindowFrame, WindowFunction,
+};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_types::{DataType, Result};
+
+use crate::parser::create_limit_error;
+use crate::predicate::apply_filters;
+use crate::properties::measure_size;
+
+/// Views, CTEs and some expressions are copied where they are used, which nesting compounds.
+const MAX_COPIED_NODES: usize = 1_000_000;
+
+#[derive(Default)]
+pub struct PlanFactory {
+    pub columns: ColumnAllocator,
+    relation_count: u32,
+    copied_node_count: usize,
+}
+
+impl PlanFactory {
+    pub fn allocate_relation(&mut self) -> RelationId {
+        self.relation_count += 1;
+        RelationId(self.relation_count - 1)
+    }
+
+    /// Returns new fields with the types of `fields`.
+    pub fn copy_fields(&mut self, fields: &[Field]) -> Vec<Field> {
+        fields.iter().map(|field| self.columns.allocate_field(field.data_type.clone())).collect()
+    }
+
+    pub fn assign_ids(&mut self, exprs: impl IntoIterator<Item = Expr>) -> Vec<(ColumnId, Expr)> {
+        exprs.into_iter().map(|expr| (self.columns.allocate_id(), expr)).collect()
+    }
+
+    pub fn record_copy(&mut self, node_count: usize) -> Result<()> {
+        self.copied_node_count += node_count;
+        if self.copied_node_count > MAX_COPIED_NODES {
+            return Err(create_limit_error("expanded plan nodes", MAX_COPIED_NODES));
+        }
+        Ok(())
+    }
+
+    /// Copies `plan` with new ids for the columns and relations that it defines.
+    pub fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
+        self.record_copy(measure_size(plan))?;
+        Ok(self.columns.copy_plan(plan).0.rewrite_bottom_up(&mut |mut operator| {
+            let id = match &mut operator {
+                Plan::Let { id, .. } => id,
+                Plan::Recursive(recursive) => &mut recursive.id,
+                _ => return operator,
+            };
+            let new_id = self.allocate_relation();
+            let old_id = std::mem::replace(id, new_id);
+            operator.rewrite_bottom_up(&mut |descendant| match descendant {
+                Plan::Reference { id, fields } if id == old_id => {
+                    Plan::Reference { id: new_id, fields }
+                }
+                _ => descendant,
+            })
+        }))
+    }
+
+    pub fn build_union(&mut self, inputs: Vec<Plan>) -> Plan {
+        Plan::UnionAll { fields: self.copy_fields(&inputs[0].get_fields()), inputs }
+    }
+
+    /// Keeps the rows whose `ranking` within their partition is in `(offset, offset + limit]`.
+    pub fn limit_partitions(
+        &mut self,
+        input: Plan,
+        ranking: Ranking,
+        offset: u64,
+        limit: Option<u64>,
+    ) -> Plan {
+        let Ranking { function, partition_by, order_by } = ranking;
+        let rank = self.columns.allocate_field(DataType::BigInt);
+        let frame = WindowFrame {
+            unit: FrameUnit::Range,
+            start: FrameBound::Unbounded,
+            end: FrameBound::CurrentRow,
+        };
+        let call =
+            WindowCall { function, arguments: Vec::new(), frame, data_type: DataType::BigInt };
+        let compare_rank = |comparison, bound: u64| {
+            let bound = Expr::bigint(i64::try_from(bound).unwrap_or(i64::MAX));
+            Expr::predicate(comparison, vec![rank.to_expr(), bound])
+        };
+        let bounds = [
+            (offset > 0).then(|| compare_rank(Function::Greater, offset)),
+            limit.map(|limit| compare_rank(Function::LessOrEqual, offset.saturating_add(limit))),
+        ];
+        let window = Window { input, partition_by, order_by, calls: vec![(rank.id, call)] };
+        apply_filters(Plan::Window(Box::new(window)), bounds.into_iter().flatten().collect())
+    }
+}
+
+pub struct Ranking {
+    pub function: WindowFunction,
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<SortKey>,
+}
+
+impl Ranking {
+    pub fn number_rows(partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Self {
+        Self { function: WindowFunction::RowNumber, partition_by, order_by }
+    }
+}

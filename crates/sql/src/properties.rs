@@ -1,0 +1,154 @@
+//! Conservative properties of plans, on which the validity of rewrites depends.
+
+use std::collections::BTreeSet;
+
+use cutwise_algebra::{AggregateFunction, JoinKind, Plan, ScanColumn};
+use cutwise_expression::{ColumnId, Expr, Function};
+use cutwise_types::TableId;
+
+use crate::predicate::{ColumnSet, count_nodes, references_any};
+
+/// The stored columns that are declared `NOT NULL`.
+pub type NotNullColumns = BTreeSet<(TableId, usize)>;
+
+pub fn get_column_set(plan: &Plan) -> ColumnSet {
+    plan.get_column_ids().into_iter().collect()
+}
+
+/// Whether the root operator's own expressions reference one of `columns`.
+pub fn operator_references(plan: &Plan, columns: &ColumnSet) -> bool {
+    plan.list_expressions().iter().any(|expr| references_any(expr, columns))
+}
+
+pub fn plan_references(plan: &Plan, columns: &ColumnSet) -> bool {
+    plan.contains_operator(&|operator| operator_references(operator, columns))
+}
+
+pub fn list_referenced_columns(plan: &Plan) -> ColumnSet {
+    let mut columns = ColumnSet::new();
+    plan.visit_operators(&mut |operator| {
+        columns.extend(operator.list_expressions().into_iter().flat_map(Expr::get_columns));
+    });
+    columns
+}
+
+/// Whether `plan` references a column of an enclosing query.
+pub fn is_correlated(plan: &Plan) -> bool {
+    let mut defined_columns = ColumnSet::new();
+    plan.visit_operators(&mut |operator| defined_columns.extend(operator.get_column_ids()));
+    !list_referenced_columns(plan).is_subset(&defined_columns)
+}
+
+pub fn has_exactly_one_row(plan: &Plan) -> bool {
+    match plan {
+        Plan::Values { rows, .. } => rows.len() == 1,
+        Plan::Aggregate(aggregate) => aggregate.group_by.is_empty(),
+        Plan::Project { input, .. } => has_exactly_one_row(input),
+        Plan::Join(join) => {
+            has_exactly_one_row(&join.left)
+                && match join.kind {
+                    JoinKind::Single | JoinKind::Mark(_) => true,
+                    JoinKind::Inner => {
+                        join.keys.is_empty()
+                            && join.residual.is_none()
+                            && has_exactly_one_row(&join.right)
+                    }
+                    _ => false,
+                }
+        }
+        _ => false,
+    }
+}
+
+pub fn has_no_rows(plan: &Plan) -> bool {
+    matches!(plan, Plan::Values { rows, .. } if rows.is_empty())
+}
+
+/// Whether two evaluations may differ, because ties in a row order are broken arbitrarily.
+pub fn depends_on_row_order(plan: &Plan) -> bool {
+    plan.contains_operator(&|operator| match operator {
+        Plan::Sort { offset, limit, .. } => *offset > 0 || limit.is_some(),
+        Plan::Window(_) => true,
+        Plan::Aggregate(aggregate) => {
+            aggregate.calls.iter().any(|(_, call)| is_order_sensitive(call.function))
+        }
+        _ => false,
+    })
+}
+
+pub fn is_order_sensitive(function: AggregateFunction) -> bool {
+    matches!(function, AggregateFunction::ArrayAgg | AggregateFunction::StringAgg)
+}
+
+/// Counts operators, expression nodes and constant values.
+pub fn measure_size(plan: &Plan) -> usize {
+    let mut size = 0;
+    plan.visit_operators(&mut |operator| {
+        size += 1 + operator.list_expressions().into_iter().map(count_nodes).sum::<usize>();
+        match operator {
+            Plan::Values { fields, rows } => size += fields.len() * rows.len(),
+            Plan::Scan(scan) => size += scan.columns.len(),
+            _ => {}
+        }
+    });
+    size
+}
+
+pub fn measure_depth(plan: &Plan) -> usize {
+    1 + plan.list_children().into_iter().map(measure_depth).max().unwrap_or(0)
+}
+
+pub fn is_never_null(expr: &Expr, non_null_columns: &ColumnSet) -> bool {
+    let is_non_null = |argument| is_never_null(argument, non_null_columns);
+    match expr {
+        Expr::Column(field) => non_null_columns.contains(&field.id),
+        Expr::Literal { value, .. } => !value.is_null(),
+        Expr::Call { function, arguments, .. } => match function {
+            Function::Coalesce => arguments.iter().any(is_non_null),
+            Function::Cast | Function::Add | Function::Subtract | Function::Multiply => {
+                arguments.iter().all(is_non_null)
+            }
+            _ => function.is_comparison() && arguments.iter().all(is_non_null),
+        },
+    }
+}
+
+/// Returns output columns of `plan` that are never NULL.
+pub fn find_non_null_columns(plan: &Plan, declared: &NotNullColumns) -> ColumnSet {
+    let find_computed = |input: &Plan, columns: &[(ColumnId, Expr)]| {
+        let non_null = find_non_null_columns(input, declared);
+        columns
+            .iter()
+            .filter(|(_, expr)| is_never_null(expr, &non_null))
+            .map(|(id, _)| *id)
+            .collect()
+    };
+    match plan {
+        Plan::Scan(scan) => {
+            let columns = scan.columns.iter().filter(|(column, _)| match column {
+                ScanColumn::Stored(index) => declared.contains(&(scan.table, *index)),
+                ScanColumn::HomeName | ScanColumn::RowId => true,
+            });
+            columns.map(|(_, field)| field.id).collect()
+        }
+        Plan::Filter { input, predicate } => {
+            let mut columns = &predicate.get_columns() & &get_column_set(input);
+            columns.retain(|&column| predicate.rejects_nulls(&|id| id == column));
+            &columns | &find_non_null_columns(input, declared)
+        }
+        Plan::Project { input, columns } => find_computed(input, columns),
+        Plan::Aggregate(aggregate) => find_computed(&aggregate.input, &aggregate.group_by),
+        Plan::Join(join) if join.kind != JoinKind::Full => {
+            let mut columns = find_non_null_columns(&join.left, declared);
+            if join.kind == JoinKind::Inner {
+                columns.extend(find_non_null_columns(&join.right, declared));
+            }
+            columns
+        }
+        Plan::Sort { input, .. } | Plan::Unnest { input, .. } => {
+            find_non_null_columns(input, declared)
+        }
+        Plan::Window(window) => find_non_null_columns(&window.input, declared),
+        _ => ColumnSet::new(),
+    }
+}
