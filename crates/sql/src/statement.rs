@@ -89,6 +89,8 @@ pub enum Statement {
     Show(Option<String>),
     Deallocate(Option<String>),
     DiscardAll,
+    /// Refreshes the statistics of every table, whichever tables the statement lists.
+    Analyze,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -41,6 +41,11 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
         Statement::Deallocate(if is_all { None } else { Some(parse_name(parser)?) })
     } else if consume_words(parser, "discard all") {
         Statement::DiscardAll
+    } else if consume_any_words(parser, &["analyze", "analyse"]) {
+        if !is_at_statement_end(parser) {
+            parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+        }
+        Statement::Analyze
     } else if consume_any_words(parser, &["create role", "create user"]) {
         Statement::CreateRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
     } else if consume_any_words(parser, &["alter role", "alter user"]) {
