@@ -1,0 +1,63 @@
+//! Deliberate protocol bugs, which prove that the simulation and the history checker detect them.
+//!
+//! Without the `planted-faults` feature, [`is_fault_planted`] is the constant `false`. Turn the
+//! feature on only to test a checker; docs/simulation.md has the commands.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedFault {
+    SkippedSync,
+    DuplicatePartial,
+    DroppedPartial,
+    StaleReplicaRead,
+    MissingFence,
+}
+
+#[cfg(not(feature = "planted-faults"))]
+#[inline]
+pub const fn is_fault_planted(_fault: PlantedFault) -> bool {
+    false
+}
+
+#[cfg(feature = "planted-faults")]
+pub use selection::{is_fault_planted, plant_fault_on_this_thread};
+
+#[cfg(feature = "planted-faults")]
+mod selection {
+    use std::cell::Cell;
+    use std::sync::LazyLock;
+
+    use super::PlantedFault;
+
+    const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
+    const FAULT_NAMES: [(&str, PlantedFault); 5] = [
+        ("skipped-sync", PlantedFault::SkippedSync),
+        ("duplicate-partial", PlantedFault::DuplicatePartial),
+        ("dropped-partial", PlantedFault::DroppedPartial),
+        ("stale-replica-read", PlantedFault::StaleReplicaRead),
+        ("missing-fence", PlantedFault::MissingFence),
+    ];
+
+    static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {
+        let value = std::env::var(VARIABLE_NAME).ok()?;
+        let (_, fault) = FAULT_NAMES.iter().find(|(name, _)| *name == value).unwrap_or_else(|| {
+            panic!(
+                "{VARIABLE_NAME} is {value:?}, expected one of {:?}",
+                FAULT_NAMES.map(|pair| pair.0)
+            )
+        });
+        Some(*fault)
+    });
+
+    thread_local! {
+        static THREAD_FAULT: Cell<Option<PlantedFault>> = const { Cell::new(None) };
+    }
+
+    /// Returns whether this thread or `CUTWISE_PLANTED_FAULT` selects `fault`.
+    pub fn is_fault_planted(fault: PlantedFault) -> bool {
+        THREAD_FAULT.get().or(*PROCESS_FAULT) == Some(fault)
+    }
+
+    pub fn plant_fault_on_this_thread(fault: PlantedFault) {
+        THREAD_FAULT.set(Some(fault));
+    }
+}

@@ -1,0 +1,223 @@
+//! Bulk loads: segments replicate at background priority, and one small entry commits them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::run_compute;
+use cutwise_segment::{Part, PartRows, Segment, SegmentBuilder, SegmentId};
+use cutwise_transport::Class;
+use cutwise_types::{Batch, NodeId, Result, TableSchema};
+use futures::FutureExt;
+use futures::future::select_ok;
+
+use crate::context::{CALL_TIMEOUT, Context};
+use crate::fragment::keys::{KeySet, check_primary_key, create_violation};
+use crate::fragment::row_ids::RowIdSet;
+use crate::fragment::table::{Table, get_span};
+use crate::home::reader::read_latest_fragment;
+use crate::home::wait_until_writable;
+use crate::local::LocalCopy;
+use crate::local::segment_files::HeldSegment;
+use crate::pin::create_snapshot;
+use crate::protocol::Request;
+use crate::replica::handlers::STAGE_REPLY_INTERVAL;
+
+/// Rows that take more memory than this do not travel in the log.
+pub(crate) const MAX_INLINE_BYTES: usize = 128 << 10;
+const MAX_UPLOAD_ATTEMPTS: u32 = 8;
+const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Turns a stream of rows into segments. Dropping it discards them.
+pub struct BulkLoad {
+    context: Arc<Context>,
+    rows: StagedRows,
+    /// Present once the rows no longer fit a log entry.
+    builder: Option<SegmentBuilder>,
+    added_bytes: usize,
+}
+
+/// Rows that are durable on the home and a candidate, but not committed.
+pub struct StagedRows {
+    copy: Arc<LocalCopy>,
+    pub(crate) schema: Arc<TableSchema>,
+    pub(crate) segments: Vec<HeldSegment>,
+    /// The rows of a load that is small enough to travel in the log.
+    pub(crate) batches: Vec<Batch>,
+    /// The primary keys were compared with those of the rows below this id.
+    checked_row_id: u64,
+    /// The rows that had one of the primary keys. The commit may delete them.
+    conflicting_row_ids: RowIdSet,
+}
+
+pub(crate) fn create_builder(schema: &TableSchema) -> SegmentBuilder {
+    let types: Vec<_> = schema.columns.iter().map(|column| column.data_type.clone()).collect();
+    SegmentBuilder::new(&types)
+}
+
+impl BulkLoad {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        copy: Arc<LocalCopy>,
+        schema: Arc<TableSchema>,
+    ) -> Self {
+        let (segments, batches, checked_row_id, conflicting_row_ids) = Default::default();
+        let rows =
+            StagedRows { copy, schema, segments, batches, checked_row_id, conflicting_row_ids };
+        Self { context, rows, builder: None, added_bytes: 0 }
+    }
+
+    /// After an error or a cancellation, the load must be dropped.
+    pub async fn add_batch(&mut self, batch: Batch) -> Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        self.added_bytes += batch.estimate_bytes();
+        self.rows.batches.push(batch);
+        if self.added_bytes <= MAX_INLINE_BYTES {
+            return Ok(());
+        }
+        let mut builder = self.builder.take().unwrap_or_else(|| create_builder(&self.rows.schema));
+        let batches = std::mem::take(&mut self.rows.batches);
+        let (builder, segments) = run_compute(move || {
+            let mut segments = Vec::new();
+            for batch in batches {
+                segments.extend(builder.push(batch)?);
+            }
+            Ok((builder, segments))
+        })
+        .await?;
+        self.builder = Some(builder);
+        self.store_segments(segments).await
+    }
+
+    /// Waits until a candidate has every segment. Commit the result with
+    /// [`WriteGuard::insert_staged_rows`](crate::WriteGuard::insert_staged_rows).
+    pub async fn finish(mut self) -> Result<StagedRows> {
+        if let Some(builder) = self.builder.take() {
+            self.store_segments(run_compute(|| builder.finish()).await?).await?;
+            self.check_primary_key().await?;
+            self.upload_segments().await?;
+        }
+        Ok(self.rows)
+    }
+
+    async fn store_segments(&mut self, segments: Vec<Bytes>) -> Result<()> {
+        for bytes in segments {
+            let segment = self.rows.copy.segments.store_segment(bytes).await?;
+            self.rows.segments.push(segment);
+        }
+        Ok(())
+    }
+
+    /// Does the long part of the check now, so that the commit holds the write lock briefly.
+    async fn check_primary_key(&mut self) -> Result<()> {
+        let (schema, parts) = (self.rows.schema.clone(), self.rows.list_parts());
+        if schema.primary_key.is_empty() {
+            return Ok(());
+        }
+        let fragment = read_latest_fragment(&self.rows.copy, &[schema.id]).await?;
+        let existing = create_snapshot(&self.context, self.context.node, &fragment, schema.id)?;
+        self.rows.checked_row_id = fragment.get_table(schema.id).next_row_id;
+        self.rows.conflicting_row_ids = run_compute(move || {
+            check_primary_key(&schema, &parts, 0)?;
+            let mut conflicts = RowIdSet::default();
+            for part in parts.iter().filter(|_| !existing.parts.is_empty()) {
+                let keys = KeySet::from_part(&schema, part)?;
+                let row_ids = keys.find_rows(&existing.parts, &schema.primary_key)?;
+                let ranges = row_ids.into_iter().flatten().map(|row_id| row_id..row_id + 1);
+                conflicts.insert_set(RowIdSet::from_ranges(ranges.collect()));
+            }
+            Ok(conflicts)
+        })
+        .await?;
+        Ok(())
+    }
+
+    /// Uploads to all candidates at once, each over its own link, until one has everything. The
+    /// others fetch the remainder after the commit.
+    async fn upload_segments(&self) -> Result<()> {
+        let ids: Vec<_> = self.rows.segments.iter().map(|segment| segment.id()).collect();
+        let mut result = Ok(());
+        for _ in 0..MAX_UPLOAD_ATTEMPTS {
+            wait_until_writable(&self.context, &self.rows.copy).await?;
+            let candidates = self.rows.copy.lock_state().fragment.candidates.clone();
+            let upload = |candidate| stage_segments(&self.context, candidate, &ids).boxed();
+            result = select_ok(candidates.into_iter().map(upload)).await.map(drop);
+            if result.is_ok() {
+                break;
+            }
+            tokio::time::sleep(UPLOAD_RETRY_INTERVAL).await;
+        }
+        result
+    }
+}
+
+/// Returns when `candidate` has downloaded the segments from this node.
+pub(crate) async fn stage_segments(
+    context: &Context,
+    candidate: NodeId,
+    ids: &[SegmentId],
+) -> Result<()> {
+    let timeout = STAGE_REPLY_INTERVAL + CALL_TIMEOUT;
+    for &id in ids {
+        let request_stage = || {
+            context.call_peer::<bool>(
+                candidate,
+                context.node,
+                Request::Stage { id },
+                Class::Write,
+                timeout,
+            )
+        };
+        while !request_stage().await? {}
+    }
+    Ok(())
+}
+
+impl StagedRows {
+    pub fn count_rows(&self) -> u64 {
+        let segment_rows = self.segments.iter().map(|segment| segment.row_count());
+        segment_rows.chain(self.batches.iter().map(|batch| batch.row_count)).sum::<usize>() as u64
+    }
+
+    pub(crate) fn list_segment_rows(&self) -> impl Iterator<Item = PartRows> {
+        self.segments.iter().map(|segment| PartRows::Segment(Segment::clone(segment)))
+    }
+
+    /// Completes the primary key check against `table`, to which the segments are being added.
+    pub(crate) fn recheck_primary_key(&self, table: &Table) -> Result<()> {
+        if self.schema.primary_key.is_empty() {
+            return Ok(());
+        }
+        let snapshot = table.create_snapshot();
+        for part in &snapshot.parts {
+            let offsets = self.conflicting_row_ids.find_offsets(get_span(part));
+            let mut rows = offsets.iter().map(|offset| offset as usize..offset as usize + 1);
+            if let Some(row) = rows.find(|row| part.count_deleted_rows(row.clone()) == 0) {
+                return Err(create_violation(
+                    &self.schema,
+                    &part.read(&self.schema.primary_key, row)?,
+                    0,
+                ));
+            }
+        }
+        let staged_parts = self.list_parts();
+        snapshot.select_rows_from(self.checked_row_id).parts.iter().try_for_each(|part| {
+            KeySet::from_part(&self.schema, part)?.check_absent(&self.schema, &staged_parts)
+        })
+    }
+
+    fn list_parts(&self) -> Vec<Part> {
+        self.list_segment_rows().map(|rows| Part { first_row_id: 0, rows, deleted: None }).collect()
+    }
+}
+
+impl Drop for StagedRows {
+    /// A checkpoint removes the files of segments that were not committed.
+    fn drop(&mut self) {
+        if !std::mem::take(&mut self.segments).is_empty() {
+            self.copy.update_state(|state| state.log.request_checkpoint());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! What storage needs of one catalog version.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_types::{NodeId, TableId};
+
+use crate::Position;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfiguration {
+    pub version: u64,
+    /// The ordered replica candidates of each home, indexed by node. A changed list takes effect
+    /// when the home has logged it.
+    pub candidates: Arc<Vec<Vec<NodeId>>>,
+    pub seals: BTreeMap<NodeId, SealState>,
+    pub tables: Vec<TableId>,
+    /// A table below this identifier that is not in `tables` was dropped.
+    pub next_table_id: TableId,
+}
+
+/// While a home has a seal, its candidates refuse its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SealState {
+    /// The catalog version that began the seal.
+    pub version: u64,
+    /// Any copy at this position is readable by itself. Set it only if a quorum has confirmed the
+    /// catalog since this process started, because a restored disk may hold a lifted seal.
+    pub position: Option<Position>,
+}
+
+impl StoreConfiguration {
+    pub(crate) fn get_candidates(&self, home: NodeId) -> &[NodeId] {
+        self.candidates.get(home.index()).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn is_table_dropped(&self, table: TableId) -> bool {
+        table < self.next_table_id && !self.tables.contains(&table)
+    }
+
+    pub(crate) fn get_sealed_position(&self, home: NodeId) -> Option<Position> {
+        self.seals.get(&home)?.position
+    }
+}

@@ -1,0 +1,165 @@
+//! What the tasks of all copies on a node share: the mesh, the configuration and the shutdown token.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_topology::Topology;
+use cutwise_transport::{Class, Mesh, Service};
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio_util::sync::CancellationToken;
+
+use crate::fragment::Fragment;
+use crate::protocol::Request;
+use crate::{StoreConfiguration, compute_max_lease};
+
+/// The timeout of a call that has a small request and reply and waits for nothing.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Assumed for a peer that is not a neighbour.
+const DEFAULT_BYTES_PER_SECOND: f64 = 250_000.0;
+/// Background traffic on a busy link is this much slower at most.
+const BACKGROUND_SLOWDOWN: u32 = 50;
+
+pub(crate) struct Context {
+    pub node: NodeId,
+    pub mesh: Mesh,
+    pub shutdown: CancellationToken,
+    configuration: Mutex<Arc<StoreConfiguration>>,
+    /// The longest lease, and the topology that it was computed for.
+    max_lease: Mutex<(Arc<Topology>, Duration)>,
+}
+
+/// Returns an error with SQLSTATE 57P03, after which a retry can succeed.
+pub(crate) fn create_refusal(message: impl Into<String>) -> Error {
+    Error::new(SqlState::UNAVAILABLE, message)
+}
+
+impl Context {
+    pub fn new(mesh: Mesh, configuration: StoreConfiguration, shutdown: CancellationToken) -> Self {
+        let topology = mesh.get_topology();
+        let max_lease = compute_max_lease(&topology);
+        Self {
+            node: mesh.get_node(),
+            mesh,
+            shutdown,
+            configuration: Mutex::new(Arc::new(configuration)),
+            max_lease: Mutex::new((topology, max_lease)),
+        }
+    }
+
+    pub fn get_configuration(&self) -> Arc<StoreConfiguration> {
+        self.configuration.lock().clone()
+    }
+
+    /// Ignores a version older than the current one.
+    pub fn set_configuration(&self, configuration: StoreConfiguration) {
+        let mut current = self.configuration.lock();
+        if configuration.version >= current.version {
+            *current = Arc::new(configuration);
+        }
+    }
+
+    pub fn get_max_lease(&self) -> Duration {
+        let topology = self.mesh.get_topology();
+        let mut cached = self.max_lease.lock();
+        if !Arc::ptr_eq(&cached.0, &topology) {
+            *cached = (topology.clone(), compute_max_lease(&topology));
+        }
+        cached.1
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let shutdown = self.shutdown.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = shutdown.cancelled() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    /// Returns the candidates in the log of `fragment`, followed by the others in the catalog.
+    pub fn list_known_candidates(&self, home: NodeId, fragment: &Fragment) -> Vec<NodeId> {
+        let configuration = self.get_configuration();
+        let configured = configuration.get_candidates(home).iter();
+        let added = configured.filter(|candidate| !fragment.candidates.contains(candidate));
+        fragment.candidates.iter().chain(added).copied().collect()
+    }
+
+    pub fn format_names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
+        let topology = self.mesh.get_topology();
+        let get_name = |node: NodeId| match node.index() < topology.get_index_count() {
+            true => topology.get_name(node).to_owned(),
+            false => format!("#{}", node.0),
+        };
+        nodes.into_iter().map(get_name).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn is_reachable(&self, peer: NodeId) -> bool {
+        self.mesh.is_neighbour_up(peer)
+            || self.mesh.get_link_state().get_reachable_nodes().contains(peer)
+    }
+
+    pub async fn wait_until_reachable(&self, peer: NodeId) {
+        let mut link_state = self.mesh.watch_link_state();
+        while !self.is_reachable(peer) {
+            if link_state.changed().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+
+    pub fn estimate_transfer_time(&self, peer: NodeId, byte_count: usize) -> Duration {
+        let topology = self.mesh.get_topology();
+        let link = topology.find_link(self.node, peer);
+        let rate = link.map_or(DEFAULT_BYTES_PER_SECOND, |link| link.get_bytes_per_second());
+        Duration::from_secs_f64(byte_count as f64 / rate)
+    }
+
+    /// A call over the direct link fails when the link does, so only a relayed call needs a short
+    /// timeout to detect a lost frame.
+    pub fn get_download_timeout(&self, peer: NodeId, byte_count: usize) -> Duration {
+        let slowdown = if self.mesh.is_neighbour_up(peer) { BACKGROUND_SLOWDOWN } else { 5 };
+        CALL_TIMEOUT + self.estimate_transfer_time(peer, byte_count) * slowdown
+    }
+
+    /// Sends a request about the fragment of `home`, and decodes the reply as a `Result<T>`.
+    pub async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        home: NodeId,
+        request: Request,
+        class: Class,
+        timeout: Duration,
+    ) -> Result<T> {
+        let payload = encode_message(&(home, request));
+        let timeout = timeout + self.estimate_transfer_time(peer, payload.len()) * 3;
+        decode_message(&self.mesh.call(peer, Service::STORAGE, class, payload, timeout).await?)?
+    }
+}
+
+/// An exponentially growing delay between retries.
+pub(crate) struct Backoff {
+    delay: Duration,
+    max_delay: Duration,
+}
+
+impl Backoff {
+    const FIRST_DELAY: Duration = Duration::from_millis(20);
+
+    pub fn new(max_delay: Duration) -> Self {
+        Self { delay: Self::FIRST_DELAY, max_delay }
+    }
+
+    pub fn reset_delay(&mut self) {
+        self.delay = Self::FIRST_DELAY;
+    }
+
+    pub async fn wait_for_retry(&mut self) {
+        tokio::time::sleep(self.delay).await;
+        self.delay = self.max_delay.min(self.delay * 2);
+    }
+}

@@ -1,0 +1,175 @@
+//! Merging of adjacent parts: it coalesces small inserts, flushes them and compacts segments.
+//!
+//! A row's id is its offset in its part, so a merge cannot remove a deleted row between two live
+//! ones. It overwrites the row with the previous live row, which compresses well.
+
+use std::ops::Range;
+
+use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT};
+use cutwise_types::{Batch, Result};
+use roaring::RoaringBitmap;
+
+use super::table::{StoredPart, Table, complement_offsets, count_stored_bytes};
+
+/// A part with this many rows or bytes is stored as a segment.
+const FLUSH_ROW_COUNT: usize = 4096;
+const FLUSH_BYTES: usize = 256 << 10;
+
+/// Each merge has at least this many inputs, which bounds how often a row is rewritten.
+const MIN_MERGED_PART_COUNT: usize = 4;
+/// A part this small joins a merge whatever the size of the other inputs.
+const SMALL_PART_ROW_COUNT: u64 = 256;
+/// The most absent row ids between two parts that a merge fills with deleted rows.
+const MAX_FILLED_GAP: u64 = 4096;
+const MAX_MERGED_BYTES: usize = 16 << 20;
+
+pub(crate) fn should_flush(batch: &Batch) -> bool {
+    batch.row_count >= FLUSH_ROW_COUNT || batch.estimate_bytes() >= FLUSH_BYTES
+}
+
+/// Returns the indexes of the parts to merge next.
+pub(crate) fn plan_merge(table: &Table) -> Option<Range<usize>> {
+    (0..table.parts.len()).rev().find_map(|last_index| {
+        let run = extend_run(table, last_index);
+        if run.len() >= MIN_MERGED_PART_COUNT {
+            return Some(run);
+        }
+        should_rewrite(&table.parts[last_index]).then_some(last_index..last_index + 1)
+    })
+}
+
+/// Adds earlier parts while each is at most as large as the later ones together.
+fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
+    let last = &table.parts[last_index].part;
+    let mut byte_count = count_stored_bytes(last);
+    let mut first_index = last_index;
+    while first_index > 0 {
+        let previous = &table.parts[first_index - 1].part;
+        let gap = previous.next_row_id()..table.parts[first_index].part.first_row_id;
+        let run_row_count = last.next_row_id() - gap.end;
+        byte_count += count_stored_bytes(previous);
+        if previous.row_count() as u64 > run_row_count.max(SMALL_PART_ROW_COUNT) * 5 / 4
+            || gap.end - gap.start > MAX_FILLED_GAP
+            || last.next_row_id() - previous.first_row_id > SEGMENT_ROW_COUNT as u64
+            || byte_count > MAX_MERGED_BYTES
+            || table.missing.intersect_span(gap).next().is_some()
+        {
+            break;
+        }
+        first_index -= 1;
+    }
+    first_index..last_index + 1
+}
+
+fn should_rewrite(stored: &StoredPart) -> bool {
+    let stored_row_count = stored.part.row_count().saturating_sub(stored.erased_row_count as usize);
+    match &stored.part.rows {
+        PartRows::Memory(batch) => should_flush(batch),
+        PartRows::Segment(_) => stored.part.count_live_rows() * 2 < stored_row_count,
+    }
+}
+
+pub(crate) fn count_columns(part: &Part) -> usize {
+    match &part.rows {
+        PartRows::Segment(segment) => segment.column_count(),
+        PartRows::Memory(batch) => batch.columns.len(),
+    }
+}
+
+/// Returns one in-memory part that spans the first to the last live row of `parts`.
+pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<StoredPart> {
+    let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
+    let columns: Vec<usize> = (0..column_count).collect();
+    let (mut batches, mut row_ids) = (Vec::new(), Vec::new());
+    for StoredPart { part, .. } in parts {
+        let rows = 0..part.row_count();
+        batches.push(part.read_live(&columns, rows.clone())?);
+        let offsets = part.find_live_rows(rows.clone());
+        let offsets = offsets.unwrap_or_else(|| (0..rows.end as u32).collect());
+        row_ids.extend(offsets.iter().map(|&offset| part.first_row_id + u64::from(offset)));
+    }
+    let first_row_id = row_ids.first().copied().unwrap_or(0);
+    let mut source_rows: Vec<u32> = Vec::new();
+    for (source_row, row_id) in (0u32..).zip(&row_ids) {
+        source_rows.resize((row_id - first_row_id) as usize, source_row.saturating_sub(1));
+        source_rows.push(source_row);
+    }
+
+    let mut batch = Batch::concatenate(column_count, &batches);
+    let erased_row_count = (source_rows.len() - row_ids.len()) as u32;
+    let mut deleted = None;
+    if erased_row_count > 0 {
+        batch = batch.take(&source_rows);
+        let live: RoaringBitmap = row_ids.iter().map(|id| (id - first_row_id) as u32).collect();
+        deleted = complement_offsets(&live, batch.row_count);
+    }
+    let part = Part { first_row_id, rows: PartRows::Memory(batch), deleted };
+    Ok(StoredPart { part, erased_row_count })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use cutwise_types::Value;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::fragment::entry::ResolvedRows;
+    use crate::fragment::row_ids::RowIdSet;
+
+    /// Appends rows whose only value is their row id.
+    fn append_rows(table: &mut Table, row_count: u64) -> Range<u64> {
+        let row_ids = table.next_row_id..table.next_row_id + row_count;
+        let rows: Vec<_> = row_ids.clone().map(|id| [Value::Integer(id as i64)]).collect();
+        table.append_rows(0, ResolvedRows::Present(PartRows::Memory(Batch::from_rows(1, &rows))));
+        row_ids
+    }
+
+    fn read_checked_row_ids(table: &Table) -> BTreeSet<u64> {
+        let mut row_ids = BTreeSet::new();
+        for StoredPart { part, .. } in &table.parts {
+            let batch = part.read(&[0], 0..part.row_count()).unwrap();
+            for row in
+                (0..part.row_count()).filter(|&row| part.count_deleted_rows(row..row + 1) == 0)
+            {
+                let row_id = part.first_row_id + row as u64;
+                assert_eq!(batch.get_row(row), [Value::Integer(row_id as i64)]);
+                row_ids.insert(row_id);
+            }
+        }
+        row_ids
+    }
+
+    #[test]
+    fn merges_keep_row_ids_and_few_parts_while_deletes_race_with_them() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let (mut table, mut expected) = (Table::default(), BTreeSet::new());
+        for _ in 0..400 {
+            expected.extend(append_rows(&mut table, random.random_range(1..10)));
+            let merged = plan_merge(&table).map(|run| merge_parts(&table.parts[run]).unwrap());
+            let start =
+                random.random_range(table.next_row_id.saturating_sub(30)..table.next_row_id);
+            table.delete_rows(&RowIdSet::from_span(start..start + 4, None));
+            expected.retain(|id| !(start..start + 4).contains(id));
+            if let Some(merged) = merged {
+                table.install_part(merged);
+            }
+            assert_eq!(read_checked_row_ids(&table), expected);
+            assert!(table.parts.len() <= 10, "{} parts", table.parts.len());
+        }
+    }
+
+    #[test]
+    fn erased_row_is_not_supplied_to_a_copy_in_which_it_is_live() {
+        let mut table = Table::default();
+        append_rows(&mut table, 3);
+        let mut lagging_table = table.strip_rows();
+        table.delete_rows(&RowIdSet::from_span(1..2, None));
+
+        assert!(!lagging_table.install_part(merge_parts(&table.parts).unwrap()));
+        assert!(lagging_table.install_part(table.parts[0].clone()));
+        assert_eq!(read_checked_row_ids(&lagging_table), BTreeSet::from([0, 1, 2]));
+    }
+}

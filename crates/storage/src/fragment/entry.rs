@@ -1,0 +1,136 @@
+//! Log entries and their positions.
+
+use bytes::Bytes;
+use cutwise_encoding::{decode_batch, encode_batch};
+use cutwise_runtime::encode_message;
+use cutwise_segment::{PartRows, Segment, SegmentId};
+use cutwise_types::{NodeId, Result, TableId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::row_ids::RowIdSet;
+
+/// Identifies a log entry and the history before it. Among the copies of a fragment, the one with
+/// the greatest position has every confirmed entry.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Increases each time that the home reconciles with its candidates. Zero for seeded rows.
+    pub incarnation: u64,
+    pub sequence: u64,
+    pub checksum: u64,
+}
+
+impl Position {
+    pub(crate) fn advance(self, entry: &Entry) -> Self {
+        Self {
+            incarnation: match entry.change {
+                Change::Configure { incarnation, .. } => incarnation,
+                Change::Write(_) => self.incarnation,
+            },
+            sequence: self.sequence.saturating_add(1),
+            checksum: xxh3_64_with_seed(&entry.checksum.to_le_bytes(), self.checksum),
+        }
+    }
+}
+
+/// Serialized as its change alone.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(from = "Change")]
+pub(crate) struct Entry {
+    pub change: Change,
+    #[serde(skip)]
+    pub encoded_bytes: usize,
+    #[serde(skip)]
+    checksum: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Confirmed by a member of the previous candidate list.
+    Configure {
+        incarnation: u64,
+        candidates: Vec<NodeId>,
+    },
+    Write(Vec<TableChange>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TableChange {
+    pub table: TableId,
+    pub deleted: RowIdSet,
+    pub inserted: Vec<RowsReference>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RowsReference {
+    Inline(Bytes),
+    Segment { id: SegmentId, row_count: u32 },
+}
+
+pub(crate) enum ResolvedRows {
+    Present(PartRows),
+    Absent { row_count: u32 },
+}
+
+pub(crate) type FindSegment<'a> = &'a dyn Fn(SegmentId) -> Option<Segment>;
+
+impl From<Change> for Entry {
+    fn from(change: Change) -> Self {
+        let encoded = encode_message(&change);
+        Self { change, encoded_bytes: encoded.len(), checksum: xxh3_64(&encoded) }
+    }
+}
+
+impl Entry {
+    pub fn is_configuration(&self) -> bool {
+        matches!(self.change, Change::Configure { .. })
+    }
+
+    pub fn changes_any_table(&self, tables: &[TableId]) -> bool {
+        self.get_table_changes().iter().any(|change| tables.contains(&change.table))
+    }
+
+    pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
+        let inserted = self.get_table_changes().iter().flat_map(|change| &change.inserted);
+        inserted.filter_map(RowsReference::get_segment_id)
+    }
+
+    fn get_table_changes(&self) -> &[TableChange] {
+        match &self.change {
+            Change::Configure { .. } => &[],
+            Change::Write(changes) => changes,
+        }
+    }
+}
+
+impl RowsReference {
+    pub fn from_rows(rows: &PartRows) -> Self {
+        match rows {
+            PartRows::Memory(batch) => Self::Inline(encode_batch(batch).into()),
+            PartRows::Segment(segment) => {
+                Self::Segment { id: segment.id(), row_count: segment.row_count() as u32 }
+            }
+        }
+    }
+
+    pub fn get_segment_id(&self) -> Option<SegmentId> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Segment { id, .. } => Some(*id),
+        }
+    }
+
+    pub fn resolve(&self, find_segment: FindSegment) -> Result<ResolvedRows> {
+        Ok(match *self {
+            Self::Inline(ref bytes) => {
+                ResolvedRows::Present(PartRows::Memory(decode_batch(bytes)?))
+            }
+            Self::Segment { id, row_count } => match find_segment(id) {
+                Some(segment) => ResolvedRows::Present(PartRows::Segment(segment)),
+                None => ResolvedRows::Absent { row_count },
+            },
+        })
+    }
+}

@@ -1,0 +1,105 @@
+//! The serializable form of a fragment, for checkpoints and for catching up another copy.
+
+use std::sync::Arc;
+
+use cutwise_segment::{Part, SegmentId};
+use cutwise_types::{NodeId, Result, TableId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::Fragment;
+use super::entry::{FindSegment, Position, ResolvedRows, RowsReference};
+use super::row_ids::RowIdSet;
+use super::table::{StoredPart, Table};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FragmentImage {
+    position: Position,
+    seed_checksum: u64,
+    candidates: Vec<NodeId>,
+    tables: Vec<(TableId, TableImage)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct TableImage {
+    parts: Vec<PartImage>,
+    missing: RowIdSet,
+    next_row_id: u64,
+    is_dropped: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PartImage {
+    first_row_id: u64,
+    pub rows: RowsReference,
+    deleted: Option<Arc<RoaringBitmap>>,
+    erased_row_count: u32,
+}
+
+impl FragmentImage {
+    pub fn from_fragment(fragment: &Fragment) -> Self {
+        let describe_table = |table: &Table| TableImage {
+            parts: table.parts.iter().map(PartImage::from_part).collect(),
+            missing: table.missing.clone(),
+            next_row_id: table.next_row_id,
+            is_dropped: table.is_dropped,
+        };
+        Self {
+            position: fragment.position,
+            seed_checksum: fragment.seed_checksum,
+            candidates: fragment.candidates.clone(),
+            tables: fragment
+                .tables
+                .iter()
+                .map(|(&id, table)| (id, describe_table(table)))
+                .collect(),
+        }
+    }
+
+    pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
+        let parts = self.tables.iter().flat_map(|(_, table)| &table.parts);
+        parts.filter_map(|part| part.rows.get_segment_id())
+    }
+
+    /// The rows of an absent segment become missing rows.
+    pub fn restore_fragment(self, find_segment: FindSegment) -> Result<Fragment> {
+        let Self { position, seed_checksum, candidates, tables } = self;
+        let mut fragment = Fragment { position, seed_checksum, candidates, ..Fragment::default() };
+        for (id, TableImage { parts, missing, next_row_id, is_dropped }) in tables {
+            let mut table = Table { parts: Vec::new(), missing, next_row_id, is_dropped };
+            for part in parts {
+                match part.restore_part(find_segment)? {
+                    Ok(part) => table.parts.push(part),
+                    Err(row_ids) => table.missing.insert_set(row_ids),
+                }
+            }
+            fragment.tables.insert(id, Arc::new(table));
+        }
+        Ok(fragment)
+    }
+}
+
+impl PartImage {
+    pub fn from_part(stored: &StoredPart) -> Self {
+        Self {
+            first_row_id: stored.part.first_row_id,
+            rows: RowsReference::from_rows(&stored.part.rows),
+            deleted: stored.part.deleted.clone(),
+            erased_row_count: stored.erased_row_count,
+        }
+    }
+
+    /// Returns the part, or the ids of its live rows if its segment is absent.
+    pub fn restore_part(self, find_segment: FindSegment) -> Result<Result<StoredPart, RowIdSet>> {
+        let Self { first_row_id, rows, deleted, erased_row_count } = self;
+        Ok(match rows.resolve(find_segment)? {
+            ResolvedRows::Present(rows) => {
+                Ok(StoredPart { part: Part { first_row_id, rows, deleted }, erased_row_count })
+            }
+            ResolvedRows::Absent { row_count } => {
+                let span = first_row_id..first_row_id.saturating_add(u64::from(row_count));
+                Err(RowIdSet::from_span(span, deleted.as_deref()))
+            }
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! The rows of all tables of one home at one log position. This module performs no I/O.
+//!
+//! The logical state is the set of live row ids of each table. A row id contains the incarnation
+//! that created it, so it identifies the same values on every node, even across divergent logs.
+//! Copies therefore agree on the logical state, and each chooses its own physical layout.
+
+pub(crate) mod compaction;
+pub(crate) mod entry;
+pub(crate) mod image;
+pub(crate) mod keys;
+pub(crate) mod row_ids;
+pub(crate) mod table;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_segment::SegmentId;
+use cutwise_types::{NodeId, Result, TableId};
+
+use entry::{Change, Entry, FindSegment, Position};
+use table::Table;
+
+/// Cloning is cheap.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Fragment {
+    pub position: Position,
+    /// Identifies the seeded rows, which precede the log.
+    pub seed_checksum: u64,
+    /// The nodes that may confirm later entries. Empty before the first entry.
+    pub candidates: Vec<NodeId>,
+    pub tables: BTreeMap<TableId, Arc<Table>>,
+}
+
+impl Fragment {
+    pub fn get_table(&self, table: TableId) -> Arc<Table> {
+        self.tables.get(&table).cloned().unwrap_or_default()
+    }
+
+    pub fn get_table_mut(&mut self, table: TableId) -> &mut Table {
+        Arc::make_mut(self.tables.entry(table).or_default())
+    }
+
+    /// Returns the fragment after `entry`. The rows of an absent segment become missing rows.
+    pub fn apply_entry(&self, entry: &Entry, find_segment: FindSegment) -> Result<Self> {
+        let mut next = Self { position: self.position.advance(entry), ..self.clone() };
+        match &entry.change {
+            Change::Configure { candidates, .. } => next.candidates.clone_from(candidates),
+            Change::Write(changes) => {
+                let incarnation = next.position.incarnation;
+                for change in changes {
+                    let table = next.get_table_mut(change.table);
+                    table.delete_rows(&change.deleted);
+                    for rows in &change.inserted {
+                        table.append_rows(incarnation, rows.resolve(find_segment)?);
+                    }
+                }
+            }
+        }
+        Ok(next)
+    }
+
+    pub fn count_missing_rows(&self) -> u64 {
+        self.tables.values().map(|table| table.missing.count_ids()).sum()
+    }
+
+    pub fn list_segment_ids(&self) -> impl Iterator<Item = SegmentId> {
+        self.tables.values().flat_map(|table| table.list_segments().map(|segment| segment.id()))
+    }
+
+    /// Returns the same logical state with every row missing.
+    pub fn strip_rows(&self) -> Self {
+        let tables = self.tables.iter().map(|(&id, table)| (id, Arc::new(table.strip_rows())));
+        Self { tables: tables.collect(), ..self.clone() }
+    }
+
+    /// Fills in missing rows from an earlier or divergent copy.
+    pub fn reuse_rows(&mut self, donor: &Self) {
+        if self.seed_checksum != donor.seed_checksum {
+            return;
+        }
+        for (id, table) in &mut self.tables {
+            for part in &donor.get_table(*id).parts {
+                Arc::make_mut(table).install_part(part.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The task that merges the parts of a copy and reclaims dropped tables.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cutwise_runtime::run_compute;
+use cutwise_segment::{PartRows, Segment};
+use cutwise_types::{Result, TableId};
+
+use super::LocalCopy;
+use super::state::CopyState;
+use crate::context::Context;
+use crate::fragment::compaction::{merge_parts, plan_merge, should_flush};
+use crate::fragment::table::{StoredPart, Table};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// A smaller merge takes less time than a switch to another thread.
+const MAX_INLINE_ROW_COUNT: usize = 2048;
+
+enum Work {
+    Reclaim(TableId),
+    Merge(TableId, Vec<StoredPart>),
+}
+
+pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
+    // The versions of the tables for which no merge was planned.
+    let mut compact_tables = BTreeMap::new();
+    loop {
+        match copy.wait_until(|state| find_work(&context, state, &mut compact_tables).into()).await
+        {
+            Work::Reclaim(table) => copy.update_state(|state| {
+                *state.fragment.get_table_mut(table) = Table::create_tombstone();
+                state.log.request_checkpoint();
+            }),
+            Work::Merge(table, parts) => {
+                if let Err(error) = run_merge(&copy, table, parts).await {
+                    tracing::warn!(%error, "cannot compact a table");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+}
+
+fn find_work(
+    context: &Context,
+    state: &CopyState,
+    compact_tables: &mut BTreeMap<TableId, Weak<Table>>,
+) -> Option<Work> {
+    let configuration = context.get_configuration();
+    state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped).find_map(|(&id, table)| {
+        if configuration.is_table_dropped(id) {
+            return Some(Work::Reclaim(id));
+        }
+        if compact_tables.get(&id).is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table)) {
+            return None;
+        }
+        let run = plan_merge(table);
+        if run.is_none() {
+            compact_tables.insert(id, Arc::downgrade(table));
+        }
+        Some(Work::Merge(id, table.parts[run?].to_vec()))
+    })
+}
+
+async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> Result<()> {
+    let has_segment_input =
+        parts.iter().any(|stored| matches!(stored.part.rows, PartRows::Segment(_)));
+    let row_count: usize = parts.iter().map(|stored| stored.part.row_count()).sum();
+    let mut merged = if row_count <= MAX_INLINE_ROW_COUNT {
+        merge_parts(&parts)?
+    } else {
+        run_compute(move || merge_parts(&parts)).await?
+    };
+    let mut held_segment = None;
+    if let PartRows::Memory(batch) = merged.part.rows.clone()
+        && should_flush(&batch)
+    {
+        let bytes = run_compute(move || Ok(Segment::encode(&batch))).await?;
+        let segment = held_segment.insert(copy.segments.store_segment(bytes).await?);
+        merged.part.rows = PartRows::Segment(Segment::clone(segment));
+    }
+    copy.update_state(|state| {
+        // This fails only if the table changed meanwhile, and then the next plan differs.
+        state.fragment.get_table_mut(table).install_part(merged);
+        if has_segment_input || held_segment.is_some() {
+            state.log.request_checkpoint();
+        }
+    });
+    Ok(())
+}

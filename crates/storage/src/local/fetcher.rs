@@ -1,0 +1,207 @@
+//! Fetching of missing rows and staged segments from other copies, and the serving side of it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::run_compute;
+use cutwise_segment::{Part, PartRows, SegmentId};
+use cutwise_transport::Class;
+use cutwise_types::{NodeId, Result, TableId};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::LocalCopy;
+use super::segment_files::HeldSegment;
+use super::state::CopyState;
+use crate::context::{Backoff, Context, create_refusal};
+use crate::fragment::compaction::count_columns;
+use crate::fragment::image::PartImage;
+use crate::fragment::table::{count_stored_bytes, get_span};
+use crate::protocol::Request;
+
+const CHUNK_BYTES: usize = 32 << 10;
+/// Enough to fill a link of 100 Mbit/s with a round trip of 20 ms.
+const CHUNK_WINDOW: usize = 8;
+/// The approximate size of the rows in one reply, when a whole segment does not fit.
+const SLICE_BYTES: usize = 128 << 10;
+/// So few missing rows are fetched at write priority, because a query may be waiting for them.
+const MAX_URGENT_ROW_COUNT: u64 = 10_000;
+const URGENT_TIMEOUT: Duration = Duration::from_millis(750);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowRequest {
+    table: TableId,
+    row_id: u64,
+    /// The row ids around `row_id` that are in none of the requester's parts.
+    gap: Range<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SegmentChunk {
+    segment_bytes: usize,
+    content: Bytes,
+}
+
+pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
+    let mut backoff = Backoff::new(Duration::from_secs(2));
+    loop {
+        let (request, class, sources) =
+            copy.wait_until(|state| plan_fetch(&context, copy.home, state).into()).await;
+        let mut has_progress = false;
+        for source in sources {
+            match fetch_rows(&context, &copy, source, &request, class).await {
+                Ok(()) => has_progress = true,
+                Err(error) => tracing::debug!(%error, ?source, "cannot fetch missing rows"),
+            }
+            if has_progress {
+                break;
+            }
+        }
+        if has_progress {
+            backoff.reset_delay();
+        } else {
+            backoff.wait_for_retry().await;
+        }
+    }
+}
+
+/// Waits briefly while one of `tables` lacks only a few rows, which is faster than failing over.
+pub(crate) async fn wait_for_urgent_rows(copy: &LocalCopy, tables: &[TableId]) {
+    let has_no_urgent_rows = |state: &mut CopyState| {
+        let stored_tables = tables.iter().filter_map(|table| state.fragment.tables.get(table));
+        let mut missing_counts = stored_tables.map(|table| table.missing.count_ids());
+        missing_counts.all(|count| count == 0 || count > MAX_URGENT_ROW_COUNT).into()
+    };
+    // After a timeout the caller finds the rows missing, and refuses.
+    let _ = tokio::time::timeout(URGENT_TIMEOUT, copy.wait_until::<()>(has_no_urgent_rows)).await;
+}
+
+/// Chooses the table with the fewest missing rows, so that most tables become readable early.
+fn plan_fetch(
+    context: &Context,
+    home: NodeId,
+    state: &CopyState,
+) -> Option<(RowRequest, Class, Vec<NodeId>)> {
+    let incomplete = state.fragment.tables.iter().filter(|(_, table)| !table.missing.is_empty());
+    let (&table_id, table) = incomplete.min_by_key(|(_, table)| table.missing.count_ids())?;
+    // A former candidate would otherwise fetch the rows that it has just discarded.
+    if home != context.node
+        && !context.get_configuration().get_candidates(home).contains(&context.node)
+    {
+        return None;
+    }
+    let mut sources = vec![home];
+    sources.extend(context.list_known_candidates(home, &state.fragment));
+    sources.retain(|&source| source != context.node);
+
+    let row_id = table.missing.get_first_id()?;
+    let (earlier, later) = table.parts.split_at(table.find_part_index(row_id));
+    let gap = earlier.last().map_or(0, |stored| stored.part.next_row_id())
+        ..later.first().map_or(table.next_row_id, |stored| stored.part.first_row_id);
+    let is_urgent = table.missing.count_ids() <= MAX_URGENT_ROW_COUNT;
+    let class = if is_urgent { Class::Write } else { Class::Background };
+    Some((RowRequest { table: table_id, row_id, gap }, class, sources))
+}
+
+async fn fetch_rows(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    request: &RowRequest,
+    class: Class,
+) -> Result<()> {
+    let timeout = context.get_download_timeout(source, SLICE_BYTES);
+    let message = Request::ReadRows(request.clone());
+    let image: PartImage = context.call_peer(source, copy.home, message, class, timeout).await?;
+    let held_segment = match image.rows.get_segment_id() {
+        Some(id) => Some(download_segment(context, copy, source, id).await?),
+        None => None,
+    };
+    let part = image.restore_part(&|id| copy.segments.find_segment(id))?;
+    copy.update_state(|state| {
+        let table = state.fragment.get_table_mut(request.table);
+        if !part.is_ok_and(|part| table.install_part(part)) {
+            return Err(create_refusal("the fetched rows no longer fit this copy"));
+        }
+        if held_segment.is_some() || table.missing.is_empty() {
+            state.log.request_checkpoint();
+        }
+        Ok(())
+    })
+}
+
+/// Copies a segment from `source` at background priority, unless this copy has it.
+pub(crate) async fn download_segment(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    id: SegmentId,
+) -> Result<HeldSegment> {
+    if let Some(segment) = copy.segments.hold_segment(id) {
+        return Ok(segment);
+    }
+    let _download = copy.segments.download_lock.lock().await;
+    if let Some(segment) = copy.segments.hold_segment(id) {
+        return Ok(segment);
+    }
+    let timeout = context.get_download_timeout(source, CHUNK_BYTES * CHUNK_WINDOW);
+    let read_chunk = |offset| {
+        let request = Request::ReadSegment { id, offset };
+        context.call_peer::<SegmentChunk>(source, copy.home, request, Class::Background, timeout)
+    };
+    let first_chunk = read_chunk(0).await?;
+    let mut content = first_chunk.content.to_vec();
+    let offsets = (CHUNK_BYTES..first_chunk.segment_bytes).step_by(CHUNK_BYTES);
+    let mut chunks = stream::iter(offsets).map(read_chunk).buffered(CHUNK_WINDOW);
+    while let Some(chunk) = chunks.try_next().await? {
+        content.extend_from_slice(&chunk.content);
+    }
+    copy.segments.store_segment(content.into()).await
+}
+
+pub(crate) fn read_segment_chunk(
+    copy: &LocalCopy,
+    id: SegmentId,
+    offset: usize,
+) -> Result<SegmentChunk> {
+    let segment = copy.segments.find_segment(id).filter(|segment| offset < segment.bytes().len());
+    let segment = segment
+        .ok_or_else(|| create_refusal(format!("offset {offset} of segment {id} does not exist")))?;
+    let segment_bytes = segment.bytes().len();
+    let content = segment.bytes().slice(offset..segment_bytes.min(offset + CHUNK_BYTES));
+    Ok(SegmentChunk { segment_bytes, content })
+}
+
+/// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
+pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
+    let RowRequest { table, row_id, gap } = request;
+    let table = copy.lock_state().get_latest_fragment()?.get_table(table);
+    let stored = table.parts.get(table.find_part_index(row_id));
+    let stored =
+        stored.filter(|stored| stored.part.first_row_id <= row_id && gap.contains(&row_id));
+    let mut stored =
+        stored.ok_or_else(|| create_refusal(format!("this copy lacks row {row_id}")))?.clone();
+    run_compute(move || {
+        let span = get_span(&stored.part);
+        if span.start < gap.start || span.end > gap.end {
+            stored.part = slice_part(&stored.part, row_id..gap.end.min(span.end))?;
+        }
+        Ok(PartImage::from_part(&stored))
+    })
+    .await
+}
+
+fn slice_part(part: &Part, row_ids: Range<u64>) -> Result<Part> {
+    let max_row_count = SLICE_BYTES / count_stored_bytes(part).div_ceil(part.row_count()).max(1);
+    let start = (row_ids.start - part.first_row_id) as usize;
+    let end = start + ((row_ids.end - row_ids.start) as usize).min(max_row_count.max(1));
+    let columns: Vec<usize> = (0..count_columns(part)).collect();
+    let deleted = part.deleted.as_ref().map(|deleted| {
+        let offsets = deleted.range(start as u32..end as u32);
+        Arc::new(offsets.map(|offset| offset - start as u32).collect())
+    });
+    let rows = PartRows::Memory(part.read(&columns, start..end)?);
+    Ok(Part { first_row_id: row_ids.start, rows, deleted })
+}

@@ -1,0 +1,106 @@
+//! Reads a copy from the disk at start-up.
+//!
+//! Damage is not an error. A torn or corrupted log is an older log, and the rows of a corrupted
+//! segment are missing rows; reconciliation repairs both.
+
+use std::collections::BTreeSet;
+
+use cutwise_disk::Disk;
+use cutwise_segment::SegmentId;
+use cutwise_types::{NodeId, Result};
+
+use super::log_format::{Record, decode_records, get_log_name};
+use super::log_writer::LogState;
+use super::segment_files::{get_segment_name, get_segment_prefix};
+use super::state::CopyState;
+
+/// Fills the empty `state` from the files of `home`. Blocking.
+pub(crate) fn load_copy(
+    state: &mut CopyState,
+    disk: &dyn Disk,
+    home: NodeId,
+    is_home: bool,
+) -> Result<()> {
+    let name = get_log_name(home);
+    let content = disk.read_file(&name)?.unwrap_or_default();
+    let (records, is_intact) = decode_records(&name, &content)?;
+    if !is_intact {
+        tracing::warn!(file = name, "discarding a torn or corrupted end of the log");
+    }
+    let has_checkpoint = records.iter().any(|record| matches!(record, Record::Checkpoint(_)));
+    load_segments(state, disk, home, &list_segment_ids(&records))?;
+    replay_records(state, records, is_home)?;
+    let has_discarded_entries = discard_incomplete_entries(state);
+
+    // The previous process may have been killed between a write and its sync.
+    if is_intact && has_checkpoint && !has_discarded_entries && disk.sync_file(&name).is_ok() {
+        state.log = LogState::from_file(content.len(), state.get_last_position().sequence);
+    } else {
+        state.log.request_checkpoint();
+    }
+    Ok(())
+}
+
+fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
+    let mut ids = BTreeSet::new();
+    for record in records {
+        match record {
+            Record::Checkpoint(image) => ids.extend(image.list_segment_ids()),
+            Record::Entry(entry) => ids.extend(entry.list_segment_ids()),
+            Record::Version(_) | Record::Confirmation(_) => {}
+        }
+    }
+    ids
+}
+
+/// Opens the segments in `ids`, and removes the other segment files of `home`.
+fn load_segments(
+    state: &CopyState,
+    disk: &dyn Disk,
+    home: NodeId,
+    ids: &BTreeSet<SegmentId>,
+) -> Result<()> {
+    let mut loaded_names = BTreeSet::new();
+    for &id in ids {
+        match state.segments.load_segment(id) {
+            Ok(()) => drop(loaded_names.insert(get_segment_name(home, id))),
+            Err(error) => tracing::warn!(%error, "a segment will be fetched from another copy"),
+        }
+    }
+    let prefix = get_segment_prefix(home);
+    for name in disk.list_files()? {
+        if name.starts_with(&prefix) && !loaded_names.contains(&name) {
+            state.segments.remove_file(&name);
+        }
+    }
+    Ok(())
+}
+
+fn replay_records(state: &mut CopyState, records: Vec<Record>, is_home: bool) -> Result<()> {
+    for record in records {
+        match record {
+            Record::Version(_) => {}
+            Record::Checkpoint(image) => {
+                state.fragment = image.restore_fragment(&|id| state.segments.find_segment(id))?;
+            }
+            Record::Entry(entry) => {
+                let is_confirmed = !is_home || entry.is_configuration();
+                let position = state.append_pending(entry, None);
+                if is_confirmed {
+                    state.confirm_entries(position.sequence)?;
+                }
+            }
+            Record::Confirmation(sequence) => state.confirm_entries(sequence)?,
+        }
+    }
+    Ok(())
+}
+
+/// Discards the unconfirmed entries from the first that has lost a segment, because no other node
+/// may have that segment. Returns whether there was one.
+fn discard_incomplete_entries(state: &mut CopyState) -> bool {
+    let first_index = state.pending.iter().position(|pending| {
+        pending.entry.list_segment_ids().any(|id| state.segments.hold_segment(id).is_none())
+    });
+    first_index.inspect(|&index| state.pending.truncate(index)).is_some()
+}

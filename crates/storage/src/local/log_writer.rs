@@ -1,0 +1,171 @@
+//! The task that makes a copy durable, with one sync for all entries that arrived meanwhile.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_disk::Disk;
+use cutwise_runtime::{PlantedFault, is_fault_planted, run_blocking};
+use cutwise_segment::SegmentId;
+use cutwise_types::{Error, Result};
+
+use super::LocalCopy;
+use super::log_format::{Record, append_record, encode_checkpoint, get_log_name};
+use super::state::CopyState;
+use crate::fragment::Fragment;
+use crate::fragment::entry::Entry;
+
+/// A checkpoint replaces the log when the entries exceed this size and that of the last checkpoint.
+const MIN_TRUNCATED_BYTES: usize = 512 << 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct LogState {
+    /// Counts the changes that must become durable.
+    pub generation: u64,
+    synced_generation: u64,
+    /// The sequence number of the last durable entry.
+    pub synced_sequence: u64,
+    /// The failure of the last write, if no write has succeeded since.
+    pub error: Option<Error>,
+    unwritten: Vec<Arc<Entry>>,
+    /// False if the next write must replace the file.
+    is_appendable: bool,
+    checkpoint_bytes: usize,
+    appended_bytes: usize,
+}
+
+struct LogBatch {
+    checkpoint: Option<Fragment>,
+    entries: Vec<Arc<Entry>>,
+    confirmed_sequence: u64,
+    last_sequence: u64,
+    generation: u64,
+}
+
+impl LogState {
+    /// Describes an intact and synced file.
+    pub fn from_file(file_bytes: usize, synced_sequence: u64) -> Self {
+        Self { is_appendable: true, appended_bytes: file_bytes, synced_sequence, ..Self::default() }
+    }
+
+    pub fn push_entry(&mut self, entry: Arc<Entry>) {
+        self.unwritten.push(entry);
+        self.generation += 1;
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        self.is_appendable = false;
+        self.generation += 1;
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.synced_generation == self.generation
+    }
+
+    pub fn check_health(&self) -> Result<()> {
+        self.error.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn poll_sync(&self, generation: u64) -> Option<Result<()>> {
+        if self.synced_generation >= generation {
+            return Some(Ok(()));
+        }
+        self.error.clone().map(Err)
+    }
+}
+
+pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
+    loop {
+        let batch = Arc::new(copy.wait_until(|state| take_batch(state).into()).await);
+        let (disk, name, written_batch) = (disk.clone(), get_log_name(copy.home), batch.clone());
+        let result = run_blocking(move || write_batch(&*disk, &name, &written_batch)).await;
+        let has_failed = result.is_err();
+        copy.update_state(|state| {
+            record_result(&mut state.log, &batch, result);
+            state.advance_confirmation();
+        });
+        if has_failed {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        } else if let Some(checkpoint) = &batch.checkpoint {
+            let mut logged_ids: BTreeSet<_> = checkpoint.list_segment_ids().collect();
+            logged_ids.extend(batch.entries.iter().flat_map(|entry| entry.list_segment_ids()));
+            remove_unused_segments(&copy, logged_ids).await;
+        }
+    }
+}
+
+fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
+    let log = &mut state.log;
+    if log.is_synced() {
+        return None;
+    }
+    let is_too_long = log.appended_bytes > MIN_TRUNCATED_BYTES.max(log.checkpoint_bytes);
+    let needs_checkpoint = !std::mem::replace(&mut log.is_appendable, true) || is_too_long;
+    let mut entries = std::mem::take(&mut log.unwritten);
+    let mut writes = state.pending.iter().filter(|pending| !pending.entry.is_configuration());
+    if needs_checkpoint {
+        entries = writes.clone().map(|pending| pending.entry.clone()).collect();
+    }
+    let confirmed_sequence = state.fragment.position.sequence;
+    Some(LogBatch {
+        checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
+        entries,
+        confirmed_sequence,
+        last_sequence: writes.next_back().map_or(confirmed_sequence, |last| last.position.sequence),
+        generation: log.generation,
+    })
+}
+
+/// Returns the number of bytes written.
+fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
+    let mut output = batch.checkpoint.as_ref().map(encode_checkpoint).unwrap_or_default();
+    for entry in &batch.entries {
+        append_record(&mut output, &Record::Entry(entry.clone()));
+    }
+    append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
+    if batch.checkpoint.is_some() {
+        disk.replace_file(name, &output)?;
+    } else {
+        disk.append_to_file(name, &output)?;
+        if !is_fault_planted(PlantedFault::SkippedSync) {
+            disk.sync_file(name)?;
+        }
+    }
+    Ok(output.len())
+}
+
+fn record_result(log: &mut LogState, batch: &LogBatch, result: Result<usize>) {
+    match result {
+        Ok(byte_count) => {
+            log.appended_bytes += byte_count;
+            if batch.checkpoint.is_some() {
+                (log.checkpoint_bytes, log.appended_bytes) = (byte_count, 0);
+            }
+            log.synced_generation = batch.generation;
+            log.synced_sequence = batch.last_sequence;
+            log.error = None;
+        }
+        Err(error) => {
+            if log.error.is_none() {
+                tracing::error!(%error, "cannot write the log");
+            }
+            log.request_checkpoint();
+            log.error = Some(error);
+        }
+    }
+}
+
+async fn remove_unused_segments(copy: &LocalCopy, mut used_ids: BTreeSet<SegmentId>) {
+    let files = copy.segments.lock_files().await;
+    let unused_ids = {
+        let state = copy.lock_state();
+        let pending_entries = state.pending.iter().map(|pending| &pending.entry);
+        used_ids.extend(state.fragment.list_segment_ids());
+        for entry in state.log.unwritten.iter().chain(pending_entries) {
+            used_ids.extend(entry.list_segment_ids());
+        }
+        copy.segments.unregister_unused(&used_ids)
+    };
+    copy.segments.remove_files(unused_ids, files).await;
+}

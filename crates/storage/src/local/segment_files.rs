@@ -1,0 +1,116 @@
+//! The segment files of one copy, named by their content hash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_disk::Disk;
+use cutwise_runtime::run_blocking;
+use cutwise_segment::{Segment, SegmentId};
+use cutwise_types::{Error, NodeId, Result};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+/// Keeps the file of a segment that the log does not reference yet.
+pub(crate) type HeldSegment = Arc<Segment>;
+
+#[derive(Clone)]
+pub(crate) struct SegmentFiles {
+    home: NodeId,
+    disk: Arc<dyn Disk>,
+    registry: Arc<Mutex<BTreeMap<SegmentId, HeldSegment>>>,
+    /// Orders the creation and the removal of files, which may have the same name.
+    file_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Prevents two tasks from downloading the same segment.
+    pub download_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub(crate) fn get_segment_prefix(home: NodeId) -> String {
+    format!("fragment-{}-", home.0)
+}
+
+pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
+    format!("{}{id}.segment", get_segment_prefix(home))
+}
+
+/// Writes an encoded segment, and returns it backed by its file. Blocking.
+pub(crate) fn write_segment(disk: &dyn Disk, home: NodeId, bytes: Bytes) -> Result<Segment> {
+    let segment = Segment::open(bytes)?;
+    segment.verify()?;
+    let name = get_segment_name(home, segment.id());
+    disk.replace_file(&name, segment.bytes())?;
+    open_segment(&name, disk.map_file(&name)?)
+}
+
+fn open_segment(name: &str, content: Option<Bytes>) -> Result<Segment> {
+    Segment::open(content.ok_or_else(|| Error::corrupted(format!("{name} does not exist")))?)
+}
+
+impl SegmentFiles {
+    pub fn new(home: NodeId, disk: Arc<dyn Disk>) -> Self {
+        let (registry, file_lock, download_lock) = Default::default();
+        Self { home, disk, registry, file_lock, download_lock }
+    }
+
+    pub fn find_segment(&self, id: SegmentId) -> Option<Segment> {
+        self.hold_segment(id).map(Arc::unwrap_or_clone)
+    }
+
+    pub fn hold_segment(&self, id: SegmentId) -> Option<HeldSegment> {
+        self.registry.lock().get(&id).cloned()
+    }
+
+    /// Checks every byte of an existing file and registers it. Blocking.
+    pub fn load_segment(&self, id: SegmentId) -> Result<()> {
+        let name = get_segment_name(self.home, id);
+        // A temporary mapping keeps the pages of unused replicas out of resident memory.
+        open_segment(&name, self.disk.map_file(&name)?)?.verify()?;
+        self.register_segment(open_segment(&name, self.disk.map_file(&name)?)?);
+        Ok(())
+    }
+
+    /// Verifies an encoded segment and makes it durable.
+    pub async fn store_segment(&self, bytes: Bytes) -> Result<HeldSegment> {
+        let (files, guard) = (self.clone(), self.lock_files().await);
+        run_blocking(move || {
+            let _guard = guard;
+            Ok(files.register_segment(write_segment(&*files.disk, files.home, bytes)?))
+        })
+        .await
+    }
+
+    pub async fn lock_files(&self) -> OwnedMutexGuard<()> {
+        self.file_lock.clone().lock_owned().await
+    }
+
+    /// Forgets and returns the segments that are neither held nor in `used_ids`.
+    pub fn unregister_unused(&self, used_ids: &BTreeSet<SegmentId>) -> Vec<SegmentId> {
+        let is_unused = |id: &SegmentId, segment: &mut HeldSegment| {
+            !used_ids.contains(id) && Arc::strong_count(segment) == 1
+        };
+        self.registry.lock().extract_if(.., is_unused).map(|(id, _)| id).collect()
+    }
+
+    pub async fn remove_files(&self, ids: Vec<SegmentId>, guard: OwnedMutexGuard<()>) {
+        if ids.is_empty() {
+            return;
+        }
+        let files = self.clone();
+        run_blocking(move || {
+            let _guard = guard;
+            ids.into_iter().for_each(|id| files.remove_file(&get_segment_name(files.home, id)));
+        })
+        .await;
+    }
+
+    /// A failure wastes space until the next start. Blocking.
+    pub fn remove_file(&self, name: &str) {
+        if let Err(error) = self.disk.remove_file(name) {
+            tracing::warn!(%error, "cannot remove an unused segment");
+        }
+    }
+
+    fn register_segment(&self, segment: Segment) -> HeldSegment {
+        self.registry.lock().entry(segment.id()).or_insert_with(|| Arc::new(segment)).clone()
+    }
+}

@@ -1,0 +1,242 @@
+//! The in-memory state of a copy, and the transfers that bring one copy up to another.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cutwise_segment::SegmentId;
+use cutwise_types::{Error, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::fences::Fences;
+use super::log_writer::LogState;
+use super::segment_files::SegmentFiles;
+use crate::fragment::Fragment;
+use crate::fragment::entry::{Entry, Position};
+use crate::fragment::image::FragmentImage;
+use crate::home::HomeState;
+use crate::replica::ReplicaState;
+
+/// A copy that lags by more catches up from a manifest.
+const MAX_HISTORY_BYTES: usize = 128 << 10;
+
+pub(crate) struct CopyState {
+    /// On the home, the confirmed entries. On a candidate, every entry that it has.
+    pub fragment: Fragment,
+    /// The entries after `fragment` that no candidate has confirmed. Empty on a candidate.
+    pub pending: VecDeque<PendingEntry>,
+    /// Caches the result of applying `pending` to `fragment`.
+    latest: Option<Fragment>,
+    /// The last entries of `fragment`, each with the position before it.
+    history: VecDeque<(Position, Arc<Entry>)>,
+    history_bytes: usize,
+    /// Whether this process has compared the copy with the other side: a home with all its
+    /// candidates, or a candidate with its home. Until then the copy may be arbitrarily old.
+    pub is_reconciled: bool,
+    pub fences: Fences,
+    pub log: LogState,
+    pub segments: SegmentFiles,
+    pub home: HomeState,
+    pub replica: ReplicaState,
+}
+
+pub(crate) struct PendingEntry {
+    pub entry: Arc<Entry>,
+    pub position: Position,
+    /// `None` if an earlier process appended the entry.
+    pub append_time: Option<Instant>,
+}
+
+/// Takes a copy from a position that the sender knows to the sender's last entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    /// The live row ids without their values, if the sender no longer has the entries that follow
+    /// the receiver's position, or never had that position.
+    manifest: Option<FragmentImage>,
+    entries: Vec<Arc<Entry>>,
+}
+
+impl Transfer {
+    pub fn list_segment_ids(&self) -> Vec<SegmentId> {
+        self.entries.iter().flat_map(|entry| entry.list_segment_ids()).collect()
+    }
+}
+
+impl CopyState {
+    pub fn new(segments: SegmentFiles, fences: Fences) -> Self {
+        Self {
+            fragment: Fragment::default(),
+            pending: VecDeque::new(),
+            latest: None,
+            history: VecDeque::new(),
+            history_bytes: 0,
+            is_reconciled: false,
+            fences,
+            log: LogState::default(),
+            segments,
+            home: HomeState::default(),
+            replica: ReplicaState::default(),
+        }
+    }
+
+    pub fn get_last_position(&self) -> Position {
+        self.pending.back().map_or(self.fragment.position, |pending| pending.position)
+    }
+
+    /// Returns the fragment with the pending entries applied.
+    pub fn get_latest_fragment(&mut self) -> Result<Fragment> {
+        let mut latest = self.latest.take().unwrap_or_else(|| self.fragment.clone());
+        let cached_position = latest.position;
+        for pending in self.pending.iter().filter(|pending| pending.position > cached_position) {
+            latest = self.apply_entry(&latest, &pending.entry)?;
+        }
+        self.latest = (!self.pending.is_empty()).then(|| latest.clone());
+        Ok(latest)
+    }
+
+    pub fn count_pending_bytes(&self) -> usize {
+        self.pending.iter().map(|pending| pending.entry.encoded_bytes).sum()
+    }
+
+    pub fn has_pending_configuration(&self) -> bool {
+        self.pending.back().is_some_and(|pending| pending.entry.is_configuration())
+    }
+
+    /// Appends an entry on the home.
+    ///
+    /// A configuration is logged only once confirmed. Otherwise a restored copy of this disk could
+    /// hold an incarnation or a candidate list that no other node knows.
+    pub fn append_pending(&mut self, entry: Arc<Entry>, append_time: Option<Instant>) -> Position {
+        let position = self.get_last_position().advance(&entry);
+        if !entry.is_configuration() {
+            self.log.push_entry(entry.clone());
+        }
+        self.pending.push_back(PendingEntry { entry, position, append_time });
+        position
+    }
+
+    /// Moves the pending entries up to `sequence` into the fragment.
+    pub fn confirm_entries(&mut self, sequence: u64) -> Result<()> {
+        while let Some(first) =
+            self.pending.front().filter(|first| first.position.sequence <= sequence)
+        {
+            let entry = first.entry.clone();
+            let previous_position = self.fragment.position;
+            self.fragment = self.apply_entry(&self.fragment, &entry)?;
+            self.pending.pop_front();
+            self.latest = None;
+            if entry.is_configuration() {
+                self.log.push_entry(entry.clone());
+            }
+            self.push_history(previous_position, entry);
+        }
+        Ok(())
+    }
+
+    /// Confirms the pending writes and discards a pending configuration.
+    pub fn settle_pending_entries(&mut self) -> Result<()> {
+        self.discard_pending_configuration();
+        self.confirm_entries(u64::MAX)
+    }
+
+    pub fn discard_pending_configuration(&mut self) {
+        if self.has_pending_configuration() {
+            self.pending.pop_back();
+            self.latest = None;
+        }
+    }
+
+    /// Returns the bytes of the entries after `position`, or `None` if they are not in memory.
+    pub fn count_lag_bytes(&self, position: Position) -> Option<usize> {
+        Some(self.list_entries_after(position)?.map(|entry| entry.encoded_bytes).sum())
+    }
+
+    pub fn create_transfer(&self, receiver_position: Position) -> Transfer {
+        match self.list_entries_after(receiver_position) {
+            Some(entries) => Transfer { manifest: None, entries: entries.cloned().collect() },
+            // Pending entries travel with their values, because the reply confirms them.
+            None => Transfer {
+                manifest: Some(FragmentImage::from_fragment(&self.fragment.strip_rows())),
+                entries: self.pending.iter().map(|pending| pending.entry.clone()).collect(),
+            },
+        }
+    }
+
+    /// Applies all of `transfer` or nothing. It was created for this copy's position.
+    pub fn apply_transfer(&mut self, transfer: Transfer) -> Result<()> {
+        if !self.pending.is_empty() {
+            return Err(Error::internal("a copy with pending entries received a transfer"));
+        }
+        let Transfer { manifest, entries } = transfer;
+        let has_manifest = manifest.is_some();
+        let mut fragment = match manifest {
+            Some(manifest) => self.restore_manifest(manifest, &entries)?,
+            None if entries.is_empty() => return Ok(()),
+            None => self.fragment.clone(),
+        };
+        let mut previous_positions = Vec::new();
+        for entry in &entries {
+            previous_positions.push(fragment.position);
+            fragment = self.apply_entry(&fragment, entry)?;
+        }
+
+        self.fragment = fragment;
+        self.replica.change_time = Some(Instant::now());
+        if has_manifest {
+            self.history.clear();
+            self.history_bytes = 0;
+            self.log.request_checkpoint();
+        }
+        for (previous_position, entry) in previous_positions.into_iter().zip(entries) {
+            self.log.push_entry(entry.clone());
+            self.push_history(previous_position, entry);
+        }
+        Ok(())
+    }
+
+    fn restore_manifest(
+        &self,
+        manifest: FragmentImage,
+        entries: &[Arc<Entry>],
+    ) -> Result<Fragment> {
+        let mut fragment = manifest.restore_fragment(&|_| None)?.strip_rows();
+        let final_position =
+            entries.iter().fold(fragment.position, |position, entry| position.advance(entry));
+        // A copy that is ahead of its home belongs to an abandoned history, whose incarnations
+        // and row ids may have been used again.
+        if self.fragment.position < final_position {
+            fragment.reuse_rows(&self.fragment);
+        }
+        Ok(fragment)
+    }
+
+    fn list_entries_after(&self, position: Position) -> Option<impl Iterator<Item = &Arc<Entry>>> {
+        let first_position = self.history.front().map_or(self.fragment.position, |first| first.0);
+        let index =
+            usize::try_from(position.sequence.checked_sub(first_position.sequence)?).ok()?;
+        let known_position = match index.checked_sub(self.history.len()) {
+            None => self.history[index].0,
+            Some(0) => self.fragment.position,
+            Some(pending_count) => self.pending.get(pending_count - 1)?.position,
+        };
+        let confirmed = self.history.range(index.min(self.history.len())..);
+        let pending = self.pending.range(index.saturating_sub(self.history.len())..);
+        let entries =
+            confirmed.map(|(_, entry)| entry).chain(pending.map(|pending| &pending.entry));
+        (known_position == position).then_some(entries)
+    }
+
+    fn apply_entry(&self, fragment: &Fragment, entry: &Entry) -> Result<Fragment> {
+        fragment.apply_entry(entry, &|id| self.segments.find_segment(id))
+    }
+
+    fn push_history(&mut self, previous_position: Position, entry: Arc<Entry>) {
+        while self.history_bytes > MAX_HISTORY_BYTES
+            && let Some((_, oldest)) = self.history.pop_front()
+        {
+            self.history_bytes -= oldest.encoded_bytes;
+        }
+        self.history_bytes += entry.encoded_bytes;
+        self.history.push_back((previous_position, entry));
+    }
+}

@@ -1,0 +1,63 @@
+//! The requests between the copies of a fragment. Each is sent with the fragment's home.
+
+use std::time::Duration;
+
+use cutwise_segment::SegmentId;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+use crate::local::fences::FenceId;
+use crate::local::fetcher::RowRequest;
+use crate::local::state::Transfer;
+
+/// The incarnation of the home, and the number of a session within it.
+pub(crate) type SessionId = (u64, u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// From a recovering home, so that no entry of its earlier process arrives afterwards.
+    /// Returns a [`CandidateReport`].
+    CloseSession,
+    /// From a reconciled home. Returns the candidate's [`Position`].
+    OpenSession {
+        session: SessionId,
+        /// The fragment has never been readable, so no fence on it can have been forgotten.
+        is_first: bool,
+    },
+    /// From the home. Returns an [`AppendReply`] once the entries are durable and unfenced.
+    Append { session: SessionId, previous: Position, transfer: Transfer },
+    /// From the home: download a segment that an entry will name. Returns whether it is complete.
+    Stage { id: SegmentId },
+    /// From another candidate, with its fence number and the lease if it fences.
+    /// Returns a [`CandidateReport`].
+    Inspect { fence: Option<(u64, Duration)> },
+    /// Has no reply.
+    ReleaseFence(FenceId),
+    /// Returns the [`Transfer`] from `position`, unless the copy is behind `minimum`.
+    Pull { position: Position, minimum: Position },
+    /// Returns a part image.
+    ReadRows(RowRequest),
+    /// Returns a segment chunk.
+    ReadSegment { id: SegmentId, offset: usize },
+    /// From a candidate that is not reconciled: asks the home for a session. Has no reply.
+    RequestSession,
+    /// From a former candidate. Returns whether the home has enough complete copies without it.
+    CheckObsolete,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CandidateReport {
+    pub position: Position,
+    pub is_reconciled: bool,
+    pub is_synced: bool,
+    pub catalog_version: u64,
+    pub seal_version: Option<u64>,
+    pub fence: Option<FenceId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AppendReply {
+    /// The time until the fences that the candidate may have forgotten expire.
+    pub forgotten_lease: Duration,
+    pub missing_row_count: u64,
+}

@@ -1,0 +1,158 @@
+//! A candidate's side of replication.
+
+pub(crate) mod handlers;
+pub(crate) mod reader;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::encode_message;
+use cutwise_segment::SegmentId;
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::Position;
+use crate::context::{Backoff, CALL_TIMEOUT, Context};
+use crate::local::segment_files::HeldSegment;
+use crate::local::state::{CopyState, Transfer};
+use crate::local::{LocalCopy, Readiness};
+use crate::protocol::{Request, SessionId};
+
+/// Staged segments are kept for this long after the home last asked for one.
+const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
+/// A former candidate keeps its rows at least this long, because it is often chosen again.
+const OBSOLETE_CHECK_INTERVAL: Duration = Duration::from_secs(120);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// The size of a transfer that a pull allows time for.
+const EXPECTED_TRANSFER_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+pub(crate) struct ReplicaState {
+    session: Option<SessionId>,
+    /// When the home last sent entries or a probe.
+    pub contact_time: Option<Instant>,
+    /// When this process last added entries to the copy.
+    pub change_time: Option<Instant>,
+    /// `None` while the download is in progress.
+    staged: BTreeMap<SegmentId, Option<Result<HeldSegment>>>,
+    staging_expiry: Option<Instant>,
+}
+
+pub(crate) async fn run_candidate(context: Arc<Context>, copy: Arc<LocalCopy>) {
+    tokio::join!(
+        biased;
+        request_session(&context, &copy),
+        follow_seal(&context, &copy),
+        expire_staged_segments(&copy),
+        discard_obsolete_rows(&context, &copy),
+    );
+}
+
+/// Brings `copy` up to at least `target`, which the candidate `source` has reported.
+pub(crate) async fn pull_entries(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    target: Position,
+) -> Result<()> {
+    loop {
+        let position = copy.lock_state().get_last_position();
+        if position >= target {
+            return Ok(());
+        }
+        let request = Request::Pull { position, minimum: target };
+        let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
+        let transfer: Transfer =
+            context.call_peer(source, copy.home, request, Class::Write, timeout).await?;
+        copy.update_state(|state| {
+            if state.get_last_position() != position {
+                return Ok(());
+            }
+            state.settle_pending_entries()?;
+            state.apply_transfer(transfer)
+        })?;
+    }
+}
+
+/// A home notices a restart from its direct link. This covers a restart while that link is down.
+async fn request_session(context: &Context, copy: &LocalCopy) {
+    loop {
+        let needs_session = |state: &mut CopyState| {
+            let is_sealed = || context.get_configuration().seals.contains_key(&copy.home);
+            (!state.is_reconciled && is_candidate(context, copy.home, state) && !is_sealed()).into()
+        };
+        sleep(MAX_RETRY_DELAY / 2).await;
+        copy.wait_until::<()>(needs_session).await;
+        let payload = encode_message(&(copy.home, Request::RequestSession));
+        // The next iteration retries if the home is unreachable.
+        let _ = context.mesh.send(copy.home, Service::STORAGE, Class::Write, payload);
+    }
+}
+
+/// Pulls the entries up to a seal, so that every candidate can serve the fragment alone.
+async fn follow_seal(context: &Context, copy: &LocalCopy) {
+    let mut backoff = Backoff::new(MAX_RETRY_DELAY);
+    loop {
+        let find_target = |state: &mut CopyState| {
+            let sealed_position = context.get_configuration().get_sealed_position(copy.home);
+            sealed_position
+                .filter(|&target| {
+                    target > state.fragment.position && is_candidate(context, copy.home, state)
+                })
+                .map(|target| (target, context.list_known_candidates(copy.home, &state.fragment)))
+                .into()
+        };
+        let (target, sources): (Position, Vec<NodeId>) = copy.wait_until(find_target).await;
+        for source in sources.into_iter().filter(|&source| source != context.node) {
+            if pull_entries(context, copy, source, target).await.is_ok() {
+                backoff.reset_delay();
+            }
+        }
+        backoff.wait_for_retry().await;
+    }
+}
+
+async fn expire_staged_segments(copy: &LocalCopy) {
+    loop {
+        copy.wait_until(|state| match state.replica.staging_expiry {
+            Some(expiry) if expiry <= Instant::now() => Readiness::Ready(()),
+            expiry => expiry.map_or(Readiness::Pending, Readiness::PendingUntil),
+        })
+        .await;
+        copy.update_state(|state| {
+            state.replica.staging_expiry = None;
+            if !std::mem::take(&mut state.replica.staged).is_empty() {
+                state.log.request_checkpoint();
+            }
+        });
+    }
+}
+
+/// Frees the rows of a copy that has been replaced. The position and the candidate list remain,
+/// because they may be what leads a home with an old disk to its current candidates.
+async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
+    let has_former_rows = |state: &CopyState| {
+        !context.get_configuration().get_candidates(copy.home).contains(&context.node)
+            && state.fragment.tables.values().any(|table| !table.parts.is_empty())
+    };
+    loop {
+        copy.wait_until(|state| has_former_rows(state).into()).await;
+        sleep(OBSOLETE_CHECK_INTERVAL).await;
+        let position = copy.lock_state().fragment.position;
+        let request = Request::CheckObsolete;
+        let reply =
+            context.call_peer(copy.home, copy.home, request, Class::Write, CALL_TIMEOUT).await;
+        copy.update_state(|state| {
+            if reply == Ok(true) && state.fragment.position == position && has_former_rows(state) {
+                state.fragment = state.fragment.strip_rows();
+                state.log.request_checkpoint();
+            }
+        });
+    }
+}
+
+fn is_candidate(context: &Context, home: NodeId, state: &CopyState) -> bool {
+    context.list_known_candidates(home, &state.fragment).contains(&context.node)
+}

@@ -1,0 +1,154 @@
+//! Reads of a fragment on a candidate.
+//!
+//! A write needs any one candidate, so a read needs all of them, and each must have reconciled
+//! with the home since it started. A sealed fragment needs only a copy that matches the seal.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::{PlantedFault, is_fault_planted};
+use cutwise_transport::Class;
+use cutwise_types::{Error, NodeId, Result, TableId};
+use futures::future::join_all;
+use tokio::time::{sleep_until, timeout};
+
+use super::handlers::inspect_copy;
+use super::pull_entries;
+use crate::context::{Context, create_refusal};
+use crate::local::LocalCopy;
+use crate::local::fetcher::wait_for_urgent_rows;
+use crate::pin::REPLICA_READ_DELAY;
+use crate::protocol::{CandidateReport, Request};
+use crate::{Fence, Pin, Position};
+
+pub(crate) async fn pin_replica(
+    context: &Arc<Context>,
+    copy: &Arc<LocalCopy>,
+    tables: &[TableId],
+    lease: Option<Duration>,
+) -> Result<Pin> {
+    let mut fence = Fence::new(context, copy);
+    let mut durable_position = find_matching_seal(context, copy);
+    if durable_position.is_none() && !is_fault_planted(PlantedFault::StaleReplicaRead) {
+        let reports = merge_candidates(context, copy, lease, &mut fence).await?;
+        let synced_reports = reports.iter().filter(|report| report.is_synced);
+        durable_position = synced_reports.map(|report| report.position).max();
+    }
+    wait_for_urgent_rows(copy, tables).await;
+
+    let (fragment, change_time) = {
+        let state = copy.lock_state();
+        (state.fragment.clone(), state.replica.change_time)
+    };
+    let mut pin = Pin::from_fragment(&fragment, tables, fence)?;
+    // What a query has read must survive a crash.
+    if durable_position < Some(fragment.position) {
+        copy.wait_for_sync()
+            .await
+            .map_err(|error| describe_refusal(context, copy, &error.message))?;
+    }
+    if let Some(time) = change_time.filter(|time| time.elapsed() < REPLICA_READ_DELAY) {
+        sleep_until(time + REPLICA_READ_DELAY).await;
+    }
+    pin.time_since_home_contact = get_time_since_contact(context, copy);
+    Ok(pin)
+}
+
+pub(crate) async fn find_final_position(
+    context: &Arc<Context>,
+    copy: &Arc<LocalCopy>,
+    seal_version: u64,
+) -> Result<Position> {
+    let reports = merge_candidates(context, copy, None, &mut Fence::new(context, copy)).await?;
+    if reports.iter().any(|report| report.seal_version != Some(seal_version)) {
+        return Err(create_refusal(format!(
+            "a candidate lacks the seal of version {seal_version}"
+        )));
+    }
+    let position = copy.lock_state().fragment.position;
+    copy.wait_for_sync().await?;
+    Ok(position)
+}
+
+/// The returning home polls the logged candidates before it writes, so only they are certain to
+/// learn that the seal was lifted.
+fn find_matching_seal(context: &Context, copy: &LocalCopy) -> Option<Position> {
+    let sealed_position = context.get_configuration().get_sealed_position(copy.home);
+    let fragment = &copy.lock_state().fragment;
+    sealed_position.filter(|&position| {
+        position == fragment.position && fragment.candidates.contains(&context.node)
+    })
+}
+
+/// Fences every candidate and brings this copy up to the most advanced one.
+async fn merge_candidates(
+    context: &Context,
+    copy: &LocalCopy,
+    lease: Option<Duration>,
+    fence: &mut Fence,
+) -> Result<Vec<CandidateReport>> {
+    let merge = async {
+        loop {
+            let candidates = copy.lock_state().fragment.candidates.clone();
+            let reports = inspect_candidates(context, copy, &candidates, lease, fence).await?;
+            for (source, report) in &reports {
+                pull_entries(context, copy, *source, report.position).await?;
+            }
+            // Entries after a change of the list may be on nodes that were not inspected.
+            if copy.lock_state().fragment.candidates == candidates {
+                return Ok(reports.into_iter().map(|(_, report)| report).collect());
+            }
+        }
+    };
+    timeout(context.get_max_lease(), merge)
+        .await
+        .unwrap_or_else(|_| Err(create_refusal("the other candidate did not reply")))
+        .map_err(|error: Error| describe_refusal(context, copy, &error.message))
+}
+
+async fn inspect_candidates(
+    context: &Context,
+    copy: &LocalCopy,
+    candidates: &[NodeId],
+    lease: Option<Duration>,
+    fence: &mut Fence,
+) -> Result<Vec<(NodeId, CandidateReport)>> {
+    let mut accept_report = |node: NodeId, report: CandidateReport| {
+        fence.add_holder(node, report.fence);
+        let cause = if !report.is_reconciled {
+            "has not reconciled with the home since it started"
+        } else if !candidates.contains(&node) {
+            "is not a replica candidate"
+        } else if report.fence.is_some() != lease.is_some() {
+            "refused the lease"
+        } else {
+            return Ok((node, report));
+        };
+        Err(create_refusal(format!("node {} {cause}", context.format_names([node]))))
+    };
+    let own_report = inspect_copy(context, copy, context.node, lease.map(|lease| (0, lease)));
+    let mut reports = vec![Ok(accept_report(context.node, own_report)?)];
+
+    let request_report = |&node: &NodeId| async move {
+        let request = Request::Inspect { fence: own_report.fence.map(|id| id.number).zip(lease) };
+        let timeout = context.get_max_lease();
+        (node, context.call_peer(node, copy.home, request, Class::Control, timeout).await)
+    };
+    let others = candidates.iter().filter(|&&node| node != context.node);
+    for (node, result) in join_all(others.map(request_report)).await {
+        reports.push(result.and_then(|report| accept_report(node, report)));
+    }
+    reports.into_iter().collect()
+}
+
+fn get_time_since_contact(context: &Context, copy: &LocalCopy) -> Option<Duration> {
+    let links = context.mesh.list_link_statistics();
+    let link = links.iter().find(|link| link.neighbour == copy.home);
+    let since_append = copy.lock_state().replica.contact_time.map(|time| time.elapsed());
+    link.and_then(|link| link.time_since_contact).into_iter().chain(since_append).min()
+}
+
+fn describe_refusal(context: &Context, copy: &LocalCopy, cause: &str) -> Error {
+    let home = context.format_names([copy.home]);
+    create_refusal(format!("the replicas of node {home} are not readable: {cause}"))
+}

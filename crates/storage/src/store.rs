@@ -1,0 +1,285 @@
+//! The handle to a node's storage, and the dispatch of its peers' requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_disk::Disk;
+use cutwise_runtime::{decode_message, encode_message, run_blocking};
+use cutwise_segment::TableSnapshot;
+use cutwise_transport::{Mesh, MeshEvent, Message, Service};
+use cutwise_types::{NodeId, Result, TableId, TableSchema};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::context::{Context, create_refusal};
+use crate::local::LocalCopy;
+use crate::local::compactor::run_compactor;
+use crate::local::fences::Fences;
+use crate::local::fetcher::{read_rows, read_segment_chunk, run_fetcher};
+use crate::local::loader::load_copy;
+use crate::local::log_format::parse_log_name;
+use crate::local::log_writer::run_log_writer;
+use crate::local::segment_files::SegmentFiles;
+use crate::local::state::CopyState;
+use crate::protocol::Request;
+use crate::replica::handlers;
+use crate::{BulkLoad, CopyStatus, Pin, Position, StoreConfiguration, WriteGuard, home, replica};
+
+/// Further requests wait in the mesh's bounded queue.
+const MAX_CONCURRENT_REQUESTS: usize = 1024;
+
+#[derive(Clone)]
+pub struct Store {
+    shared: Arc<SharedStore>,
+}
+
+struct SharedStore {
+    context: Arc<Context>,
+    disk: Arc<dyn Disk>,
+    copies: Mutex<BTreeMap<NodeId, Arc<LocalCopy>>>,
+    write_lock: Arc<tokio::sync::Mutex<()>>,
+    is_readable: watch::Sender<bool>,
+    forgotten_fence_expiry: Instant,
+}
+
+impl Store {
+    /// Loads the copies on `disk`, without waiting for other nodes. From then on the store keeps
+    /// the flag of [`Mesh::set_unreadable`] current.
+    pub async fn start(
+        disk: Arc<dyn Disk>,
+        mesh: Mesh,
+        configuration: StoreConfiguration,
+        shutdown: CancellationToken,
+    ) -> Result<Self> {
+        let context = Arc::new(Context::new(mesh, configuration.clone(), shutdown));
+        let store = Self {
+            shared: Arc::new(SharedStore {
+                forgotten_fence_expiry: Instant::now() + context.get_max_lease(),
+                context: context.clone(),
+                disk,
+                copies: Mutex::default(),
+                write_lock: Arc::default(),
+                is_readable: watch::Sender::new(false),
+            }),
+        };
+        let loader = store.clone();
+        for (home, state) in run_blocking(move || loader.load_copies()).await? {
+            store.shared.copies.lock().insert(home, store.start_copy(home, state));
+        }
+        store.set_configuration(configuration);
+        context.spawn_task(store.clone().serve_requests());
+        context.spawn_task(store.clone().watch_links());
+        Ok(store)
+    }
+
+    /// Applies a catalog version. An older version than the current one is ignored.
+    pub fn set_configuration(&self, configuration: StoreConfiguration) {
+        let context = &self.shared.context;
+        context.set_configuration(configuration);
+        for (home, candidates) in (0..).map(NodeId).zip(&*context.get_configuration().candidates) {
+            if home == context.node || candidates.contains(&context.node) {
+                self.open_copy(home);
+            }
+        }
+        self.shared.copies.lock().values().for_each(|copy| copy.notify_waiters());
+    }
+
+    /// Takes the write lock of this node's own fragment. Fails with 57P03 if no replica becomes
+    /// reachable within a few seconds.
+    pub async fn begin_write(&self) -> Result<WriteGuard> {
+        let SharedStore { context, write_lock, .. } = &*self.shared;
+        WriteGuard::acquire(context.clone(), self.open_copy(context.node), write_lock.clone()).await
+    }
+
+    /// Starts staging many rows, without the write lock.
+    pub async fn begin_bulk_load(&self, schema: Arc<TableSchema>) -> Result<BulkLoad> {
+        let context = &self.shared.context;
+        let copy = self.open_copy(context.node);
+        home::wait_until_writable(context, &copy).await?;
+        Ok(BulkLoad::new(context.clone(), copy, schema))
+    }
+
+    /// Pins `tables` in the fragment of `home`, which is this node or has it as a candidate. The
+    /// pin includes every write acknowledged before the call. With a `lease` of at most
+    /// [`get_max_lease`](Self::get_max_lease), it also fences the writes that it leaves out.
+    ///
+    /// Fails with 57P03 if this node cannot tell that its copy is current.
+    pub async fn pin(
+        &self,
+        home: NodeId,
+        tables: &[TableId],
+        lease: Option<Duration>,
+    ) -> Result<Pin> {
+        let context = &self.shared.context;
+        let max_lease = context.get_max_lease();
+        if let Some(lease) = lease.filter(|&lease| lease > max_lease) {
+            return Err(create_refusal(format!("lease {lease:?} exceeds the limit {max_lease:?}")));
+        }
+        let copy = self.find_copy(home)?;
+        if home == context.node {
+            home::reader::pin_own_fragment(context, &copy, tables, lease).await
+        } else {
+            replica::reader::pin_replica(context, &copy, tables, lease).await
+        }
+    }
+
+    /// Returns the last entry of `home`, once all its candidates know the seal that this node's
+    /// configuration has. This node is one of them.
+    pub async fn find_final_position(&self, home: NodeId, seal_version: u64) -> Result<Position> {
+        let copy = self.find_copy(home)?;
+        replica::reader::find_final_position(&self.shared.context, &copy, seal_version).await
+    }
+
+    pub fn get_max_lease(&self) -> Duration {
+        self.shared.context.get_max_lease()
+    }
+
+    /// Returns the local copy's rows, which may be stale, or `None` if it lacks some of them.
+    pub fn get_local_snapshot(&self, home: NodeId, table: TableId) -> Option<TableSnapshot> {
+        let copy = self.shared.copies.lock().get(&home)?.clone();
+        let table = copy.lock_state().fragment.get_table(table);
+        table.missing.is_empty().then(|| table.create_snapshot())
+    }
+
+    /// Describes the own fragment and the replicas on this node.
+    pub fn list_copies(&self) -> Vec<CopyStatus> {
+        let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
+        copies.iter().map(|copy| CopyStatus::from_copy(copy)).collect()
+    }
+
+    /// Watches whether every table of the own fragment can be pinned on this node.
+    pub fn watch_readable(&self) -> watch::Receiver<bool> {
+        self.shared.is_readable.subscribe()
+    }
+
+    fn load_copies(&self) -> Result<Vec<(NodeId, CopyState)>> {
+        let SharedStore { context, disk, .. } = &*self.shared;
+        let load = |home| {
+            let mut state = self.create_empty_state(home);
+            load_copy(&mut state, &**disk, home, home == context.node)?;
+            Ok((home, state))
+        };
+        disk.list_files()?.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
+    }
+
+    fn create_empty_state(&self, home: NodeId) -> CopyState {
+        let segments = SegmentFiles::new(home, self.shared.disk.clone());
+        CopyState::new(segments, Fences::new(self.shared.forgotten_fence_expiry))
+    }
+
+    fn find_copy(&self, home: NodeId) -> Result<Arc<LocalCopy>> {
+        let context = &self.shared.context;
+        let copy = self.shared.copies.lock().get(&home).cloned();
+        copy.ok_or_else(|| {
+            let (node, home) = (context.format_names([context.node]), context.format_names([home]));
+            create_refusal(format!("node {node} has no copy of the fragment of {home}"))
+        })
+    }
+
+    /// Returns the copy of the fragment of `home`, which starts empty if there is none.
+    fn open_copy(&self, home: NodeId) -> Arc<LocalCopy> {
+        let start_empty_copy = || self.start_copy(home, self.create_empty_state(home));
+        self.shared.copies.lock().entry(home).or_insert_with(start_empty_copy).clone()
+    }
+
+    fn start_copy(&self, home: NodeId, state: CopyState) -> Arc<LocalCopy> {
+        let SharedStore { context, disk, write_lock, is_readable, .. } = &*self.shared;
+        let copy = Arc::new(LocalCopy::new(home, state));
+        context.spawn_task(run_log_writer(copy.clone(), disk.clone()));
+        context.spawn_task(run_compactor(context.clone(), copy.clone()));
+        context.spawn_task(run_fetcher(context.clone(), copy.clone()));
+        if home == context.node {
+            context.spawn_task(home::run_home(context.clone(), copy.clone(), write_lock.clone()));
+            let publisher = home::reader::publish_readability(
+                context.clone(),
+                copy.clone(),
+                is_readable.clone(),
+            );
+            context.spawn_task(publisher);
+        } else {
+            context.spawn_task(replica::run_candidate(context.clone(), copy.clone()));
+        }
+        copy
+    }
+
+    /// A link that changes state may hide a restart of the candidate, so the home probes it.
+    async fn watch_links(self) {
+        let context = &self.shared.context;
+        let (copy, mut events) = (self.open_copy(context.node), context.mesh.subscribe_events());
+        while let Some(event) = events.recv().await {
+            if let MeshEvent::LinkUp { neighbour } | MeshEvent::LinkDown { neighbour } = event {
+                copy.update_state(|state| state.home.request_probe(neighbour));
+            }
+        }
+    }
+
+    async fn serve_requests(self) {
+        let context = &self.shared.context;
+        let mut subscription = context.mesh.subscribe(Service::STORAGE);
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        while let Some(Message { source, payload, reply_address }) = subscription.recv().await {
+            let (store, permit) = (self.clone(), permits.clone().acquire_owned().await);
+            context.spawn_task(async move {
+                let result = store.handle_request(source, &payload).await;
+                let reply =
+                    result.unwrap_or_else(|error| encode_message(&Result::<()>::Err(error)));
+                if let Some(address) = reply_address {
+                    store.shared.context.mesh.reply(address, reply);
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn handle_request(&self, source: NodeId, payload: &[u8]) -> Result<Bytes> {
+        let context = &self.shared.context;
+        let (home, request): (NodeId, Request) = decode_message(payload)?;
+        let (is_from_home, is_to_home) = (source == home, context.node == home);
+        let copy = &if is_from_home { self.open_copy(home) } else { self.find_copy(home)? };
+        match request {
+            Request::CloseSession if is_from_home => {
+                encode_reply(handlers::close_session(context, copy))
+            }
+            Request::OpenSession { session, is_first } if is_from_home => {
+                encode_reply(handlers::open_session(context, copy, session, is_first)?)
+            }
+            Request::Append { session, previous, transfer } if is_from_home => encode_reply(
+                handlers::append_entries(context, copy, session, previous, transfer).await?,
+            ),
+            Request::Stage { id } if is_from_home => {
+                encode_reply(handlers::stage_segment(context, copy, id).await?)
+            }
+            Request::Inspect { fence } if !is_to_home => {
+                encode_reply(handlers::inspect_copy(context, copy, source, fence))
+            }
+            Request::ReleaseFence(id) => {
+                copy.update_state(|state| state.fences.remove_fence(id));
+                encode_reply(())
+            }
+            Request::Pull { position, minimum } if !is_to_home => {
+                encode_reply(handlers::create_transfer(copy, position, minimum)?)
+            }
+            Request::ReadRows(request) => encode_reply(read_rows(copy, request).await?),
+            Request::ReadSegment { id, offset } => {
+                encode_reply(read_segment_chunk(copy, id, offset)?)
+            }
+            Request::RequestSession => {
+                copy.update_state(|state| state.home.request_probe(source));
+                encode_reply(())
+            }
+            Request::CheckObsolete if is_to_home => {
+                encode_reply(home::is_copy_obsolete(&copy.lock_state(), source))
+            }
+            _ => Err(create_refusal("the request does not fit the roles of the two nodes")),
+        }
+    }
+}
+
+fn encode_reply<T: Serialize>(reply: T) -> Result<Bytes> {
+    Ok(encode_message(&Result::<T>::Ok(reply)))
+}

@@ -1,0 +1,312 @@
+//! Atomic writes to a node's own fragment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::run_compute;
+use cutwise_segment::{PartRows, TableSnapshot};
+use cutwise_types::{Batch, Error, Result, SqlState, TableId, TableSchema};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, timeout};
+
+use crate::bulk::MAX_INLINE_BYTES;
+use crate::context::Context;
+use crate::fragment::Fragment;
+use crate::fragment::entry::{Change, Entry, ResolvedRows, RowsReference, TableChange};
+use crate::fragment::keys::check_primary_key;
+use crate::fragment::row_ids::RowIdSet;
+use crate::fragment::table::Table;
+use crate::home::reader::read_latest_fragment;
+use crate::home::{check_writable, wait_until_writable};
+use crate::local::state::CopyState;
+use crate::local::{LocalCopy, Readiness};
+use crate::pin::create_snapshot;
+use crate::{BulkLoad, Position, StagedRows};
+
+/// Only a deletion of millions of scattered rows reaches this size.
+const MAX_ENTRY_BYTES: usize = 32 << 20;
+/// How long a write waits for a replica, besides the fences and the transfer time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The home's write lock and the changes of one atomic write. Dropping it discards them.
+///
+/// Reads see every appended entry, confirmed or not, but not this guard's own changes.
+pub struct WriteGuard {
+    context: Arc<Context>,
+    copy: Arc<LocalCopy>,
+    lock: OwnedMutexGuard<()>,
+    read_tables: BTreeSet<TableId>,
+    writes: BTreeMap<TableId, TableWrite>,
+}
+
+struct TableWrite {
+    schema: Arc<TableSchema>,
+    deleted: Vec<Range<u64>>,
+    staged: Vec<StagedRows>,
+    batches: Vec<Batch>,
+}
+
+/// A write that is in the log. It takes effect whether or not it is awaited.
+pub struct PendingWrite {
+    context: Arc<Context>,
+    copy: Arc<LocalCopy>,
+    position: Position,
+    /// The tables that the write read or changed.
+    tables: Vec<TableId>,
+}
+
+impl WriteGuard {
+    pub(crate) async fn acquire(
+        context: Arc<Context>,
+        copy: Arc<LocalCopy>,
+        write_lock: Arc<Mutex<()>>,
+    ) -> Result<Self> {
+        let lock = lock_when_writable(&context, &copy, write_lock).await?;
+        Ok(Self { context, copy, lock, read_tables: BTreeSet::new(), writes: BTreeMap::new() })
+    }
+
+    pub async fn get_snapshot(&mut self, table: TableId) -> Result<TableSnapshot> {
+        self.read_tables.insert(table);
+        let fragment = read_latest_fragment(&self.copy, &[table]).await?;
+        create_snapshot(&self.context, self.copy.home, &fragment, table)
+    }
+
+    /// `batch` has all the columns of `schema`.
+    pub fn insert_rows(&mut self, schema: &Arc<TableSchema>, batch: Batch) {
+        if !batch.is_empty() {
+            self.get_table_write(schema).batches.push(batch);
+        }
+    }
+
+    pub fn insert_staged_rows(&mut self, mut rows: StagedRows) {
+        let write = self.get_table_write(&rows.schema);
+        write.batches.append(&mut rows.batches);
+        if !rows.segments.is_empty() {
+            write.staged.push(rows);
+        }
+    }
+
+    pub fn delete_rows(
+        &mut self,
+        schema: &Arc<TableSchema>,
+        row_ids: impl IntoIterator<Item = u64>,
+    ) {
+        let deleted = &mut self.get_table_write(schema).deleted;
+        for row_id in row_ids {
+            match deleted.last_mut() {
+                Some(last) if last.end == row_id => last.end += 1,
+                _ => deleted.push(row_id..row_id + 1),
+            }
+        }
+    }
+
+    /// Appends one log entry and releases the lock. Deletions apply before insertions.
+    ///
+    /// After an error nothing is applied: 23505 for a duplicate primary key, 40001 if a row to
+    /// delete is no longer live, 57P03 without a reachable replica.
+    pub async fn append(self) -> Result<PendingWrite> {
+        let Self { context, copy, lock: _lock, mut read_tables, mut writes } =
+            self.stage_large_insertions().await?;
+        read_tables.extend(writes.keys());
+        writes.retain(|_, write| !write.is_empty());
+        let checked_writes = writes.values().filter(|write| write.needs_check());
+        let checked_tables: Vec<_> = checked_writes.map(|write| write.schema.id).collect();
+
+        let (entry, mut writes) = if checked_tables.is_empty() {
+            (create_entry(&writes, &Fragment::default())?, writes)
+        } else {
+            let fragment = read_latest_fragment(&copy, &checked_tables).await?;
+            for table in checked_tables {
+                create_snapshot(&context, copy.home, &fragment, table)?;
+            }
+            run_compute(move || Ok((create_entry(&writes, &fragment)?, writes))).await?
+        };
+        let position = copy.update_state(|state| -> Result<Position> {
+            if writes.is_empty() {
+                return Ok(state.get_last_position());
+            }
+            check_writable(&context, state)?;
+            Ok(state.append_pending(Arc::new(entry), Some(Instant::now())))
+        })?;
+        writes
+            .values_mut()
+            .flat_map(|write| &mut write.staged)
+            .for_each(|rows| rows.segments.clear());
+        Ok(PendingWrite { context, copy, position, tables: read_tables.into_iter().collect() })
+    }
+
+    fn get_table_write(&mut self, schema: &Arc<TableSchema>) -> &mut TableWrite {
+        self.writes.entry(schema.id).or_insert_with(|| {
+            let (deleted, staged, batches) = Default::default();
+            TableWrite { schema: schema.clone(), deleted, staged, batches }
+        })
+    }
+
+    /// Replicates large insertions outside the log. A write that has read nothing lets other
+    /// writes proceed meanwhile.
+    async fn stage_large_insertions(self) -> Result<Self> {
+        if !self.writes.values().any(TableWrite::is_large) {
+            return Ok(self);
+        }
+        let Self { context, copy, lock, read_tables, mut writes } = self;
+        let write_lock = OwnedMutexGuard::mutex(&lock).clone();
+        let kept_lock = Some(lock).filter(|_| !read_tables.is_empty());
+        for write in writes.values_mut().filter(|write| write.is_large()) {
+            let mut load = BulkLoad::new(context.clone(), copy.clone(), write.schema.clone());
+            for batch in std::mem::take(&mut write.batches) {
+                load.add_batch(batch).await?;
+            }
+            write.staged.push(load.finish().await?);
+        }
+        let lock = match kept_lock {
+            Some(lock) => lock,
+            None => lock_when_writable(&context, &copy, write_lock).await?,
+        };
+        Ok(Self { context, copy, lock, read_tables, writes })
+    }
+}
+
+/// Never waits for a replica while holding the lock, so that the timeouts of writers overlap.
+async fn lock_when_writable(
+    context: &Context,
+    copy: &LocalCopy,
+    write_lock: Arc<Mutex<()>>,
+) -> Result<OwnedMutexGuard<()>> {
+    loop {
+        wait_until_writable(context, copy).await?;
+        let lock = write_lock.clone().lock_owned().await;
+        if check_writable(context, &copy.lock_state()).is_ok() {
+            return Ok(lock);
+        }
+    }
+}
+
+fn create_entry(writes: &BTreeMap<TableId, TableWrite>, fragment: &Fragment) -> Result<Entry> {
+    let changes = writes.iter().map(|(&id, write)| write.create_change(&fragment.get_table(id)));
+    let entry = Entry::from(Change::Write(changes.collect::<Result<_>>()?));
+    if entry.encoded_bytes > MAX_ENTRY_BYTES {
+        let message = format!(
+            "the write needs a log entry of {} bytes, above the limit of {MAX_ENTRY_BYTES}; \
+             change fewer rows in one transaction",
+            entry.encoded_bytes
+        );
+        return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+    }
+    Ok(entry)
+}
+
+impl TableWrite {
+    fn is_empty(&self) -> bool {
+        self.deleted.is_empty() && self.staged.is_empty() && self.batches.is_empty()
+    }
+
+    fn is_large(&self) -> bool {
+        self.batches.iter().map(Batch::estimate_bytes).sum::<usize>() > MAX_INLINE_BYTES
+    }
+
+    fn needs_check(&self) -> bool {
+        !self.deleted.is_empty() || !self.schema.primary_key.is_empty()
+    }
+
+    fn create_change(&self, table: &Table) -> Result<TableChange> {
+        let deleted = RowIdSet::from_ranges(self.deleted.clone());
+        // A column may have been added between two statements of a transaction.
+        let runs = self.batches.chunk_by(|left, right| left.columns.len() == right.columns.len());
+        let inline_rows: Vec<_> = runs
+            .map(|run| PartRows::Memory(Batch::concatenate(run[0].columns.len(), run)))
+            .collect();
+        if self.needs_check() {
+            self.check_change(table.clone(), &deleted, &inline_rows)?;
+        }
+        let rows = self.staged.iter().flat_map(StagedRows::list_segment_rows).chain(inline_rows);
+        let inserted = rows.map(|rows| RowsReference::from_rows(&rows)).collect();
+        Ok(TableChange { table: self.schema.id, deleted, inserted })
+    }
+
+    /// Applies the change to a private copy of the table, and checks each step.
+    fn check_change(
+        &self,
+        mut table: Table,
+        deleted: &RowIdSet,
+        inline_rows: &[PartRows],
+    ) -> Result<()> {
+        let previous_row_count = table.count_live_rows();
+        table.delete_rows(deleted);
+        if previous_row_count - table.count_live_rows() != deleted.count_ids() {
+            let message = format!(
+                "could not serialize access due to a concurrent update of \"{}\"",
+                self.schema.name
+            );
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        for staged in &self.staged {
+            staged.recheck_primary_key(&table)?;
+            staged
+                .list_segment_rows()
+                .for_each(|rows| table.append_rows(0, ResolvedRows::Present(rows)));
+        }
+        let first_new_index = table.parts.len();
+        inline_rows
+            .iter()
+            .for_each(|rows| table.append_rows(0, ResolvedRows::Present(rows.clone())));
+        check_primary_key(&self.schema, &table.create_snapshot().parts, first_new_index)
+    }
+}
+
+impl PendingWrite {
+    /// Waits until the write, and every entry that it read, is durable on the home and on a
+    /// candidate, and no fence leaves it out. Fails with 40003 if it is not confirmed in time.
+    pub async fn wait_for_acknowledgement(self) -> Result<()> {
+        let acknowledgement = async {
+            let durability = self.copy.wait_until(|state| self.check_durability(state).into());
+            timeout(self.get_timeout(), durability).await.unwrap_or_else(|_| {
+                let names =
+                    self.context.format_names(self.copy.lock_state().fragment.candidates.clone());
+                Err(format!("no replica ({names}) confirmed it in time"))
+            })?;
+            self.copy.wait_until(|state| self.check_fences(state)).await;
+            Ok(())
+        };
+        let result = tokio::select! {
+            biased;
+            () = self.context.shutdown.cancelled() => Err("the node is shutting down".to_owned()),
+            result = acknowledgement => result,
+        };
+        result.map_err(|cause| {
+            Error::new(
+                SqlState::OUTCOME_UNKNOWN,
+                format!("the outcome of the write is unknown: {cause}"),
+            )
+        })
+    }
+
+    fn get_timeout(&self) -> Duration {
+        let state = self.copy.lock_state();
+        let byte_count = state.count_pending_bytes();
+        let peers = state.fragment.candidates.iter();
+        let transfer_time =
+            peers.map(|&peer| self.context.estimate_transfer_time(peer, byte_count));
+        CONFIRMATION_TIMEOUT
+            + self.context.get_max_lease()
+            + transfer_time.max().unwrap_or_default() * 3
+    }
+
+    fn check_durability(&self, state: &CopyState) -> Option<Result<(), String>> {
+        if state.log.synced_sequence < self.position.sequence {
+            return state.log.error.as_ref().map(|error| Err(error.message.clone()));
+        }
+        (state.fragment.position >= self.position).then_some(Ok(()))
+    }
+
+    fn check_fences(&self, state: &CopyState) -> Readiness<()> {
+        let expiry = state
+            .fences
+            .find_blocking_expiry(self.position, Some(&self.tables))
+            .max(Some(state.fences.forgotten_expiry))
+            .max(state.home.find_forgotten_expiry(self.position));
+        let expiry = expiry.filter(|&expiry| expiry > Instant::now());
+        expiry.map_or(Readiness::Ready(()), Readiness::PendingUntil)
+    }
+}

@@ -1,0 +1,80 @@
+use std::ops::Range;
+use std::time::Duration;
+
+use cutwise_storage::StagedRows;
+use cutwise_types::{Result, SqlState};
+use tokio::time::Instant;
+
+use crate::cluster::*;
+
+const LINK_BYTES_PER_SECOND: f64 = 250_000.0;
+
+async fn stage_keys(cluster: &Cluster, keys: Range<i64>) -> Result<StagedRows> {
+    let mut load = cluster.get_store(HOME).begin_bulk_load(create_schema(TABLE)).await?;
+    for start in keys.clone().step_by(4000) {
+        load.add_batch(create_batch(start..keys.end.min(start + 4000))).await?;
+    }
+    load.finish().await
+}
+
+async fn commit_rows(cluster: &Cluster, rows: StagedRows, deleted_row_ids: &[u64]) -> Result<()> {
+    let mut guard = cluster.get_store(HOME).begin_write().await?;
+    guard.delete_rows(&create_schema(TABLE), deleted_row_ids.iter().copied());
+    guard.insert_staged_rows(rows);
+    guard.append().await?.wait_for_acknowledgement().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_load_fills_the_link_without_delaying_small_writes() {
+    let mut cluster = Cluster::start(2).await;
+    let load = async {
+        let start_time = Instant::now();
+        commit_rows(&cluster, stage_keys(&cluster, 0..200_000).await.unwrap(), &[]).await.unwrap();
+        start_time.elapsed()
+    };
+    let small_writes = async {
+        let mut max_latency = Duration::ZERO;
+        for key in -20..0 {
+            sleep_milliseconds(200).await;
+            let start_time = Instant::now();
+            cluster.insert_keys(key..key + 1).await.unwrap();
+            max_latency = max_latency.max(start_time.elapsed());
+        }
+        max_latency
+    };
+    let (load_time, max_latency) = tokio::join!(load, small_writes);
+
+    let stored_bytes = cluster.get_status(FIRST).tables[0].stored_bytes as f64;
+    let utilization = stored_bytes / load_time.as_secs_f64() / LINK_BYTES_PER_SECOND;
+    println!("utilization {utilization:.3}, slowest small write {max_latency:?}");
+    assert!(utilization > 0.8 && max_latency < Duration::from_millis(50));
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(FIRST, -20..200_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_that_lost_its_staged_segments_fetches_them_before_it_confirms() {
+    let mut cluster = Cluster::start(2).await;
+    let rows = stage_keys(&cluster, 0..100_000).await.unwrap();
+    cluster.crash_node(FIRST).await;
+    cluster.start_node(FIRST).await;
+    commit_rows(&cluster, rows, &[]).await.unwrap();
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(FIRST, 0..100_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn staged_keys_conflict_with_earlier_and_concurrent_rows_unless_those_are_deleted() {
+    let cluster = Cluster::start_seeded(2, 0..1).await;
+    let rows = stage_keys(&cluster, 0..20_000).await.unwrap();
+    assert_state(commit_rows(&cluster, rows, &[]).await, SqlState::UNIQUE_VIOLATION);
+
+    let rows = stage_keys(&cluster, 1..20_001).await.unwrap();
+    cluster.insert_keys(20_000..20_001).await.unwrap();
+    assert_state(commit_rows(&cluster, rows, &[]).await, SqlState::UNIQUE_VIOLATION);
+    sleep_milliseconds(610_000).await;
+    assert!(cluster.get_disk(HOME).count_bytes() + cluster.get_disk(FIRST).count_bytes() < 20_000);
+
+    commit_rows(&cluster, stage_keys(&cluster, 0..20_000).await.unwrap(), &[0]).await.unwrap();
+    cluster.assert_keys(HOME, 0..20_001).await;
+}

@@ -1,0 +1,116 @@
+use cutwise_types::{Result, SqlState, TableId};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::cluster::*;
+
+/// Appends a key and gives its acknowledgement time to arrive.
+async fn spawn_insert(cluster: &Cluster, table: TableId, key: i64) -> JoinHandle<Result<()>> {
+    let write = cluster.append_keys(table, key..key + 1).await.unwrap();
+    let acknowledgement = tokio::spawn(write.wait_for_acknowledgement());
+    sleep_milliseconds(200).await;
+    acknowledgement
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_delays_only_the_writes_that_its_pin_leaves_out() {
+    let cluster = Cluster::start(3).await;
+    let earlier_pin = cluster.pin_home(HOME).await.unwrap();
+    assert!(spawn_insert(&cluster, OTHER_TABLE, 0).await.is_finished());
+    let write = spawn_insert(&cluster, TABLE, 0).await;
+    assert!(!write.is_finished());
+
+    let later_pin = cluster.pin_home(HOME).await.unwrap();
+    assert_eq!(read_keys(&later_pin.snapshots[&TABLE]), [0]);
+    earlier_pin.fence.release();
+    sleep_milliseconds(1).await;
+    assert!(write.is_finished());
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_of_a_dead_coordinator_expires() {
+    for reader in [HOME, SECOND] {
+        let cluster = Cluster::start(3).await;
+        let start_time = Instant::now();
+        let _pin = cluster.pin_home(reader).await.unwrap();
+        cluster.insert_keys(0..1).await.unwrap();
+        assert!((LEASE..LEASE * 11 / 10).contains(&start_time.elapsed()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_on_a_candidate_fences_a_live_home_through_both_candidates() {
+    for reader in [FIRST, SECOND] {
+        let cluster = Cluster::start(3).await;
+        let pin = cluster.pin_home(reader).await.unwrap();
+        let write = spawn_insert(&cluster, TABLE, 0).await;
+        cluster.network.reset_link(HOME, FIRST);
+        sleep_milliseconds(800).await;
+        assert!(!write.is_finished());
+        pin.fence.release();
+        sleep_milliseconds(50).await;
+        assert!(write.is_finished());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_node_acknowledges_nothing_until_its_forgotten_fences_expire() {
+    for node in [HOME, FIRST] {
+        let mut cluster = Cluster::start(2).await;
+        let start_time = Instant::now();
+        let _pin = cluster.pin_home(node).await.unwrap();
+        cluster.crash_node(node).await;
+        cluster.start_node(node).await;
+        cluster.insert_keys(0..1).await.unwrap();
+        assert!(start_time.elapsed() >= LEASE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lagging_candidate_fetches_the_tail_from_the_other() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.insert_keys(0..5).await.unwrap();
+    assert!(cluster.get_status(SECOND).position < cluster.get_status(FIRST).position);
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(SECOND, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidates_refuse_unless_all_have_reconciled_since_they_started() {
+    let mut cluster = Cluster::start(3).await;
+    let old_image = cluster.get_disk(FIRST).take_image();
+    cluster.insert_keys(0..1).await.unwrap();
+    cluster.crash_node(HOME).await;
+    cluster.restart_with_image(FIRST, old_image).await;
+    assert_state(cluster.read_home(FIRST).await, SqlState::UNAVAILABLE);
+    assert_state(cluster.read_home(SECOND).await, SqlState::UNAVAILABLE);
+    cluster.crash_node(FIRST).await;
+    assert_state(cluster.read_home(SECOND).await, SqlState::UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_sees_an_unconfirmed_write_that_was_read_on_a_candidate() {
+    let cluster = Cluster::start(2).await;
+    cluster.network.set_blocked(FIRST, HOME, true);
+    cluster.append_keys(TABLE, 0..1).await.unwrap();
+    sleep_milliseconds(20).await;
+    cluster.assert_keys(FIRST, [0]).await;
+    let heal_later = async {
+        sleep_milliseconds(100).await;
+        cluster.network.heal_all();
+    };
+    tokio::join!(cluster.assert_keys(HOME, [0]), heal_later);
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_was_read_on_a_candidate_survives_its_loss_on_the_home() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.get_disk(HOME).set_sync_failure(true);
+    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
+    sleep_milliseconds(20).await;
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(FIRST, [0]).await;
+    cluster.get_disk(HOME).set_sync_failure(false);
+    cluster.start_node(HOME).await;
+    cluster.assert_keys(HOME, [0]).await;
+}

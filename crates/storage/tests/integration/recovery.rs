@@ -1,0 +1,96 @@
+use cutwise_storage::{Disk, DiskImage};
+use cutwise_types::SqlState;
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn restarted_home_neither_answers_nor_writes_before_it_has_polled_all_candidates() {
+    let mut cluster = Cluster::start(3).await;
+    let old_image = cluster.get_disk(HOME).take_image();
+    cluster.insert_keys(0..1).await.unwrap();
+    cluster.crash_node(FIRST).await;
+    cluster.restart_with_image(HOME, old_image).await;
+    assert_state(cluster.read_home(HOME).await, SqlState::UNAVAILABLE);
+    assert_state(cluster.insert_keys(1..2).await, SqlState::UNAVAILABLE);
+
+    cluster.start_node(FIRST).await;
+    cluster.assert_keys(HOME, [0]).await;
+    assert_eq!(cluster.get_status(HOME).position.incarnation, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_old_disk_fetches_only_what_it_lacks() {
+    for node in [HOME, FIRST] {
+        let mut cluster = Cluster::start_seeded(2, 0..200_000).await;
+        cluster.insert_keys(200_000..200_500).await.unwrap();
+        let old_image = cluster.get_disk(node).take_image();
+        for start in (200_500..230_000).step_by(500) {
+            cluster.insert_keys(start..start + 500).await.unwrap();
+        }
+        cluster.delete_keys(0..10).await.unwrap();
+        cluster.restart_with_image(node, old_image).await;
+        sleep_milliseconds(2000).await;
+        cluster.assert_keys(node, 10..230_000).await;
+        assert!(cluster.count_received_bytes(node) < 500_000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_of_any_file_is_repaired() {
+    for node in [HOME, FIRST] {
+        let mut cluster = Cluster::start_seeded(2, 0..5000).await;
+        cluster.insert_keys(5000..5010).await.unwrap();
+        let names = cluster.get_disk(node).list_files().unwrap();
+        for (name, offset) in names.iter().flat_map(|name| [(name, 2), (name, 40), (name, 150)]) {
+            cluster.crash_node(node).await;
+            cluster.get_disk(node).corrupt_file(name, offset);
+            cluster.start_node(node).await;
+            cluster.assert_keys(node, 0..5010).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_disk_with_an_abandoned_tail_does_not_resurrect_it() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.insert_keys(0..1).await.unwrap();
+    let old_image = cluster.get_disk(HOME).take_image();
+    cluster.network.isolate_node(FIRST);
+    for key in 100..110 {
+        cluster.append_keys(TABLE, key..key + 1).await.unwrap();
+    }
+    sleep_milliseconds(10).await;
+    let divergent_image = cluster.get_disk(HOME).take_image();
+    cluster.crash_node(HOME).await;
+    cluster.network.reset_link(HOME, FIRST);
+    cluster.network.heal_all();
+    cluster.get_disk(HOME).restore_image(old_image);
+    cluster.start_node(HOME).await;
+    cluster.insert_keys(1..2).await.unwrap();
+
+    cluster.restart_with_image(HOME, divergent_image).await;
+    cluster.assert_keys(HOME, 0..2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragment_is_readable_on_its_candidates_while_the_home_rebuilds() {
+    let mut cluster = Cluster::start_seeded(3, 0..200_000).await;
+    cluster.restart_with_image(HOME, DiskImage::default()).await;
+    assert_state(cluster.read_home(HOME).await, SqlState::UNAVAILABLE);
+    assert!(cluster.get_mesh(FIRST).get_link_state().get_unreadable_nodes().contains(HOME));
+    cluster.assert_keys(FIRST, 0..200_000).await;
+
+    cluster.get_store(HOME).watch_readable().wait_for(|&is_readable| is_readable).await.unwrap();
+    cluster.assert_keys(HOME, 0..200_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_candidate_confirms_writes_while_it_rebuilds() {
+    let mut cluster = Cluster::start_seeded(2, 0..200_000).await;
+    cluster.restart_with_image(FIRST, DiskImage::default()).await;
+    cluster.insert_keys(200_000..200_001).await.unwrap();
+    cluster.delete_keys(0..1).await.unwrap();
+    assert_state(cluster.read_home(FIRST).await, SqlState::UNAVAILABLE);
+    sleep_milliseconds(10_000).await;
+    cluster.assert_keys(FIRST, 1..200_001).await;
+}
