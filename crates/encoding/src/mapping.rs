@@ -123,19 +123,27 @@ pub fn sort_dictionary(
     codes: &[u32],
     nulls: Option<&[bool]>,
 ) -> (Vec<Arc<str>>, Vec<i64>) {
-    let codes: Vec<i64> = fill_nulls(codes, nulls).into_iter().map(i64::from).collect();
+    sort_dictionary_by_key(dictionary, &fill_nulls(codes, nulls), |text| text)
+}
+
+/// As [`sort_dictionary`], in the order of the injective function `get_key`.
+pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
+    dictionary: &'a [Arc<str>],
+    codes: &[u32],
+    get_key: impl Fn(&'a str) -> Key,
+) -> (Vec<Arc<str>>, Vec<i64>) {
+    let codes: Vec<i64> = codes.iter().map(|&code| code.into()).collect();
     let (used_codes, mut indexes) =
         rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");
     let get_text = |index: usize| &dictionary[used_codes[index] as usize];
-    let mut order: Vec<usize> = (0..used_codes.len()).collect();
-    order.sort_unstable_by_key(|&index| get_text(index));
-    let mut texts: Vec<Arc<str>> = Vec::with_capacity(order.len());
+    let mut order: Vec<(Key, usize)> =
+        (0..used_codes.len()).map(|index| (get_key(get_text(index)), index)).collect();
+    order.sort();
+    let mut texts = Vec::with_capacity(order.len());
     let mut ranks = vec![0; order.len()];
-    for index in order {
-        if texts.last() != Some(get_text(index)) {
-            texts.push(get_text(index).clone());
-        }
-        ranks[index] = texts.len() as i64 - 1;
+    for run in order.chunk_by(|left, right| left.0 == right.0) {
+        run.iter().for_each(|&(_, index)| ranks[index] = texts.len() as i64);
+        texts.push(get_text(run[0].1).clone());
     }
     indexes.iter_mut().for_each(|index| *index = ranks[*index as usize]);
     (texts, indexes)

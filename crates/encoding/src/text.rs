@@ -1,0 +1,163 @@
+//! Codes a text column as a dictionary and indexes.
+//!
+//! Identifiers such as `meter_004217` are split into a stem and a number, so they cost what
+//! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use cutwise_types::{ColumnData, Result};
+
+use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
+use crate::integers::{read_integers, write_collected, write_integers};
+use crate::mapping::sort_dictionary_by_key;
+
+/// Every number with this many digits fits an `i64`.
+const MAX_DIGIT_COUNT: usize = 18;
+/// Fewer bytes do not repay the header and the start-up time of zstd.
+const MIN_ZSTD_BYTES: usize = 160;
+const ZSTD_LEVEL: i32 = 1;
+
+/// A string that is `stem`, followed by `number` padded with zeros to `padded_width`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct NumberedText<'a> {
+    stem: &'a str,
+    /// -1 if the string does not end in a digit.
+    number: i64,
+    /// Zero if the number has no leading zero.
+    padded_width: usize,
+}
+
+fn split_number(text: &str) -> NumberedText<'_> {
+    let digit_count =
+        text.bytes().rev().take(MAX_DIGIT_COUNT).take_while(u8::is_ascii_digit).count();
+    let (stem, digits) = text.split_at(text.len() - digit_count);
+    let padded_width = if digit_count > 1 && digits.starts_with('0') { digit_count } else { 0 };
+    NumberedText { stem, number: digits.parse().unwrap_or(-1), padded_width }
+}
+
+/// Returns the distinct strings by stem and then number, and each row's index into them.
+pub(crate) fn sort_naturally(dictionary: &[Arc<str>], codes: &[u32]) -> (Vec<Arc<str>>, Vec<i64>) {
+    sort_dictionary_by_key(dictionary, codes, split_number)
+}
+
+pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Arc<str>], codes: &[u32]) {
+    let (texts, indexes) = sort_naturally(dictionary, codes);
+    writer.write_length(codes.len() - texts.len());
+    let numbered: Vec<NumberedText<'_>> = texts.iter().map(|text| split_number(text)).collect();
+    let stem_runs: Vec<_> = numbered.chunk_by(|left, right| left.stem == right.stem).collect();
+    let has_numbers = 2 * stem_runs.len() <= texts.len();
+    writer.write_flag(has_numbers);
+    if has_numbers {
+        writer.write_length(stem_runs.len());
+        write_front_coded(writer, stem_runs.iter().map(|run| run[0].stem));
+        write_collected(writer, stem_runs.iter().map(|run| run.len() as i64));
+        write_collected(writer, numbered.iter().map(|text| text.number));
+        write_collected(writer, numbered.iter().map(|text| text.padded_width as i64));
+        writer.charge_values(numbered.iter().map(|text| text.stem.len()).sum());
+    } else {
+        write_front_coded(writer, texts.iter().map(Arc::as_ref));
+    }
+    write_integers(writer, &indexes);
+}
+
+pub(crate) fn read_texts(reader: &mut BitReader<'_>, row_count: usize) -> Result<ColumnData> {
+    let entry_count = row_count.saturating_sub(reader.read_length());
+    let texts = if reader.read_flag() {
+        read_numbered(reader, entry_count)?
+    } else {
+        read_front_coded(reader, entry_count)?
+    };
+    let codes = read_indexes(reader, row_count, texts.len())?;
+    Ok(ColumnData::Text { dictionary: Arc::new(texts), codes })
+}
+
+/// Reads `count` indexes into a dictionary of `entry_count` entries.
+pub(crate) fn read_indexes(
+    reader: &mut BitReader<'_>,
+    count: usize,
+    entry_count: usize,
+) -> Result<Vec<u32>> {
+    let indexes = read_integers(reader, count)?;
+    if indexes.iter().any(|&index| index as usize >= entry_count) {
+        return Err(create_malformed_error("a dictionary index is out of range"));
+    }
+    Ok(indexes.iter().map(|&index| index as u32).collect())
+}
+
+fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str>>> {
+    let stem_count = reader.read_length();
+    let stems = read_front_coded(reader, stem_count)?;
+    let run_lengths = read_integers(reader, stem_count)?;
+    let numbers = read_integers(reader, count)?.into_iter().zip(read_integers(reader, count)?);
+    let stems = stems
+        .iter()
+        .zip(run_lengths)
+        .flat_map(|(stem, length)| std::iter::repeat_n(stem, length as usize));
+    let mut texts = Vec::with_capacity(count);
+    let mut text = String::new();
+    for ((number, padded_width), stem) in numbers.zip(stems) {
+        reader.charge_values(stem.len())?;
+        text.clear();
+        text.push_str(stem);
+        if number >= 0 {
+            let width = (padded_width as usize).min(MAX_DIGIT_COUNT);
+            write!(text, "{number:0width$}").expect("writing to a string cannot fail");
+        }
+        texts.push(text.as_str().into());
+    }
+    Ok(texts)
+}
+
+/// Writes each string as the length of the prefix that it shares with the last, and the rest.
+fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a str>) {
+    let (mut prefix_lengths, mut lengths, mut suffixes) = (Vec::new(), Vec::new(), Vec::new());
+    let mut previous: &[u8] = &[];
+    for text in texts.map(str::as_bytes) {
+        let prefix_length =
+            previous.iter().zip(text).take_while(|(left, right)| left == right).count();
+        prefix_lengths.push(prefix_length as i64);
+        lengths.push(text.len() as i64);
+        suffixes.extend_from_slice(&text[prefix_length..]);
+        writer.charge_values(text.len());
+        previous = text;
+    }
+    write_integers(writer, &prefix_lengths);
+    write_integers(writer, &lengths);
+    if suffixes.len() < MIN_ZSTD_BYTES {
+        return write_collected(writer, suffixes.into_iter().map(i64::from));
+    }
+    let compressed =
+        zstd::bulk::compress(&suffixes, ZSTD_LEVEL).expect("zstd compresses any bytes");
+    writer.write_length(compressed.len());
+    writer.write_bytes(&compressed);
+}
+
+fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str>>> {
+    let create_error = || create_malformed_error("a string is malformed");
+    let prefix_lengths = read_integers(reader, count)?;
+    let mut part_lengths = Vec::with_capacity(count);
+    for (prefix_length, length) in prefix_lengths.into_iter().zip(read_integers(reader, count)?) {
+        reader.charge_values(length as usize)?;
+        let suffix_length = (length as usize).checked_sub(prefix_length as usize);
+        part_lengths.push((prefix_length as usize, suffix_length.ok_or_else(create_error)?));
+    }
+    let suffixes = read_suffixes(reader, part_lengths.iter().map(|lengths| lengths.1).sum())?;
+    let mut suffixes = suffixes.as_slice();
+    let mut text = Vec::new();
+    let restore_text = |(prefix_length, suffix_length)| {
+        text.truncate(prefix_length);
+        text.extend_from_slice(suffixes.split_off(..suffix_length)?);
+        Some(std::str::from_utf8(&text).ok()?.into())
+    };
+    part_lengths.into_iter().map(restore_text).collect::<Option<_>>().ok_or_else(create_error)
+}
+
+fn read_suffixes(reader: &mut BitReader<'_>, byte_count: usize) -> Result<Vec<u8>> {
+    if byte_count < MIN_ZSTD_BYTES {
+        return read_integers(reader, byte_count)?.into_iter().map(narrow_integer).collect();
+    }
+    let compressed_length = reader.read_length();
+    zstd::bulk::decompress(&reader.read_bytes(compressed_length)?, byte_count)
+        .map_err(|error| create_malformed_error(&error.to_string()))
+}
