@@ -59,6 +59,13 @@ impl Communicator {
         }
     }
 
+    /// As [`Self::fork_clock`], for work that is not on this communicator's critical path.
+    pub fn detach_clock(&self) -> Self {
+        let mut communicator = self.fork_clock();
+        communicator.parent_clock = None;
+        communicator
+    }
+
     /// Returns the subchannel named `label`, with a forked clock.
     pub fn open_channel(&self, label: usize) -> Self {
         let mut communicator = self.fork_clock();

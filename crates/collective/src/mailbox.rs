@@ -12,6 +12,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChannelId(pub(crate) Vec<u32>);
 
+impl ChannelId {
+    pub fn starts_with(&self, label: usize) -> bool {
+        self.0.first() == Some(&(label as u32))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub source: NodeId,

@@ -1,1 +1,21 @@
 //! Jobs, snapshots and the interpreter of distributed plans.
+//!
+//! A *job* runs one program on the members of a control tree, over one snapshot. Each member is a
+//! *rank*: a home, whose work runs on a replica while the home is down. Any fault fails the whole
+//! job, and the coordinator starts another on the surviving links.
+
+mod exchange;
+mod executor;
+mod interpreter;
+mod job;
+mod marginals;
+mod mesh_view;
+mod metadata;
+mod query;
+mod recursion;
+mod requests;
+
+pub use executor::{Executor, ExecutorConfig};
+pub use query::{
+    Measurements, QueryOptions, QueryOutput, QueryRecord, QueryRequest, SnapshotOverlay,
+};

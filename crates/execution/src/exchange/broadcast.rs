@@ -1,0 +1,56 @@
+//! Copies rows down packed trees, once for each link.
+
+use cutwise_collective::Communicator;
+use cutwise_topology::Route;
+use cutwise_types::Batch;
+use futures::future::try_join_all;
+
+use super::Stage;
+use super::chunks::{decode_rows, encode_rows, estimate_encoded_bytes, split_by_weight};
+use crate::job::JobResult;
+
+impl Stage<'_> {
+    /// Returns the root's `rows` on the ranks that all trees of `route` contain. Each tree carries
+    /// a share of the encoded bytes.
+    pub(super) async fn broadcast(
+        &self,
+        rows: Batch,
+        route: &Route,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        let (rank, column_count) = (communicator.rank(), self.fields.len());
+        let mut payload = None;
+        if rank == route.trees[0].0.root {
+            self.check_sender_size(rows.row_count, estimate_encoded_bytes(&rows) as usize)?;
+            let rows = rows.clone();
+            payload = Some(
+                self.interpreter
+                    .compute_rows(rows.row_count, move |_| Ok(encode_rows(&rows)))
+                    .await?,
+            );
+        }
+        let ranges = split_by_weight(route, payload.as_ref().map_or(0, |payload| payload.len()), 0);
+        let stripes = route
+            .trees
+            .iter()
+            .zip(ranges)
+            .enumerate()
+            .filter(|(_, ((tree, _), _))| tree.contains(rank));
+        let stripes = stripes.map(|(index, ((tree, _), range))| {
+            let (channel, share) = (
+                communicator.open_channel(index),
+                payload.as_ref().map(|payload| payload.slice(range)),
+            );
+            async move { channel.broadcast_bytes(tree, share).await }
+        });
+        let shares = try_join_all(stripes.collect::<Vec<_>>()).await?;
+        if payload.is_some() {
+            return Ok(rows);
+        }
+        let bytes = if shares.len() == route.trees.len() { shares.concat() } else { Vec::new() };
+        Ok(self
+            .interpreter
+            .compute_rows(bytes.len() / 16, move |_| decode_rows(&bytes, column_count))
+            .await?)
+    }
+}

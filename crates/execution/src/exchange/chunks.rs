@@ -1,0 +1,128 @@
+//! Sizing, ordering and splitting rows for the links.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use cutwise_algebra::{Plan, SortKey};
+use cutwise_encoding::{decode_batch, encode_batch, encode_unordered_batch};
+use cutwise_expression::Field;
+use cutwise_operators::{LocalContext, Relation, apply_operator};
+use cutwise_topology::Route;
+use cutwise_types::{Batch, Error, Result};
+
+const SAMPLE_ROW_COUNT: usize = 1024;
+/// A chunk adds its transmission time at every hop, and about 60 bytes of headers.
+const CHUNK_BYTES: Range<usize> = 1_000..8_000;
+const TARGET_CHUNK_COUNT: usize = 64;
+
+/// No rows take no bytes.
+pub(super) fn encode_rows(rows: &Batch) -> Bytes {
+    if rows.is_empty() { Bytes::new() } else { encode_unordered_batch(rows).into() }
+}
+
+pub(super) fn decode_rows(bytes: &[u8], column_count: usize) -> Result<Batch> {
+    if bytes.is_empty() {
+        return Ok(Batch::empty(column_count));
+    }
+    let rows = decode_batch(bytes)?;
+    if rows.columns.len() != column_count {
+        return Err(Error::corrupted(format!(
+            "a message has {} columns, expected {column_count}",
+            rows.columns.len()
+        )));
+    }
+    Ok(rows)
+}
+
+/// Estimates the encoded size of `rows` from a sample.
+pub(super) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
+    let sample = rows.slice(0..rows.row_count.min(SAMPLE_ROW_COUNT));
+    encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
+}
+
+/// Encodes `rows`, in their order, as chunks that a relay can forward one at a time.
+pub(super) fn encode_chunks(rows: &Batch) -> Vec<Bytes> {
+    if rows.is_empty() {
+        return Vec::new();
+    }
+    let sample_row_count = rows.row_count.min(SAMPLE_ROW_COUNT);
+    let sample = encode_batch(&rows.slice(0..sample_row_count));
+    if sample_row_count == rows.row_count && sample.len() <= 2 * CHUNK_BYTES.start {
+        return vec![sample.into()];
+    }
+    let total_bytes = sample.len() * rows.row_count / sample_row_count;
+    let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).clamp(CHUNK_BYTES.start, CHUNK_BYTES.end);
+    let chunk_row_count = (chunk_bytes * sample_row_count).div_ceil(sample.len());
+    (0..rows.row_count)
+        .step_by(chunk_row_count)
+        .map(|start| {
+            encode_batch(&rows.slice(start..rows.row_count.min(start + chunk_row_count))).into()
+        })
+        .collect()
+}
+
+/// Sorts by the first `key_count` columns, in the order of `Column::compare_at`.
+pub(super) fn sort_rows(
+    rows: Batch,
+    fields: &[Field],
+    key_count: usize,
+    context: &LocalContext,
+) -> Result<Batch> {
+    if rows.row_count < 2 || key_count == 0 {
+        return Ok(rows);
+    }
+    let create_key =
+        |field: &Field| SortKey { expr: field.to_expr(), is_descending: false, nulls_first: false };
+    let plan = Plan::empty(fields.to_vec()).sort(
+        fields.iter().take(key_count).map(create_key).collect(),
+        0,
+        None,
+    );
+    Ok(apply_operator(&plan, vec![Relation::new(fields.to_vec(), rows)], context)?.batch)
+}
+
+/// Divides `0..length` among the trees of `route` by weight. Different `seed`s round differently,
+/// so that many short inputs also divide by weight.
+pub(super) fn split_by_weight(route: &Route, length: usize, seed: u64) -> Vec<Range<usize>> {
+    let weights = route.trees.iter().map(|(_, weight)| usize::from(*weight).max(1));
+    let total_weight: usize = weights.clone().sum();
+    let rounding = seed as usize % total_weight;
+    let (mut cumulative_weight, mut start) = (0, 0);
+    let take_share = |weight| {
+        cumulative_weight += weight;
+        let end = (length * cumulative_weight + rounding) / total_weight;
+        std::mem::replace(&mut start, end)..end
+    };
+    weights.map(take_share).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_topology::Tree;
+    use cutwise_types::{NodeId, Value, mix_bits};
+
+    use super::*;
+
+    #[test]
+    fn shares_partition_the_input_for_every_rounding() {
+        let tree = Tree { root: NodeId(0), parents: vec![None] };
+        let route = Route { trees: [3, 1, 2].map(|weight| (tree.clone(), weight)).into() };
+        for (length, seed) in (0..20).flat_map(|length| (0..6).map(move |seed| (length, seed))) {
+            let covered: Vec<usize> =
+                split_by_weight(&route, length, seed).into_iter().flatten().collect();
+            assert_eq!(covered, Vec::from_iter(0..length));
+        }
+        assert_eq!(split_by_weight(&route, 60, 0), [0..30, 30..40, 40..60]);
+    }
+
+    #[test]
+    fn chunks_keep_every_row_in_order() {
+        let rows: Vec<_> =
+            (0..5000).map(|index| vec![Value::Integer(mix_bits(index) as i64)]).collect();
+        let chunks = encode_chunks(&Batch::from_rows(1, &rows));
+        assert!(chunks.len() > 1);
+        let decoded: Vec<_> =
+            chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows()).collect();
+        assert_eq!(decoded, rows);
+    }
+}

@@ -1,0 +1,318 @@
+//! Exchanges in which a row's key selects its receivers.
+
+use std::collections::BTreeMap;
+
+use cutwise_algebra::{Combine, KeySource};
+use cutwise_collective::Communicator;
+use cutwise_expression::Expr;
+use cutwise_holders::{KeyCode, NULL_CODE, compute_codes};
+use cutwise_topology::Route;
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
+
+use super::chunks::{decode_rows, encode_rows};
+use super::{Stage, evaluate_keys};
+use crate::job::JobResult;
+use crate::metadata::IndexDefinition;
+
+const DIRECT_CHANNEL: usize = 0;
+const UPWARD_CHANNEL: usize = 1;
+const DOWNWARD_CHANNEL: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Destination {
+    Rank(NodeId),
+    /// The row's key is widespread.
+    Tree,
+}
+
+/// Each receiver's rows.
+struct Partitions {
+    batches: BTreeMap<Destination, Batch>,
+    column_count: usize,
+}
+
+impl Partitions {
+    fn take_rows(&mut self, destination: Destination) -> Batch {
+        self.batches.remove(&destination).unwrap_or_else(|| Batch::empty(self.column_count))
+    }
+}
+
+/// The other ranks that a rank sends one message to, and those that it receives one from.
+#[derive(Default)]
+struct Partners {
+    receivers: NodeSet,
+    senders: NodeSet,
+}
+
+impl Stage<'_> {
+    pub(super) async fn send_to_holders(
+        &self,
+        rows: Batch,
+        keys: &[Expr],
+        [source, target]: [&KeySource; 2],
+        receivers: &NodeSet,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        let rank = communicator.rank();
+        let definition = IndexDefinition::for_pair(source, target);
+        let (source_side, target_side) = (definition.get_side(source), definition.get_side(target));
+        let view = self.interpreter.get_holder_view(&definition)?;
+        let mut partners = Partners::default();
+        if self.senders.contains(rank) {
+            partners.receivers =
+                view.map.find_partners(rank, source_side, target_side).intersection(receivers);
+        }
+        if receivers.contains(rank) {
+            partners.senders =
+                view.map.find_partners(rank, target_side, source_side).intersection(self.senders);
+        }
+        let (map, mut other_receivers) = (view.map.clone(), receivers.clone());
+        other_receivers.remove(rank);
+        let mut partitions = self
+            .partition_rows(&rows, keys, move |code, destinations| {
+                match map.get(code).filter(|_| code != NULL_CODE) {
+                    Some(holders) if holders.is_widespread() => {
+                        destinations.push(Destination::Tree)
+                    }
+                    Some(holders) => destinations.extend(
+                        holders
+                            .iterate_side(target_side)
+                            .filter(|&holder| other_receivers.contains(holder))
+                            .map(Destination::Rank),
+                    ),
+                    None => {}
+                }
+            })
+            .await?;
+
+        let widespread_rows = partitions.take_rows(Destination::Tree);
+        let mut own_rows = rows;
+        if !widespread_rows.is_empty() {
+            // The broadcast returns this rank's widespread rows to it.
+            let codes = compute_codes(&evaluate_keys(keys, self.fields, &own_rows)?);
+            let is_kept = |code| {
+                code == NULL_CODE
+                    || view.map.get(code).is_none_or(|holders| !holders.is_widespread())
+            };
+            own_rows = own_rows.filter(&Vec::from_iter(codes.into_iter().map(is_kept)));
+        }
+        let tree_channel = communicator.fork_clock();
+        let spread_rows = async {
+            if !view.widespread_keys.has_non_null {
+                return Ok(widespread_rows);
+            }
+            let gathered = self
+                .reduce_to_centre(widespread_rows, &Combine::Concatenate, &tree_channel)
+                .await?;
+            self.broadcast(
+                gathered,
+                &self.build_central_route(),
+                &tree_channel.open_channel(DOWNWARD_CHANNEL),
+            )
+            .await
+        };
+        let (mut batches, spread_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners, communicator), spread_rows)?;
+        if receivers.contains(rank) {
+            batches.extend([own_rows, spread_rows]);
+        }
+        Ok(self.combine_batches(&Combine::Concatenate, batches).await?)
+    }
+
+    pub(super) async fn send_to_owners(
+        &self,
+        rows: Batch,
+        keys: &[Expr],
+        source: &KeySource,
+        combine: &Combine,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        let rank = communicator.rank();
+        let definition = IndexDefinition::for_pair(source, source);
+        let side = definition.get_side(source);
+        let view = self.interpreter.get_holder_view(&definition)?;
+        let mut others = NodeSet::new();
+        if self.senders.contains(rank) {
+            others = view.map.find_partners(rank, side, side);
+            others.extend(
+                view.map.get(NULL_CODE).into_iter().flat_map(|holders| holders.iterate_side(side)),
+            );
+            others = others.intersection(self.senders);
+            others.remove(rank);
+        }
+        let (map, senders) = (view.map.clone(), self.senders.clone());
+        let mut partitions = self
+            .partition_rows(&rows, keys, move |code, destinations| {
+                let owner = map
+                    .get(code)
+                    .map_or(Some(rank), |holders| holders.choose_owner(code, side, &senders));
+                destinations.push(owner.map_or(Destination::Tree, Destination::Rank));
+            })
+            .await?;
+
+        let widespread_rows = partitions.take_rows(Destination::Tree);
+        let tree_channel = communicator.fork_clock();
+        let owned_rows = async {
+            if view.widespread_keys.has_null || view.widespread_keys.has_non_null {
+                self.return_to_holders(
+                    widespread_rows,
+                    keys,
+                    combine,
+                    &tree_channel.open_channel(UPWARD_CHANNEL),
+                )
+                .await
+            } else {
+                Ok(widespread_rows)
+            }
+        };
+        let partners = Partners { receivers: others.clone(), senders: others };
+        let (mut batches, owned_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners, communicator), owned_rows)?;
+        batches.push(owned_rows);
+        Ok(self.combine_batches(combine, batches).await?)
+    }
+
+    pub(super) async fn shuffle(
+        &self,
+        rows: Batch,
+        keys: &[Expr],
+        receivers: &NodeSet,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        let own_rank = NodeSet::single(communicator.rank());
+        let list_others = |members: &NodeSet, others: &NodeSet| {
+            if own_rank.is_subset(members) { others.difference(&own_rank) } else { NodeSet::new() }
+        };
+        let partners = Partners {
+            receivers: list_others(self.senders, receivers),
+            senders: list_others(receivers, self.senders),
+        };
+        let ranks: Vec<NodeId> = receivers.iter().collect();
+        let partitions = self.partition_rows(&rows, keys, move |code, destinations| {
+            destinations
+                .push(Destination::Rank(ranks[mix_bits(code as u64) as usize % ranks.len()]));
+        });
+        let batches = self.swap_partitions(partitions.await?, partners, communicator).await?;
+        Ok(self.combine_batches(&Combine::Concatenate, batches).await?)
+    }
+
+    /// `route_key` appends the destinations of a row with the given key.
+    async fn partition_rows(
+        &self,
+        rows: &Batch,
+        keys: &[Expr],
+        route_key: impl Fn(KeyCode, &mut Vec<Destination>) + Send + 'static,
+    ) -> Result<Partitions> {
+        let (rows, keys, fields) = (rows.clone(), keys.to_vec(), self.fields.to_vec());
+        self.interpreter
+            .compute_rows(rows.row_count / 8, move |_| {
+                let mut row_indexes: BTreeMap<Destination, Vec<u32>> = BTreeMap::new();
+                let mut destinations = Vec::new();
+                for (row, code) in (0..).zip(compute_codes(&evaluate_keys(&keys, &fields, &rows)?))
+                {
+                    route_key(code, &mut destinations);
+                    destinations.drain(..).for_each(|destination| {
+                        row_indexes.entry(destination).or_default().push(row)
+                    });
+                }
+                let batches = row_indexes
+                    .into_iter()
+                    .map(|(destination, indexes)| (destination, rows.take(&indexes)));
+                Ok(Partitions { batches: batches.collect(), column_count: fields.len() })
+            })
+            .await
+    }
+
+    /// Returns this rank's own partition and one from each sending partner.
+    async fn swap_partitions(
+        &self,
+        mut partitions: Partitions,
+        partners: Partners,
+        communicator: &Communicator,
+    ) -> JobResult<Vec<Batch>> {
+        let channel = communicator.open_channel(DIRECT_CHANNEL);
+        let mut batches = vec![partitions.take_rows(Destination::Rank(channel.rank()))];
+        let outgoing: Vec<Batch> = partners
+            .receivers
+            .iter()
+            .map(|receiver| partitions.take_rows(Destination::Rank(receiver)))
+            .collect();
+        if !partitions.batches.is_empty() {
+            return Err(Error::internal("a row is on a node that does not hold its key").into());
+        }
+        let row_count: usize = outgoing.iter().map(|rows| rows.row_count).sum();
+        let payloads: Vec<_> = self
+            .interpreter
+            .compute_rows(row_count, move |_| Ok(outgoing.iter().map(encode_rows).collect()))
+            .await?;
+        self.check_sender_size(row_count, payloads.iter().map(|payload| payload.len()).sum())?;
+        partners
+            .receivers
+            .iter()
+            .zip(payloads)
+            .for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
+        for sender in partners.senders.iter() {
+            batches.push(decode_rows(&channel.receive_bytes(sender).await, self.fields.len())?);
+        }
+        Ok(batches)
+    }
+
+    fn build_central_route(&self) -> Route {
+        Route { trees: vec![(self.interpreter.central_tree.clone(), 1)] }
+    }
+
+    async fn reduce_to_centre(
+        &self,
+        rows: Batch,
+        combine: &Combine,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        self.reduce(
+            rows,
+            &self.build_central_route(),
+            combine,
+            &communicator.open_channel(UPWARD_CHANNEL),
+        )
+        .await
+    }
+
+    /// Combines `rows` up the central tree, and sends each key's rows down again toward one rank
+    /// that had the key.
+    async fn return_to_holders(
+        &self,
+        rows: Batch,
+        keys: &[Expr],
+        combine: &Combine,
+        channel: &Communicator,
+    ) -> JobResult<Batch> {
+        let (rank, tree, column_count) =
+            (channel.rank(), self.interpreter.central_tree, self.fields.len());
+        let children = tree.list_children(rank);
+        let mut batches = Vec::new();
+        for &child in &children {
+            batches.push(decode_rows(&channel.receive_bytes(child).await, column_count)?);
+        }
+        batches.push(rows);
+        let mut origins = BTreeMap::new();
+        for (&origin, rows) in children.iter().chain([&rank]).zip(&batches) {
+            origins.extend(
+                compute_codes(&evaluate_keys(keys, self.fields, rows)?)
+                    .into_iter()
+                    .map(|code| (code, origin)),
+            );
+        }
+        let mut rows = self.combine_batches(combine, batches).await?;
+        if let Some(parent) = tree.get_parent(rank) {
+            let payload = encode_rows(&rows);
+            self.check_sender_size(rows.row_count, payload.len())?;
+            channel.send_bytes(parent, payload);
+            rows = decode_rows(&channel.receive_bytes(parent).await, column_count)?;
+        }
+        let route_key = move |code, destinations: &mut Vec<_>| {
+            destinations.push(Destination::Rank(origins[&code]))
+        };
+        let mut partitions = self.partition_rows(&rows, keys, route_key).await?;
+        for child in children {
+            channel.send_bytes(child, encode_rows(&partitions.take_rows(Destination::Rank(child))));
+        }
+        Ok(partitions.take_rows(Destination::Rank(rank)))
+    }
+}

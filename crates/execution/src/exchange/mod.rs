@@ -1,0 +1,108 @@
+//! The operators that move rows between ranks.
+
+mod broadcast;
+mod chunks;
+mod keyed;
+mod lookup;
+mod merge_buffer;
+mod reduce;
+mod slice_server;
+
+use cutwise_algebra::{Combine, Exchange, ExchangeKind};
+use cutwise_collective::Communicator;
+use cutwise_expression::{Expr, Field, evaluate};
+use cutwise_operators::{Relation, combine_batches};
+use cutwise_types::{Batch, NodeSet, Result};
+
+pub(crate) use self::lookup::SliceCache;
+use crate::interpreter::Interpreter;
+use crate::job::{ExchangeSize, Failure, JobResult};
+
+/// An exchange may exceed its estimate by this factor before the query is planned again.
+const SIZE_TOLERANCE: u64 = 4;
+/// Sending this much takes about as long as planning again.
+const MIN_BYTE_LIMIT: u64 = 64 << 10;
+
+/// One run of an exchange on one rank.
+struct Stage<'a> {
+    interpreter: &'a Interpreter<'a>,
+    fields: &'a [Field],
+    senders: &'a NodeSet,
+    exchange_index: usize,
+    /// The most bytes that a rank may send.
+    byte_limit: u64,
+}
+
+impl Interpreter<'_> {
+    pub async fn run_exchange(
+        &self,
+        exchange: &Exchange,
+        exchange_index: usize,
+        input: Relation,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        let byte_limit = match self.checks_sizes {
+            true => exchange.estimated_bytes.saturating_mul(SIZE_TOLERANCE).max(MIN_BYTE_LIMIT),
+            false => u64::MAX,
+        };
+        let Relation { fields, batch: rows } = input;
+        let stage = Stage {
+            interpreter: self,
+            fields: &fields,
+            senders: &exchange.senders,
+            exchange_index,
+            byte_limit,
+        };
+        match &exchange.kind {
+            ExchangeKind::Reduce { route, combine } => {
+                stage.reduce(rows, self.get_route(*route)?, combine, communicator).await
+            }
+            ExchangeKind::Broadcast { route } => {
+                stage.broadcast(rows, self.get_route(*route)?, communicator).await
+            }
+            ExchangeKind::ToHolders { keys, source, target, receivers } => {
+                stage.send_to_holders(rows, keys, [source, target], receivers, communicator).await
+            }
+            ExchangeKind::ToOwner { keys, source, combine } => {
+                stage.send_to_owners(rows, keys, source, combine, communicator).await
+            }
+            ExchangeKind::Shuffle { keys, receivers } => {
+                stage.shuffle(rows, keys, receivers, communicator).await
+            }
+        }
+    }
+}
+
+impl Stage<'_> {
+    fn create_oversize_failure(&self, size: ExchangeSize) -> Failure {
+        Failure::Oversize { exchange_index: self.exchange_index, size }
+    }
+
+    /// Fails if one rank alone sends more than the whole exchange may.
+    fn check_sender_size(&self, row_count: usize, byte_count: usize) -> JobResult<()> {
+        let (row_count, byte_count) = (row_count as u64, byte_count as u64);
+        if byte_count > self.byte_limit {
+            return Err(self.create_oversize_failure(ExchangeSize {
+                row_count,
+                byte_count,
+                max_link_bytes: byte_count,
+            }));
+        }
+        Ok(())
+    }
+
+    async fn combine_batches(&self, combine: &Combine, batches: Vec<Batch>) -> Result<Batch> {
+        let (combine, fields) = (combine.clone(), self.fields.to_vec());
+        let row_count = batches.iter().map(|batch| batch.row_count).sum();
+        self.interpreter
+            .compute_rows(row_count, move |context| {
+                combine_batches(&combine, &fields, &batches, context)
+            })
+            .await
+    }
+}
+
+fn evaluate_keys(keys: &[Expr], fields: &[Field], rows: &Batch) -> Result<Batch> {
+    let columns = keys.iter().map(|key| evaluate(key, fields, rows));
+    Ok(Batch::new(columns.collect::<Result<_>>()?, rows.row_count))
+}

@@ -1,0 +1,232 @@
+//! The home's side of a lookup: announces its table's version and answers requests for rows.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_algebra::{JoinKey, JoinKind, Plan, RelationId, Scan};
+use cutwise_collective::Communicator;
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_operators::{LocalContext, Relation, execute_local};
+use cutwise_runtime::run_compute;
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::chunks::{decode_rows, encode_rows};
+use super::evaluate_keys;
+
+/// How many earlier versions of a table the home can compute changes from.
+const HISTORY_LENGTH: usize = 64;
+/// Changes up to this size travel with the announcement, which saves each requester a round trip.
+const MAX_ANNOUNCED_BYTES: usize = 2000;
+
+/// Identifies the contents of a fragment. Rows are immutable and their ids only grow, so no two
+/// committed states have the same greatest live row id and live row count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Stamp {
+    last_row_id: u64,
+    row_count: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    /// `None` if the home's snapshot includes uncommitted writes.
+    pub(super) stamp: Option<Stamp>,
+    /// The version before, and the keys of the rows that changed since.
+    pub(super) changes: Option<(Stamp, Bytes)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SliceRequest {
+    pub stamp: Option<Stamp>,
+    pub keys: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SliceResponse {
+    pub stamp: Option<Stamp>,
+    /// The keys of the rows that differ from the request's version, or `None` if that is unknown.
+    pub changed_keys: Option<Bytes>,
+    /// The rows of the requested keys.
+    pub rows: Bytes,
+}
+
+pub(super) type History = Arc<Mutex<VecDeque<(Stamp, Arc<TableSnapshot>)>>>;
+
+pub(super) struct SliceServer {
+    pub scan: Scan,
+    pub scan_keys: Vec<Expr>,
+    pub context: LocalContext,
+    /// `None` if the snapshot includes uncommitted writes.
+    pub history: Option<History>,
+}
+
+impl SliceServer {
+    /// Records the pinned version in the history, and describes it.
+    pub fn create_announcement(&self) -> Result<Announcement> {
+        let Some(history) = &self.history else {
+            return Ok(Announcement { stamp: None, changes: None });
+        };
+        let snapshot = self.get_snapshot()?;
+        let live_rows = list_live_rows(snapshot);
+        let stamp = Stamp { last_row_id: live_rows.max().unwrap_or(0), row_count: live_rows.len() };
+        let previous_stamp = {
+            let mut history = history.lock();
+            history.retain(|(other, _)| *other != stamp);
+            history.truncate(HISTORY_LENGTH);
+            history.push_front((stamp, snapshot.clone()));
+            history.get(1).map(|(stamp, _)| *stamp)
+        };
+        let is_similar = |previous: &Stamp| {
+            previous.last_row_id.abs_diff(stamp.last_row_id)
+                + previous.row_count.abs_diff(stamp.row_count)
+                <= MAX_ANNOUNCED_BYTES as u64
+        };
+        let changed_keys = self.find_changed_keys(previous_stamp.filter(is_similar))?;
+        let changes =
+            previous_stamp.zip(changed_keys.filter(|keys| keys.len() <= MAX_ANNOUNCED_BYTES));
+        Ok(Announcement { stamp: Some(stamp), changes })
+    }
+
+    /// Answers requests until it is dropped. Requests that arrive together share one scan.
+    pub async fn serve_requests(
+        self: Arc<Self>,
+        stamp: Option<Stamp>,
+        requests: Communicator,
+        responses: Communicator,
+    ) -> Result<()> {
+        loop {
+            let mut batch: Vec<(NodeId, SliceRequest)> = vec![requests.receive_any().await?];
+            while let Some(request) = requests.receive_any().now_or_never() {
+                batch.push(request?);
+            }
+            let (requesters, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+            let server = self.clone();
+            let answers = run_compute(move || server.answer_requests(stamp, &batch)).await?;
+            responses.advance_clock(requests.get_logical_time());
+            requesters
+                .into_iter()
+                .zip(answers)
+                .for_each(|(requester, answer)| responses.send(requester, &answer));
+        }
+    }
+
+    fn answer_requests(
+        &self,
+        stamp: Option<Stamp>,
+        requests: &[SliceRequest],
+    ) -> Result<Vec<SliceResponse>> {
+        let mut changes = BTreeMap::new();
+        for request in requests {
+            if let std::collections::btree_map::Entry::Vacant(entry) = changes.entry(request.stamp)
+            {
+                entry.insert(self.find_changed_keys(request.stamp)?);
+            }
+        }
+        let create_response = |(request, rows): (&SliceRequest, Batch)| SliceResponse {
+            stamp,
+            changed_keys: changes[&request.stamp].clone(),
+            rows: encode_rows(&rows),
+        };
+        Ok(requests.iter().zip(self.find_requested_rows(requests)?).map(create_response).collect())
+    }
+
+    /// Joins the table with all requests' keys, each tagged with its request's index.
+    fn find_requested_rows(&self, requests: &[SliceRequest]) -> Result<Vec<Batch>> {
+        let (key_count, column_count) = (self.scan_keys.len(), self.scan.columns.len());
+        let tag_keys = |(index, request): (i64, &SliceRequest)| {
+            let mut keys = decode_rows(&request.keys, key_count)?;
+            keys.columns.push(Column::repeat(&Value::Integer(index), keys.row_count).into());
+            Ok(keys)
+        };
+        let keys: Vec<Batch> = (0..).zip(requests).map(tag_keys).collect::<Result<_>>()?;
+        let first_id = self.scan.columns.iter().map(|(_, field)| field.id.0 + 1).max().unwrap_or(0);
+        let types =
+            self.scan_keys.iter().map(|key| key.get_type().clone()).chain([DataType::BigInt]);
+        let fields: Vec<Field> = (first_id..)
+            .zip(types)
+            .map(|(id, data_type)| Field::new(ColumnId(id), data_type))
+            .collect();
+        let create_key = |(left, field): (&Expr, &Field)| JoinKey {
+            left: left.clone(),
+            right: field.to_expr(),
+            nulls_equal: false,
+        };
+        let join_keys = self.scan_keys.iter().zip(&fields).map(create_key).collect();
+
+        let mut context = self.context.clone();
+        let id = RelationId(0);
+        context
+            .relations
+            .insert(id, Relation::new(fields.clone(), Batch::concatenate(key_count + 1, &keys)));
+        let scan = Scan { homes: NodeSet::single(context.rank), ..self.scan.clone() };
+        let plan =
+            Plan::Scan(scan).join(JoinKind::Inner, Plan::Reference { id, fields }, join_keys, None);
+        let joined = execute_local(&plan, &context)?.batch;
+        let mut row_indexes = vec![Vec::new(); requests.len()];
+        for (row, tag) in (0..).zip(joined.columns[column_count + key_count].iter()) {
+            row_indexes[tag.as_integer().unwrap_or(0) as usize].push(row);
+        }
+        let rows = joined.select_columns(&Vec::from_iter(0..column_count));
+        Ok(row_indexes.iter().map(|indexes| rows.take(indexes)).collect())
+    }
+
+    /// Returns the keys of the rows that only one of the pinned version and `stamp` has, or `None`
+    /// if `stamp` is not in the history.
+    fn find_changed_keys(&self, stamp: Option<Stamp>) -> Result<Option<Bytes>> {
+        let find_snapshot = |history: &History| {
+            Some(history.lock().iter().find(|entry| Some(entry.0) == stamp)?.1.clone())
+        };
+        let Some(other) = self.history.as_ref().and_then(find_snapshot) else { return Ok(None) };
+        let snapshots = [self.get_snapshot()?, &other];
+        let changed_rows = list_live_rows(snapshots[0]) ^ list_live_rows(snapshots[1]);
+        let mut keys = Vec::new();
+        for snapshot in snapshots.into_iter().filter(|_| !changed_rows.is_empty()) {
+            let mut context = self.context.clone();
+            context.tables.insert(self.scan.table, Arc::new(select_rows(snapshot, &changed_rows)));
+            let rows = execute_local(&Plan::Scan(self.scan.clone()), &context)?;
+            keys.push(evaluate_keys(&self.scan_keys, &rows.fields, &rows.batch)?);
+        }
+        Ok(Some(encode_rows(&Batch::concatenate(self.scan_keys.len(), &keys))))
+    }
+
+    fn get_snapshot(&self) -> Result<&Arc<TableSnapshot>> {
+        self.context
+            .tables
+            .get(&self.scan.table)
+            .ok_or_else(|| Error::internal("the home of a lookup did not pin"))
+    }
+}
+
+fn list_live_rows(snapshot: &TableSnapshot) -> RoaringTreemap {
+    let mut rows = RoaringTreemap::new();
+    for part in &snapshot.parts {
+        rows.insert_range(part.first_row_id..part.next_row_id());
+        for offset in part.deleted.iter().flat_map(|deleted| deleted.iter()) {
+            rows.remove(part.first_row_id + u64::from(offset));
+        }
+    }
+    rows
+}
+
+/// Returns the view of `snapshot` in which only `rows` can be live.
+fn select_rows(snapshot: &TableSnapshot, rows: &RoaringTreemap) -> TableSnapshot {
+    let mut selected = snapshot.clone();
+    selected.parts.retain_mut(|part| {
+        let (first_row_id, next_row_id) = (part.first_row_id, part.next_row_id());
+        let mut hidden = roaring::RoaringBitmap::new();
+        hidden.insert_range(0..part.row_count() as u32);
+        let mut part_rows = rows.iter();
+        part_rows.advance_to(first_row_id);
+        for row_id in part_rows.take_while(|&row_id| row_id < next_row_id) {
+            hidden.remove((row_id - first_row_id) as u32);
+        }
+        *Arc::make_mut(part.deleted.get_or_insert_default()) |= hidden;
+        part.count_live_rows() > 0
+    });
+    selected
+}

@@ -1,0 +1,197 @@
+//! Starts a job and decides whether its result is valid.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_topology::{Topology, Tree};
+use cutwise_transport::LinkState;
+use cutwise_types::{Batch, Error, NodeId, NodeSet, SqlState, TableId};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::outbox::TICK_SECONDS;
+use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
+use super::wire::Header;
+use super::{Failure, JobId, JobResult, Program};
+use crate::SnapshotOverlay;
+use crate::executor::NodeState;
+use crate::mesh_view::ReplicaHosts;
+
+const BASE_LEASE: Duration = Duration::from_secs(1);
+/// The share of a lease that the pins may take. The rest allows for clock drift.
+const USABLE_LEASE_SHARE: f64 = 0.9;
+
+pub(crate) struct Job<'a> {
+    pub catalog: &'a CatalogSnapshot,
+    /// Every tree that the program uses, the control tree first.
+    pub trees: Vec<&'a Tree>,
+    pub hosts: ReplicaHosts,
+    pub homes: NodeSet,
+    /// Each table to pin, with the row count above which the program is not worth running.
+    pub tables: Vec<(TableId, u64)>,
+    /// How many earlier attempts outlasted their lease, or `None` if the program does not need the
+    /// fragments' snapshots to be consistent with each other.
+    pub expired_lease_count: Option<u32>,
+    pub program: Program,
+    /// Equal for programs that differ little, so that one compresses the other.
+    pub shape: u32,
+    pub overlay: Option<SnapshotOverlay>,
+    pub timeout: Duration,
+    /// Whether to wait, after the answer, until every rank has finished.
+    pub waits_for_completion: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct JobOutput {
+    pub batch: Batch,
+    /// The network time of the critical path.
+    pub logical_seconds: f64,
+    pub replica_reads: Vec<(NodeId, Option<Duration>)>,
+    pub traffic: Traffic,
+}
+
+/// Aborts the job on every rank when it is dropped, unless the job has succeeded.
+struct AbortGuard<'a> {
+    node: &'a NodeState,
+    id: JobId,
+    has_succeeded: bool,
+}
+
+impl Drop for AbortGuard<'_> {
+    fn drop(&mut self) {
+        if !self.has_succeeded {
+            self.node.registry.end_rank(self.id, self.node.id);
+        }
+    }
+}
+
+pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<JobOutput> {
+    let id = JobId::new(node.id, node.draw_random());
+    let header = job.build_header(node.store.get_max_lease())?;
+    let ranks = job.trees[0].list_members();
+    let program = node.programs.compress_program(&job.program, job.shape, &ranks)?;
+    let (events, mut root_events) = mpsc::unbounded_channel();
+    let mut reported_failure = node.registry.coordinate_job(id);
+    let mut link_states = node.mesh.watch_link_state();
+    link_states.mark_changed();
+
+    let start_time = Instant::now();
+    let mut guard = AbortGuard { node, id, has_succeeded: false };
+    let root = RootInput { program, overlay: job.overlay.clone(), events };
+    start_rank(node, id, node.id, header.clone(), 0, Some(root));
+
+    let mut output = JobOutput::default();
+    let (mut is_pinned, mut is_answered, mut is_finished) =
+        (false, false, !job.waits_for_completion);
+    let mut end_time = 0;
+    while !(is_pinned && is_answered && is_finished) {
+        tokio::select! {
+            biased;
+            failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::Disconnected)),
+            () = tokio::time::sleep_until(start_time + job.timeout) => {
+                let message = format!("the query did not finish within its limit of {:?}", job.timeout);
+                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
+            }
+            event = root_events.recv() => match event.ok_or(Failure::Disconnected)? {
+                RootEvent::Pinned { report, logical_time } => {
+                    job.validate_pins(&header, &report, start_time.elapsed())?;
+                    (output.replica_reads, is_pinned) = (report.replica_reads, true);
+                    end_time = end_time.max(logical_time);
+                }
+                RootEvent::Answered { batch, logical_time } => {
+                    (output.batch, is_answered) = (batch, true);
+                    end_time = end_time.max(logical_time);
+                }
+                RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
+            },
+            Ok(()) = link_states.changed() => {
+                if !job.is_connected(&header, &link_states.borrow_and_update()) {
+                    return Err(Failure::Disconnected);
+                }
+            }
+        }
+    }
+    guard.has_succeeded = true;
+    output.logical_seconds = f64::from(end_time) * TICK_SECONDS;
+    Ok(output)
+}
+
+impl Job<'_> {
+    fn build_header(&self, max_lease: Duration) -> JobResult<Header> {
+        let topology = &self.catalog.topology;
+        let control_tree = self.trees[0];
+        // A single pin is a snapshot by itself.
+        let lease =
+            self.expired_lease_count.filter(|_| self.homes.len() > 1).map(|expired_count| {
+                let round_trip = 2 * measure_tree_latency(control_tree, topology);
+                ((BASE_LEASE + 2 * round_trip) * (1 << expired_count.min(8))).min(max_lease)
+            });
+        Ok(Header {
+            catalog_version: self.catalog.version,
+            topology_version: self.catalog.topology_version,
+            control_tree: control_tree.encode(topology)?.into(),
+            hosts: self.hosts.clone(),
+            homes: self.homes.clone(),
+            tables: self.tables.iter().map(|(table, _)| *table).collect(),
+            lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
+            timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
+        })
+    }
+
+    fn validate_pins(
+        &self,
+        header: &Header,
+        report: &PinReport,
+        elapsed: Duration,
+    ) -> JobResult<()> {
+        if report.pin_count != self.homes.len() {
+            let message =
+                format!("{} of {} fragments were pinned", report.pin_count, self.homes.len());
+            return Err(Error::internal(message).into());
+        }
+        if report.catalog_version > header.catalog_version {
+            return Err(Failure::StaleCatalog(report.catalog_version));
+        }
+        let lease = header
+            .lease_milliseconds
+            .map(|milliseconds| Duration::from_millis(milliseconds.into()));
+        if lease.is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
+            return Err(Failure::LeaseExpired);
+        }
+        let mut row_counts = self.tables.iter().zip(&report.row_counts);
+        match row_counts.find(|((_, max_row_count), row_count)| *row_count > max_row_count) {
+            Some(((table, _), _)) => Err(Failure::StaleStatistics(*table)),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether every link of every tree is up, and every replica host reachable.
+    fn is_connected(&self, header: &Header, link_state: &LinkState) -> bool {
+        let is_edge_usable = |child: NodeId, parent: NodeId| {
+            let hosts = [child, parent].map(|rank| header.get_host(rank));
+            hosts.iter().all(|&host| link_state.get_reachable_nodes().contains(host))
+                && (hosts != [child, parent] || link_state.is_link_up(child, parent))
+        };
+        self.trees.iter().all(|tree| {
+            let mut edges = (0..).map(NodeId).zip(&tree.parents);
+            edges.all(|(child, parent)| parent.is_none_or(|parent| is_edge_usable(child, parent)))
+        })
+    }
+}
+
+/// Returns the one-way latency from the root to the farthest member.
+fn measure_tree_latency(tree: &Tree, topology: &Topology) -> Duration {
+    let mut max_latency = Duration::ZERO;
+    let mut frontier = vec![(tree.root, Duration::ZERO)];
+    while let Some((node, latency)) = frontier.pop() {
+        max_latency = max_latency.max(latency);
+        let neighbours = topology.get_neighbours(node).iter().copied();
+        for child in neighbours.filter(|&neighbour| tree.get_parent(neighbour) == Some(node)) {
+            let link_latency =
+                topology.find_link(node, child).map_or(Duration::ZERO, |link| link.latency);
+            frontier.push((child, latency + link_latency));
+        }
+    }
+    max_latency
+}

@@ -1,0 +1,80 @@
+//! Passes messages and link events to the ranks on this node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_runtime::decode_message;
+use cutwise_transport::{MeshEvent, Service};
+
+use super::rank::start_rank;
+use super::wire::{Body, Envelope};
+use super::{Failure, JobId};
+use crate::executor::NodeState;
+use crate::requests::Request;
+
+/// A report is repeated, because routes are changing when most failures happen.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_REPORT_COUNT: usize = 12;
+
+pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
+    let mut subscription = node.mesh.subscribe(Service::COLLECTIVE);
+    let mut events = node.mesh.subscribe_events();
+    loop {
+        tokio::select! {
+            biased;
+            Some(message) = subscription.recv() => match decode_message(&message.payload) {
+                Ok(envelope) => handle_envelope(&node, envelope),
+                Err(error) => tracing::warn!(%error, source = ?message.source, "malformed job message"),
+            },
+            Some(event) = events.recv() => handle_event(&node, event),
+            else => return,
+        }
+    }
+}
+
+fn handle_envelope(node: &Arc<NodeState>, envelope: Envelope) {
+    let Envelope { job, destination, body } = envelope;
+    match body {
+        Body::Start { header, logical_time } => {
+            start_rank(node, job, destination, header, logical_time, None)
+        }
+        Body::Data(message) => node.registry.deliver_message(job, destination, message),
+        Body::Abort => node.registry.end_rank(job, destination),
+    }
+}
+
+fn handle_event(node: &Arc<NodeState>, event: MeshEvent) {
+    match event {
+        MeshEvent::LinkUp { .. } => {}
+        MeshEvent::LinkDown { neighbour } => {
+            for (job, rank) in
+                node.registry.find_running_ranks(|_, hosts| hosts.contains(neighbour))
+            {
+                report_failure(node, job, Failure::Disconnected);
+                node.registry.end_rank(job, rank);
+            }
+        }
+        MeshEvent::FlowLost { flow } => {
+            report_failure(node, JobId::from_flow(flow), Failure::Disconnected)
+        }
+    }
+}
+
+/// Tells the coordinator of `job` that it cannot finish.
+pub(super) fn report_failure(node: &Arc<NodeState>, job: JobId, failure: Failure) {
+    let coordinator = job.get_coordinator();
+    if coordinator == node.id {
+        return node.registry.fail_coordinated_job(job, failure);
+    }
+    let reporter = node.clone();
+    node.spawn_task(async move {
+        let request = Request::ReportFailure { job, failure };
+        let mut interval = tokio::time::interval(REPORT_INTERVAL);
+        for _ in 0..MAX_REPORT_COUNT {
+            interval.tick().await;
+            if reporter.call::<()>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
+                return;
+            }
+        }
+    });
+}

@@ -1,0 +1,24 @@
+//! Starting, pinning, failing and finishing a job.
+//!
+//! The header travels down the control tree. Each rank pins and fences its fragments on arrival and
+//! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until
+//! its subtree has finished, so that the loss of any rank is noticed by its parent.
+
+mod coordinator;
+mod dispatch;
+mod failure;
+mod hosts;
+mod outbox;
+mod program_cache;
+mod rank;
+mod registry;
+mod wire;
+
+pub(crate) use coordinator::{Job, run_job};
+pub(crate) use dispatch::dispatch_messages;
+pub(crate) use failure::{ExchangeSize, Failure, JobResult};
+pub(crate) use hosts::RetryState;
+pub(crate) use program_cache::ProgramCache;
+pub(crate) use rank::Rank;
+pub(crate) use registry::Registry;
+pub(crate) use wire::{JobId, Program};

@@ -1,0 +1,118 @@
+//! Sends a rank's messages over the mesh, and stamps each with its logical arrival time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use cutwise_collective::{Message, Outbox};
+use cutwise_runtime::encode_message;
+use cutwise_topology::Topology;
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, SqlState};
+use parking_lot::Mutex;
+
+use super::dispatch::report_failure;
+use super::wire::{Body, Envelope, Header};
+use super::{Failure, JobId};
+use crate::executor::NodeState;
+
+/// The unit of logical time.
+pub(super) const TICK_SECONDS: f64 = 1e-4;
+/// The channel of pin reports and the release, which writes wait for.
+pub(super) const PIN_CHANNEL: usize = 0;
+/// The envelope and frame header of a message.
+const MESSAGE_OVERHEAD_BYTES: usize = 30;
+
+pub(super) struct MeshOutbox {
+    node: Arc<NodeState>,
+    job: JobId,
+    header: Header,
+    topology: Arc<Topology>,
+    /// For each neighbour, and under `None` for all routed messages, the logical interval in which
+    /// the link was last busy.
+    busy_intervals: Mutex<BTreeMap<Option<NodeId>, (f64, f64)>>,
+    has_failed: AtomicBool,
+}
+
+impl MeshOutbox {
+    pub fn new(node: Arc<NodeState>, job: JobId, header: Header, topology: Arc<Topology>) -> Self {
+        Self {
+            node,
+            job,
+            header,
+            topology,
+            busy_intervals: Mutex::default(),
+            has_failed: false.into(),
+        }
+    }
+
+    pub fn send_start(&self, child: NodeId, logical_time: u32) {
+        let logical_time =
+            self.compute_arrival_time(child, logical_time, self.header.control_tree.len());
+        self.send_body(
+            child,
+            Class::Control,
+            Body::Start { header: self.header.clone(), logical_time },
+        );
+    }
+
+    pub fn send_abort(&self, child: NodeId) {
+        self.has_failed.store(true, Relaxed);
+        self.send_body(child, Class::Control, Body::Abort);
+    }
+
+    fn send_body(&self, destination: NodeId, class: Class, body: Body) {
+        let payload = encode_message(&Envelope { job: self.job, destination, body });
+        let host = self.header.get_host(destination);
+        if let Err(error) = self.node.mesh.send(host, Service::COLLECTIVE, class, payload)
+            && !self.has_failed.swap(true, Relaxed)
+        {
+            let has_no_route = error.state == SqlState::UNAVAILABLE;
+            report_failure(
+                &self.node,
+                self.job,
+                if has_no_route { Failure::Disconnected } else { error.into() },
+            );
+        }
+    }
+
+    /// Adds the path's latency, the transmission time, and the wait behind this rank's earlier
+    /// messages. A routed path is taken to consist of links like this node's first.
+    fn compute_arrival_time(&self, destination: NodeId, send_time: u32, byte_count: usize) -> u32 {
+        let (source, host) = (self.node.id, self.header.get_host(destination));
+        let direct_link = self.topology.find_link(source, host);
+        let find_first_link =
+            || self.topology.find_link(source, *self.topology.get_neighbours(source).first()?);
+        let Some(link) = direct_link.or_else(find_first_link).filter(|_| host != source) else {
+            return send_time;
+        };
+        let hop_count = match direct_link {
+            Some(_) => 1,
+            None => self.node.mesh.get_link_state().get_hop_count(host).unwrap_or(1),
+        };
+        let send_seconds = f64::from(send_time) * TICK_SECONDS;
+        let transmission_seconds =
+            (byte_count + MESSAGE_OVERHEAD_BYTES) as f64 / link.get_bytes_per_second();
+        let mut busy_intervals = self.busy_intervals.lock();
+        let (start, end) = busy_intervals.entry(direct_link.map(|_| host)).or_default();
+        // Concurrent stages send out of logical order; an earlier message waits for no later one.
+        if !(*start..=*end).contains(&send_seconds) {
+            (*start, *end) = (send_seconds, send_seconds);
+        }
+        *end += transmission_seconds;
+        ((*end + link.latency.as_secs_f64() * f64::from(hop_count)) / TICK_SECONDS).round() as u32
+    }
+}
+
+impl Outbox for MeshOutbox {
+    fn send_message(&self, destination: NodeId, mut message: Message) {
+        message.logical_time =
+            self.compute_arrival_time(destination, message.logical_time, message.payload.len());
+        let class = if message.channel.starts_with(PIN_CHANNEL) {
+            Class::Control
+        } else {
+            Class::Query { flow: self.job.to_flow() }
+        };
+        self.send_body(destination, class, Body::Data(message));
+    }
+}

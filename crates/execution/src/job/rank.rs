@@ -1,0 +1,321 @@
+//! The life of one rank of a job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_collective::{Communicator, Mailbox};
+use cutwise_operators::LocalContext;
+use cutwise_storage::Fence;
+use cutwise_topology::Tree;
+use cutwise_types::{Batch, NodeId, SqlState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::dispatch::report_failure;
+use super::outbox::{MeshOutbox, PIN_CHANNEL};
+use super::wire::Header;
+use super::{Failure, JobId, JobResult, Program};
+use crate::SnapshotOverlay;
+use crate::executor::NodeState;
+
+const PROGRAM_CHANNEL: usize = 1;
+const COMPLETION_CHANNEL: usize = 2;
+
+/// What a program sees of its rank.
+pub(crate) struct Rank {
+    pub node: Arc<NodeState>,
+    pub catalog: Arc<CatalogSnapshot>,
+    pub control_tree: Tree,
+    /// Has the pinned tables.
+    pub local: LocalContext,
+    /// The sequence number of the pinned log entry, which orders this home's snapshots. `None` on a
+    /// relay, and if the snapshot includes uncommitted writes: nothing derived from it is kept.
+    pub snapshot_sequence: Option<u64>,
+    /// Only on the coordinator.
+    events: Option<mpsc::UnboundedSender<RootEvent>>,
+}
+
+/// What only the coordinator's rank is given.
+pub(super) struct RootInput {
+    pub program: Bytes,
+    pub overlay: Option<SnapshotOverlay>,
+    pub events: mpsc::UnboundedSender<RootEvent>,
+}
+
+pub(super) enum RootEvent {
+    Pinned { report: PinReport, logical_time: u32 },
+    Answered { batch: Batch, logical_time: u32 },
+    Finished(Traffic),
+}
+
+/// The pins of a subtree.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PinReport {
+    pub pin_count: usize,
+    pub catalog_version: u64,
+    /// The live rows of each table of the header.
+    pub row_counts: Vec<u64>,
+    /// Each home that was read from a replica, with the time since the replica's last contact.
+    pub replica_reads: Vec<(NodeId, Option<Duration>)>,
+}
+
+impl PinReport {
+    fn merge(&mut self, other: Self) {
+        self.pin_count += other.pin_count;
+        self.catalog_version = self.catalog_version.max(other.catalog_version);
+        self.row_counts.iter_mut().zip(other.row_counts).for_each(|(total, count)| *total += count);
+        self.replica_reads.extend(other.replica_reads);
+    }
+}
+
+/// The bytes that the nodes of a subtree sent for a job.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    pub total_bytes: u64,
+    /// The bytes, the sender and the receiver.
+    pub busiest_link: Option<(u64, NodeId, NodeId)>,
+}
+
+impl Traffic {
+    fn merge(&mut self, other: Self) {
+        self.total_bytes += other.total_bytes;
+        self.busiest_link = self.busiest_link.max(other.busiest_link);
+    }
+}
+
+impl Rank {
+    pub fn id(&self) -> NodeId {
+        self.local.rank
+    }
+
+    /// Whether the rank has pinned fragments, and is not only a relay.
+    pub fn is_pinned(&self) -> bool {
+        !self.local.tables.is_empty()
+    }
+
+    /// Passes the job's result to the coordinator. Does nothing on other ranks.
+    pub fn deliver_answer(&self, batch: Batch, logical_time: u32) {
+        self.emit_event(RootEvent::Answered { batch, logical_time });
+    }
+
+    /// Ends the job with a failure that every rank knows of, so that only one reports it.
+    pub async fn fail_on_coordinator<T>(&self, failure: Failure) -> JobResult<T> {
+        if self.events.is_some() { Err(failure) } else { std::future::pending().await }
+    }
+
+    fn emit_event(&self, event: RootEvent) {
+        if let Some(events) = &self.events {
+            // The coordinator stops listening once it has the answer.
+            events.send(event).ok();
+        }
+    }
+}
+
+impl Drop for Rank {
+    fn drop(&mut self) {
+        self.local.is_cancelled.store(true, Relaxed);
+    }
+}
+
+/// One run of a rank.
+struct RankTask {
+    node: Arc<NodeState>,
+    job: JobId,
+    rank: NodeId,
+    header: Header,
+    /// The outbox and the children, once the header has been forwarded to them.
+    started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
+}
+
+pub(super) fn start_rank(
+    node: &Arc<NodeState>,
+    job: JobId,
+    rank: NodeId,
+    header: Header,
+    logical_time: u32,
+    root: Option<RootInput>,
+) {
+    let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
+    let timeout = Duration::from_secs(header.timeout_seconds.into());
+    let task =
+        RankTask { node: node.clone(), job, rank, header, started_children: Mutex::default() };
+    node.spawn_task(async move {
+        let run = async {
+            let result = task.run(mailbox, logical_time, root).await;
+            result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
+        };
+        let is_complete = tokio::select! {
+            biased;
+            () = abort.cancelled() => false,
+            outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
+        };
+        task.node.registry.end_rank(job, rank);
+        if !is_complete {
+            task.abort_subtree();
+        }
+    });
+}
+
+impl RankTask {
+    async fn run(
+        &self,
+        mailbox: Arc<Mailbox>,
+        logical_time: u32,
+        root: Option<RootInput>,
+    ) -> JobResult<()> {
+        let (node, header) = (&self.node, &self.header);
+        let catalog = node.catalog.wait_for_version(header.catalog_version).await;
+        let catalog = catalog.map_err(|_| Failure::Disconnected)?;
+        if catalog.topology_version != header.topology_version {
+            return Err(Failure::StaleCatalog(catalog.version));
+        }
+        let control_tree = Tree::decode(&header.control_tree, &catalog.topology)?;
+        let outbox = self.forward_header(&catalog, &control_tree, logical_time);
+        let communicator = Communicator::new(self.rank, outbox, mailbox);
+        communicator.advance_clock(logical_time);
+
+        let (program, overlay, events) = match root {
+            Some(root) => (Some(root.program), root.overlay, Some(root.events)),
+            None => (None, None, None),
+        };
+        let local = LocalContext::new(
+            self.rank,
+            catalog.topology.get_name(self.rank),
+            node.resources.clone(),
+        );
+        let mut rank = Rank {
+            node: node.clone(),
+            catalog,
+            control_tree,
+            local,
+            snapshot_sequence: None,
+            events,
+        };
+        let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
+        tokio::try_join!(
+            biased;
+            confirm_pins(&rank, communicator.open_channel(PIN_CHANNEL), report, fence),
+            run_program(&rank, communicator.open_channel(PROGRAM_CHANNEL), program),
+        )?;
+        let completion = communicator.open_channel(COMPLETION_CHANNEL);
+        if let Some(traffic) =
+            completion.reduce(&rank.control_tree, self.measure_traffic(), Traffic::merge).await?
+        {
+            rank.emit_event(RootEvent::Finished(traffic));
+        }
+        Ok(())
+    }
+
+    fn forward_header(
+        &self,
+        catalog: &CatalogSnapshot,
+        tree: &Tree,
+        logical_time: u32,
+    ) -> Arc<MeshOutbox> {
+        let outbox = MeshOutbox::new(
+            self.node.clone(),
+            self.job,
+            self.header.clone(),
+            catalog.topology.clone(),
+        );
+        let outbox = Arc::new(outbox);
+        let children = tree.list_children(self.rank);
+        let neighbours = children.iter().copied().chain(tree.get_parent(self.rank));
+        let hosts = neighbours.map(|rank| self.header.get_host(rank)).collect();
+        self.node.registry.set_tree_hosts(self.job, self.rank, hosts);
+        children.iter().for_each(|&child| outbox.send_start(child, logical_time));
+        *self.started_children.lock() = Some((outbox.clone(), children));
+        outbox
+    }
+
+    async fn pin_fragments(
+        &self,
+        rank: &mut Rank,
+        overlay: Option<SnapshotOverlay>,
+    ) -> JobResult<(PinReport, Option<Fence>)> {
+        let (node, header) = (&self.node, &self.header);
+        if !header.homes.contains(self.rank) {
+            return Ok((
+                PinReport { row_counts: vec![0; header.tables.len()], ..PinReport::default() },
+                None,
+            ));
+        }
+        let lease = header
+            .lease_milliseconds
+            .map(|milliseconds| Duration::from_millis(milliseconds.into()));
+        let pin = node.store.pin(self.rank, &header.tables, lease).await.map_err(|error| {
+            if error.state == SqlState::UNAVAILABLE {
+                Failure::Unreadable(self.rank)
+            } else {
+                error.into()
+            }
+        })?;
+        let mut tables = BTreeMap::new();
+        for (table, mut snapshot) in pin.snapshots {
+            if let Some(apply_overlay) = &overlay {
+                snapshot = apply_overlay(table, snapshot)?;
+            }
+            tables.insert(table, Arc::new(snapshot));
+        }
+        let report = PinReport {
+            pin_count: 1,
+            catalog_version: node.catalog.get_snapshot().version,
+            row_counts: header.tables.iter().map(|table| tables[table].count_live_rows()).collect(),
+            replica_reads: Vec::from_iter(
+                (self.rank != node.id).then_some((self.rank, pin.time_since_home_contact)),
+            ),
+        };
+        rank.local.tables = tables;
+        rank.snapshot_sequence = overlay.is_none().then_some(pin.position.sequence);
+        Ok((report, Some(pin.fence)))
+    }
+
+    fn measure_traffic(&self) -> Traffic {
+        let mut traffic = Traffic::default();
+        if self.rank == self.node.id {
+            for (neighbour, total_bytes) in self.node.mesh.get_flow_bytes(self.job.to_flow()) {
+                traffic.merge(Traffic {
+                    total_bytes,
+                    busiest_link: Some((total_bytes, self.rank, neighbour)),
+                });
+            }
+        }
+        traffic
+    }
+
+    fn abort_subtree(&self) {
+        self.node.mesh.cancel_flow(self.job.to_flow());
+        if let Some((outbox, children)) = self.started_children.lock().take() {
+            children.into_iter().for_each(|child| outbox.send_abort(child));
+        }
+    }
+}
+
+/// Holds `fence` until every rank has pinned.
+async fn confirm_pins(
+    rank: &Rank,
+    channel: Communicator,
+    report: PinReport,
+    fence: Option<Fence>,
+) -> JobResult<()> {
+    let total = channel.reduce(&rank.control_tree, report, PinReport::merge).await?;
+    let release = total.map(|report| {
+        rank.emit_event(RootEvent::Pinned { report, logical_time: channel.get_logical_time() });
+    });
+    channel.broadcast(&rank.control_tree, release).await?;
+    drop(fence);
+    Ok(())
+}
+
+async fn run_program(rank: &Rank, channel: Communicator, program: Option<Bytes>) -> JobResult<()> {
+    let payload = channel.broadcast_bytes(&rank.control_tree, program).await?;
+    match rank.node.programs.decompress_program(&payload, || rank.control_tree.list_members())? {
+        Program::Query(program) => program.run(rank, &channel).await,
+        Program::Refresh(program) => program.run(rank, &channel).await,
+    }
+}

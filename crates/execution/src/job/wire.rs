@@ -1,0 +1,76 @@
+//! The messages of a job. The link handshake carries their format version.
+
+use bytes::Bytes;
+use cutwise_collective::Message;
+use cutwise_types::{NodeId, NodeSet, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::mesh_view::ReplicaHosts;
+use crate::metadata::RefreshProgram;
+use crate::query::QueryProgram;
+
+/// Identifies one attempt, and is its flow on the links: the coordinator in the top 16 bits, and 48
+/// random bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct JobId([u8; 8]);
+
+impl JobId {
+    pub fn new(coordinator: NodeId, random: u64) -> Self {
+        Self::from_flow(u64::from(coordinator.0) << 48 | random >> 16)
+    }
+
+    pub fn from_flow(flow: u64) -> Self {
+        Self(flow.to_le_bytes())
+    }
+
+    pub fn to_flow(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+
+    pub fn get_coordinator(self) -> NodeId {
+        NodeId((self.to_flow() >> 48) as u16)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub job: JobId,
+    pub destination: NodeId,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Body {
+    Start { header: Header, logical_time: u32 },
+    Data(Message),
+    Abort,
+}
+
+/// What a rank needs in order to pin. The program follows as a broadcast.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub catalog_version: u64,
+    pub topology_version: u64,
+    pub control_tree: Bytes,
+    pub hosts: ReplicaHosts,
+    /// The ranks that pin `tables`. The other members of the tree only relay.
+    pub homes: NodeSet,
+    pub tables: Vec<TableId>,
+    /// `None` if the ranks need not fence.
+    pub lease_milliseconds: Option<u32>,
+    /// A rank that has not finished by then stops, which bounds the life of an orphan.
+    pub timeout_seconds: u32,
+}
+
+impl Header {
+    /// Returns the node on which `rank` runs.
+    pub fn get_host(&self, rank: NodeId) -> NodeId {
+        self.hosts.iter().find(|(home, _)| *home == rank).map_or(rank, |(_, host)| *host)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Program {
+    Query(QueryProgram),
+    Refresh(RefreshProgram),
+}

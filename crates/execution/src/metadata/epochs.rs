@@ -1,0 +1,278 @@
+//! Each rank's part of the recent epochs of each holder index.
+//!
+//! The part that cannot be derived from the fragment, an [`EpochCopy`], is also kept on the rank's
+//! other hosts, so that neither a failover nor a restart loses the epoch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_holders::{HolderMap, KeySet, KnownKeys, RankKeys};
+use cutwise_runtime::run_compute;
+use cutwise_types::{NodeId, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::index_definition::Watermarks;
+use super::{IndexDefinition, Subject, SubjectId, Version};
+use crate::job::Rank;
+use crate::requests::Request;
+
+/// A query names the epoch that was current when it was planned, so a few are enough.
+const RETAINED_EPOCH_COUNT: usize = 3;
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EpochCopy {
+    version: Version,
+    watermarks: Watermarks,
+    holders: CopiedHolders,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum CopiedHolders {
+    Complete(Arc<HolderMap>),
+    SameAs(Version),
+}
+
+pub(super) struct Epoch {
+    version: Version,
+    /// The keys of all live rows below these row ids were published.
+    watermarks: Watermarks,
+    holders: Arc<HolderMap>,
+    latest_scan: Mutex<Option<KeyScan>>,
+}
+
+/// The keys of one snapshot. A later snapshot has no other keys below `watermarks`, but an earlier
+/// one may: its rows can have been deleted since.
+#[derive(Clone)]
+struct KeyScan {
+    snapshot_sequence: u64,
+    watermarks: Watermarks,
+    known: KnownKeys,
+    pending: Arc<KeySet>,
+}
+
+type EpochHistory = VecDeque<Arc<Epoch>>;
+
+#[derive(Default)]
+pub(crate) struct EpochStore {
+    histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
+}
+
+impl EpochStore {
+    pub(super) fn find_epoch(
+        &self,
+        subject: SubjectId,
+        rank: NodeId,
+        version: Version,
+    ) -> Option<Arc<Epoch>> {
+        self.histories
+            .lock()
+            .get(&(subject, rank))?
+            .iter()
+            .find(|epoch| epoch.version == version)
+            .cloned()
+    }
+
+    fn insert_epoch(&self, subject: SubjectId, rank: NodeId, epoch: Epoch) {
+        let mut histories = self.histories.lock();
+        let history = histories.entry((subject, rank)).or_default();
+        history.truncate(RETAINED_EPOCH_COUNT - 1);
+        history.push_front(Arc::new(epoch));
+    }
+
+    pub(super) fn remove_subject(&self, subject: SubjectId) {
+        self.histories.lock().retain(|key, _| key.0 != subject);
+    }
+
+    pub fn find_copy(
+        &self,
+        subject: SubjectId,
+        rank: NodeId,
+        version: Version,
+    ) -> Option<EpochCopy> {
+        let epoch = self.find_epoch(subject, rank, version)?;
+        Some(EpochCopy {
+            version,
+            watermarks: epoch.watermarks,
+            holders: CopiedHolders::Complete(epoch.holders.clone()),
+        })
+    }
+
+    /// Returns `false` if `copy` refers to an epoch that this node lacks.
+    pub fn store_copy(&self, subject: SubjectId, rank: NodeId, copy: EpochCopy) -> bool {
+        let holders = match copy.holders {
+            CopiedHolders::Complete(holders) => Some(holders),
+            CopiedHolders::SameAs(version) => {
+                self.find_epoch(subject, rank, version).map(|epoch| epoch.holders.clone())
+            }
+        };
+        let Some(holders) = holders else { return false };
+        let EpochCopy { version, watermarks, .. } = copy;
+        if self.find_epoch(subject, rank, version).is_none() {
+            self.insert_epoch(
+                subject,
+                rank,
+                Epoch { version, watermarks, holders, latest_scan: Mutex::default() },
+            );
+        }
+        true
+    }
+}
+
+impl Epoch {
+    /// Returns the keys of the snapshot in `context`, reading only rows that no earlier call has.
+    pub(super) async fn scan_keys(
+        &self,
+        definition: &IndexDefinition,
+        context: &cutwise_operators::LocalContext,
+        snapshot_sequence: Option<u64>,
+    ) -> Result<RankKeys> {
+        let watermarks = definition.get_watermarks(context);
+        let is_earlier = |scan: &KeyScan| Some(scan.snapshot_sequence) <= snapshot_sequence;
+        let earlier_scan = self.latest_scan.lock().clone().filter(is_earlier);
+        let (known, pending) = match earlier_scan {
+            Some(scan) if scan.watermarks == watermarks => (scan.known, scan.pending),
+            earlier_scan => {
+                let (definition, context, published) =
+                    (definition.clone(), context.clone(), self.watermarks);
+                run_compute(move || {
+                    let (known, pending, scanned) = match earlier_scan {
+                        Some(scan) => (scan.known, scan.pending, scan.watermarks),
+                        None => {
+                            let keys = definition.read_keys(&context, [0, 0]..published)?;
+                            (KnownKeys::default().with_keys(keys.into()), Arc::default(), published)
+                        }
+                    };
+                    let gained =
+                        known.find_unknown(&definition.read_keys(&context, scanned..watermarks)?);
+                    Ok((
+                        known,
+                        if gained.is_empty() { pending } else { pending.union(&gained).into() },
+                    ))
+                })
+                .await?
+            }
+        };
+        let mut latest_scan = self.latest_scan.lock();
+        if let Some(snapshot_sequence) =
+            snapshot_sequence.filter(|_| latest_scan.as_ref().is_none_or(is_earlier))
+        {
+            *latest_scan = Some(KeyScan {
+                snapshot_sequence,
+                watermarks,
+                known: known.clone(),
+                pending: pending.clone(),
+            });
+        }
+        Ok(RankKeys { holders: self.holders.clone(), known, pending, is_reset: false })
+    }
+}
+
+/// Returns the rank's keys at its snapshot, relative to the epoch `version`. Without that epoch,
+/// every key is pending.
+pub(crate) async fn load_rank_keys(
+    rank: &Rank,
+    definition: &IndexDefinition,
+    version: Option<Version>,
+) -> Result<RankKeys> {
+    if !holds_fragment(rank, definition) {
+        return Ok(RankKeys::default());
+    }
+    if let Some(version) = version
+        && let Some(epoch) =
+            fetch_epoch(rank, Subject::Index(definition.clone()).compute_id(), version).await
+    {
+        return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await;
+    }
+    let (definition, context) = (definition.clone(), rank.local.clone());
+    let pending =
+        run_compute(move || definition.read_keys(&context, [0, 0]..[u64::MAX; 2])).await?;
+    Ok(RankKeys { pending: pending.into(), is_reset: true, ..RankKeys::default() })
+}
+
+/// Stores `keys`, none of them pending, as the rank's part of the epoch `version`.
+pub(super) fn install_epoch(
+    rank: &Rank,
+    definition: &IndexDefinition,
+    keys: &RankKeys,
+    version: Version,
+    base: Option<Version>,
+) {
+    let Some(snapshot_sequence) =
+        rank.snapshot_sequence.filter(|_| holds_fragment(rank, definition))
+    else {
+        return;
+    };
+    let (home, store) = (rank.id(), &rank.node.metadata.epochs);
+    let subject = Subject::Index(definition.clone()).compute_id();
+    let watermarks = definition.get_watermarks(&rank.local);
+    let holders = keys.holders.clone();
+    let unchanged_base = base.filter(|&base| {
+        store.find_epoch(subject, home, base).is_some_and(|epoch| epoch.holders == holders)
+    });
+    let scan = KeyScan {
+        snapshot_sequence,
+        watermarks,
+        known: keys.known.clone(),
+        pending: Arc::default(),
+    };
+    store.insert_epoch(
+        subject,
+        home,
+        Epoch { version, watermarks, holders: holders.clone(), latest_scan: Some(scan).into() },
+    );
+
+    let Some(keeper) = list_other_hosts(rank).first().copied() else { return };
+    let node = rank.node.clone();
+    rank.node.spawn_task(async move {
+        let forms =
+            [unchanged_base.map(CopiedHolders::SameAs), Some(CopiedHolders::Complete(holders))];
+        for holders in forms.into_iter().flatten() {
+            let request = Request::StoreEpochCopy {
+                subject,
+                rank: home,
+                copy: EpochCopy { version, watermarks, holders },
+            };
+            if node.call(keeper, &request, STORE_TIMEOUT).await != Ok(false) {
+                return;
+            }
+        }
+    });
+}
+
+fn holds_fragment(rank: &Rank, definition: &IndexDefinition) -> bool {
+    let is_home = |table| {
+        let pinned_nodes =
+            rank.catalog.get_table_by_id(table).and_then(|schema| schema.pinned_nodes.as_ref());
+        pinned_nodes.is_none_or(|nodes| nodes.contains(rank.id()))
+    };
+    rank.is_pinned() && definition.list_tables().into_iter().any(is_home)
+}
+
+async fn fetch_epoch(rank: &Rank, subject: SubjectId, version: Version) -> Option<Arc<Epoch>> {
+    let store = &rank.node.metadata.epochs;
+    if let Some(epoch) = store.find_epoch(subject, rank.id(), version) {
+        return Some(epoch);
+    }
+    let request = Request::FetchEpochCopy { subject, rank: rank.id(), version };
+    for host in list_other_hosts(rank) {
+        if let Ok(Some(copy)) = rank.node.call(host, &request, FETCH_TIMEOUT).await {
+            store.store_copy(subject, rank.id(), copy);
+            break;
+        }
+    }
+    store.find_epoch(subject, rank.id(), version)
+}
+
+/// Lists the other reachable nodes on which the rank may run.
+fn list_other_hosts(rank: &Rank) -> Vec<NodeId> {
+    let link_state = rank.node.mesh.get_link_state();
+    let hosts =
+        [rank.id()].into_iter().chain(rank.catalog.get_candidates(rank.id()).iter().copied());
+    hosts
+        .filter(|&host| host != rank.node.id && link_state.get_reachable_nodes().contains(host))
+        .collect()
+}

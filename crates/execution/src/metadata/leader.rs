@@ -1,0 +1,235 @@
+//! Asking the leader for metadata, and coordinating refresh jobs as the leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::KeySource;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_topology::{Graph, Tree};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableSchema};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::refresh::Method;
+use super::{Content, IndexDefinition, Publication, RefreshProgram, Subject, SubjectId, Version};
+use crate::executor::NodeState;
+use crate::job::{Failure, Job, JobResult, Program, RetryState, run_job};
+use crate::requests::Request;
+
+/// The leader answers at least this often, so that a caller notices a new leader.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const JOB_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_ATTEMPT_COUNT: usize = 20;
+const EXTRA_TREE_COUNT: usize = 7;
+/// A filter's two round trips take as long as sending this many keys for each hop of depth.
+const DIRECT_KEYS_PER_HOP: u64 = 600;
+
+type RefreshOutcome = watch::Receiver<Option<Result<Publication>>>;
+
+#[derive(Default)]
+pub(super) struct RunningRefreshes(Mutex<BTreeMap<SubjectId, RefreshOutcome>>);
+
+/// Makes this node's version of `subject` newer than `stale`, or any version if that is `None`.
+/// Fails with 57P03 if the leader is lost.
+pub(crate) async fn request_publication(
+    node: &Arc<NodeState>,
+    subject: &Subject,
+    stale: Option<Version>,
+) -> Result<()> {
+    let get_version =
+        || node.metadata.get_publication(subject).map(|publication| publication.version);
+    let request = Request::Refresh { subject: subject.clone(), stale };
+    while get_version().is_none_or(|version| Some(version) == stale) {
+        let leader = node.find_leader();
+        let mut link_states = node.mesh.watch_link_state();
+        let reply: Option<Result<Publication>> = tokio::select! {
+            biased;
+            reply = node.call(leader, &request, POLL_INTERVAL + node.store.get_max_lease()) => reply?,
+            Ok(_) = link_states.wait_for(|state| !state.get_reachable_nodes().contains(leader)) => None,
+        };
+        if let Some(publication) = reply.transpose()?
+            && get_version().is_none_or(|version| Some(version) == stale)
+        {
+            node.metadata.store_publication(subject, publication, None);
+        }
+    }
+    Ok(())
+}
+
+/// Returns a version of `subject` that is newer than `stale`, or `None` while one is being computed.
+pub(crate) async fn refresh_as_leader(
+    node: &Arc<NodeState>,
+    subject: Subject,
+    stale: Option<Version>,
+) -> Option<Result<Publication>> {
+    let current = node.metadata.get_publication(&subject);
+    if let Some(current) = current.filter(|current| Some(current.version) > stale) {
+        return Some(Ok(current));
+    }
+    let id = subject.compute_id();
+    let start_refresh = || {
+        let (sender, receiver) = watch::channel(None);
+        let leader = node.clone();
+        node.spawn_task(async move {
+            let result = refresh_subject(&leader, &subject, stale).await;
+            leader.metadata.refreshes.0.lock().remove(&id);
+            sender.send_replace(Some(result));
+        });
+        receiver
+    };
+    let mut outcome =
+        node.metadata.refreshes.0.lock().entry(id).or_insert_with(start_refresh).clone();
+    let finished = tokio::time::timeout(POLL_INTERVAL, outcome.wait_for(Option::is_some)).await;
+    finished.ok()?.ok()?.clone()
+}
+
+async fn refresh_subject(
+    node: &Arc<NodeState>,
+    subject: &Subject,
+    stale: Option<Version>,
+) -> Result<Publication> {
+    let generation = stale.map_or(0, |stale| stale.generation + 1);
+    let mut base = stale;
+    let mut retry = RetryState::default();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let version = Version { generation, tag: node.draw_random().to_le_bytes() };
+        match run_refresh_job(node, subject, version, base, &mut retry).await {
+            Ok(()) => {}
+            Err(Failure::TooManyPendingKeys { .. }) => {
+                base = None;
+                continue;
+            }
+            Err(Failure::Error(error))
+                if error.state == SqlState::OUT_OF_MEMORY && stale.is_none() =>
+            {
+                node.metadata.store_publication(
+                    subject,
+                    Publication { version, content: Content::OversizeIndex },
+                    None,
+                );
+            }
+            Err(failure) => {
+                retry.handle_failure(node, failure).await?;
+                continue;
+            }
+        }
+        if let Some(publication) = node.metadata.get_publication(subject) {
+            return Ok(publication);
+        }
+    }
+    let message = format!(
+        "links or nodes failed during each of {MAX_ATTEMPT_COUNT} attempts to refresh metadata"
+    );
+    Err(Error::new(SqlState::UNAVAILABLE, message))
+}
+
+/// Runs on every reachable node. A home that cannot be read is left out, and so lacks the version.
+async fn run_refresh_job(
+    node: &Arc<NodeState>,
+    subject: &Subject,
+    version: Version,
+    base: Option<Version>,
+    retry: &mut RetryState,
+) -> JobResult<()> {
+    let catalog = node.catalog.get_snapshot();
+    let tables = subject.list_tables();
+    let homes = list_homes(&catalog, subject)?;
+    let (hosts, unavailable_homes) = retry.choose_hosts(node, &catalog, &homes, &tables).await;
+    let link_state = node.mesh.get_link_state();
+    let graph =
+        node.mesh_views.get_view(&catalog, &link_state, &hosts).build_loaded_graph(&link_state);
+    let needs_extra_trees = base.is_none() && matches!(subject, Subject::Index(_));
+    let extra_roots =
+        if needs_extra_trees { choose_extra_roots(&graph, node.id) } else { Vec::new() };
+    let build_tree = |root| graph.build_shallow_tree(root, graph.get_nodes(), node.draw_random());
+    let trees: Option<Vec<Tree>> =
+        [node.id].into_iter().chain(extra_roots).map(build_tree).collect();
+    let trees = trees.ok_or(Failure::Disconnected)?;
+    let method = match base {
+        Some(base) => Method::Fold { base },
+        None => Method::Build {
+            extra_trees: trees[1..]
+                .iter()
+                .map(|tree| Ok(tree.encode(&catalog.topology)?.into()))
+                .collect::<Result<_>>()?,
+            direct_key_count: DIRECT_KEYS_PER_HOP
+                * graph.get_eccentricity(node.id, graph.get_nodes()) as u64,
+        },
+    };
+    let id = subject.compute_id().0;
+    let job = Job {
+        catalog: &catalog,
+        trees: trees.iter().collect(),
+        hosts,
+        homes: homes.difference(&unavailable_homes),
+        tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
+        expired_lease_count: None,
+        program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
+        shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),
+        overlay: None,
+        timeout: JOB_TIMEOUT,
+        waits_for_completion: false,
+    };
+    run_job(node, job).await.map(drop)
+}
+
+/// Returns well-connected nodes near the centre, whose links share the bytes of a build.
+fn choose_extra_roots(graph: &Graph, leader: NodeId) -> Vec<NodeId> {
+    let hop_counts = graph.get_hop_counts(leader);
+    let mut nodes: Vec<NodeId> = graph.get_nodes().iter().filter(|&node| node != leader).collect();
+    nodes.sort_by_key(|&node| {
+        (std::cmp::Reverse(graph.get_outgoing_edges(node).len()), hop_counts[node.index()])
+    });
+    nodes.truncate(EXTRA_TREE_COUNT);
+    nodes
+}
+
+fn list_homes(catalog: &CatalogSnapshot, subject: &Subject) -> Result<NodeSet> {
+    subject.list_tables().into_iter().try_fold(NodeSet::new(), |homes, table| {
+        let schema = catalog.get_table_by_id(table).ok_or_else(|| {
+            Error::new(
+                SqlState::UNAVAILABLE,
+                format!("table {} is not in the leader's catalog", table.0),
+            )
+        })?;
+        Ok(homes
+            .union(&schema.pinned_nodes.clone().unwrap_or_else(|| catalog.topology.list_nodes())))
+    })
+}
+
+/// Refreshes every table's statistics, and builds the index of each `REFERENCES` clause between
+/// two tables with several homes.
+pub(crate) async fn prepare_declared_subjects(node: &Arc<NodeState>) -> Result<()> {
+    let catalog = node.catalog.get_snapshot();
+    let mut subjects = Vec::new();
+    for schema in catalog.tables.values() {
+        let subject = Subject::Table(schema.id);
+        let stale = node.metadata.get_publication(&subject).map(|publication| publication.version);
+        subjects.push((subject, stale));
+        subjects.extend(schema.foreign_keys.iter().filter_map(|key| {
+            let source = define_key_source(schema, &key.columns)?;
+            let target = define_key_source(
+                catalog.get_table(&key.referenced_table)?,
+                &key.referenced_columns,
+            )?;
+            Some((Subject::Index(IndexDefinition::for_pair(&source, &target)), None))
+        }));
+    }
+    let requests =
+        subjects.iter().map(|(subject, stale)| request_publication(node, subject, *stale));
+    futures::future::try_join_all(requests.collect::<Vec<_>>()).await.map(drop)
+}
+
+fn define_key_source(schema: &TableSchema, columns: &[usize]) -> Option<KeySource> {
+    let define_key = |&index: &usize| {
+        Some(Expr::Column(Field {
+            id: ColumnId(index as u32),
+            data_type: schema.columns.get(index)?.data_type.clone(),
+        }))
+    };
+    let keys = columns.iter().map(define_key).collect::<Option<Vec<_>>>()?;
+    let has_several_homes = schema.pinned_nodes.as_ref().is_none_or(|nodes| nodes.len() > 1);
+    (has_several_homes && !keys.is_empty()).then_some(KeySource { table: schema.id, keys })
+}

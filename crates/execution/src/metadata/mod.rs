@@ -1,0 +1,143 @@
+//! Derived data about the whole cluster: table statistics and holder indexes.
+//!
+//! A refresh job computes a new version of one subject and publishes it on every reachable node.
+//! Metadata lives in memory only. A node that lacks it asks the leader, which costs time only.
+
+mod epochs;
+mod index_definition;
+mod leader;
+mod monitor;
+mod refresh;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
+use cutwise_holders::IndexSummary;
+use cutwise_runtime::encode_message;
+use cutwise_types::TableId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_128;
+
+pub(crate) use self::epochs::{EpochCopy, load_rank_keys};
+pub(crate) use self::index_definition::IndexDefinition;
+pub(crate) use self::leader::{prepare_declared_subjects, refresh_as_leader, request_publication};
+pub(crate) use self::monitor::{monitor_changes, suggest_refresh};
+pub(crate) use self::refresh::RefreshProgram;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Table(TableId),
+    Index(IndexDefinition),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SubjectId([u8; 16]);
+
+impl Subject {
+    pub fn compute_id(&self) -> SubjectId {
+        SubjectId(xxh3_128(&encode_message(self)).to_le_bytes())
+    }
+
+    /// Returns distinct tables.
+    pub fn list_tables(&self) -> Vec<TableId> {
+        match self {
+            Self::Table(table) => vec![*table],
+            Self::Index(definition) => definition.list_tables(),
+        }
+    }
+}
+
+/// Names the result of one refresh job. The version of an index is its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Version {
+    generation: u64,
+    /// Random, because two leaders may reach the same generation.
+    tag: [u8; 8],
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Publication {
+    pub version: Version,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Table(Arc<TableStatistics>),
+    Index(IndexSummary),
+    OversizeIndex,
+}
+
+#[derive(Clone)]
+struct Entry {
+    subject: Arc<Subject>,
+    publication: Publication,
+    /// The rows of this node's fragments that the publication describes.
+    own_row_count: Option<u64>,
+    last_use_time: Instant,
+    /// When this node last received a version or suggested a refresh.
+    last_refresh_time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Metadata {
+    entries: Mutex<BTreeMap<SubjectId, Entry>>,
+    pub epochs: epochs::EpochStore,
+    refreshes: leader::RunningRefreshes,
+}
+
+impl Metadata {
+    pub fn get_publication(&self, subject: &Subject) -> Option<Publication> {
+        self.entries.lock().get(&subject.compute_id()).map(|entry| entry.publication.clone())
+    }
+
+    /// Keeps `subject` from being evicted.
+    pub fn record_use(&self, subject: SubjectId) {
+        if let Some(entry) = self.entries.lock().get_mut(&subject) {
+            entry.last_use_time = Instant::now();
+        }
+    }
+
+    fn store_publication(
+        &self,
+        subject: &Subject,
+        publication: Publication,
+        own_row_count: Option<u64>,
+    ) {
+        let (id, now) = (subject.compute_id(), Instant::now());
+        let mut entries = self.entries.lock();
+        let last_use_time = entries.get(&id).map_or(now, |entry| entry.last_use_time);
+        let subject = Arc::new(subject.clone());
+        entries.insert(
+            id,
+            Entry { subject, publication, own_row_count, last_use_time, last_refresh_time: now },
+        );
+    }
+}
+
+impl Statistics for Metadata {
+    fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
+        match self.get_publication(&Subject::Table(table))?.content {
+            Content::Table(statistics) => Some(statistics),
+            Content::Index(_) | Content::OversizeIndex => None,
+        }
+    }
+
+    fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
+        let definition = IndexDefinition::for_pair(source, target);
+        let sides = (definition.get_side(source), definition.get_side(target));
+        match self.get_publication(&Subject::Index(definition))?.content {
+            Content::Index(summary) => Some(summary.get_statistics(sides.0, sides.1)),
+            Content::OversizeIndex => Some(HolderStatistics {
+                key_count: 1,
+                transfer_count: u64::MAX / 4,
+                pair_count: u64::MAX / 4,
+                ..HolderStatistics::default()
+            }),
+            Content::Table(_) => None,
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Notices when this node's writes have made metadata stale, and evicts unused indexes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_operators::LocalContext;
+use cutwise_types::Result;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::{Content, Entry, Subject, SubjectId};
+use crate::executor::NodeState;
+use crate::requests::Request;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A query asks for a refresh at most this often; otherwise a node asks once per check.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const INDEX_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// After this long, an index that was too large is tried again.
+const OVERSIZE_RETENTION: Duration = Duration::from_secs(600);
+const MAX_INDEX_COUNT: usize = 256;
+
+/// Asks the leader for a new version of `subject` without waiting for it.
+pub(crate) fn suggest_refresh(node: &NodeState, subject: SubjectId) {
+    let request = match node.metadata.entries.lock().get_mut(&subject) {
+        Some(entry) if entry.last_refresh_time.elapsed() >= MIN_REFRESH_INTERVAL => {
+            entry.last_refresh_time = Instant::now();
+            Request::Refresh {
+                subject: (*entry.subject).clone(),
+                stale: Some(entry.publication.version),
+            }
+        }
+        _ => return,
+    };
+    node.notify(node.find_leader(), &request);
+}
+
+pub(crate) async fn monitor_changes(node: Arc<NodeState>) {
+    // A random phase keeps the nodes that share a machine from checking at the same instant.
+    let phase = CHECK_INTERVAL.mul_f64(node.draw_random() as f64 / u64::MAX as f64);
+    let mut interval = tokio::time::interval_at(Instant::now() + phase, CHECK_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        interval.tick().await;
+        node.registry.remove_idle_entries();
+        for (id, entry) in evict_entries(&node) {
+            // An unreadable fragment has nothing new to publish.
+            if entry.last_refresh_time.elapsed() >= CHECK_INTERVAL
+                && is_stale(&node, id, &entry).await == Ok(true)
+            {
+                suggest_refresh(&node, id);
+            }
+        }
+    }
+}
+
+/// Removes the subjects of dropped tables and the least recently used indexes. Returns the rest.
+fn evict_entries(node: &NodeState) -> Vec<(SubjectId, Entry)> {
+    let catalog = node.catalog.get_snapshot();
+    let is_dropped =
+        |table| table < catalog.next_table_id && catalog.get_table_by_id(table).is_none();
+    let mut entries = node.metadata.entries.lock();
+    let mut retained: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.clone())).collect();
+    retained.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.last_use_time));
+    let mut index_count = 0;
+    retained.retain(|(id, entry)| {
+        let is_expired = match entry.publication.content {
+            Content::Table(_) => false,
+            Content::OversizeIndex => entry.last_refresh_time.elapsed() > OVERSIZE_RETENTION,
+            Content::Index(_) => {
+                index_count += 1;
+                index_count > MAX_INDEX_COUNT || entry.last_use_time.elapsed() > INDEX_RETENTION
+            }
+        };
+        let is_evicted = is_expired || entry.subject.list_tables().into_iter().any(is_dropped);
+        if is_evicted {
+            entries.remove(id);
+            node.metadata.epochs.remove_subject(*id);
+        }
+        !is_evicted
+    });
+    retained
+}
+
+async fn is_stale(node: &NodeState, id: SubjectId, entry: &Entry) -> Result<bool> {
+    let pin = node.store.pin(node.id, &entry.subject.list_tables(), None).await?;
+    match (&*entry.subject, &entry.publication.content) {
+        (Subject::Table(table), Content::Table(statistics)) => {
+            let row_count = pin.snapshots[table].count_live_rows();
+            let described_count =
+                entry.own_row_count.unwrap_or(row_count.min(statistics.row_count));
+            Ok(row_count.abs_diff(described_count) > (described_count / 2).max(256))
+        }
+        (Subject::Index(definition), Content::Index(_)) => {
+            let Some(epoch) =
+                node.metadata.epochs.find_epoch(id, node.id, entry.publication.version)
+            else {
+                return Ok(false);
+            };
+            let mut context = LocalContext::new(node.id, "", node.resources.clone());
+            context.tables = pin
+                .snapshots
+                .into_iter()
+                .map(|(table, snapshot)| (table, Arc::new(snapshot)))
+                .collect();
+            Ok(!epoch
+                .scan_keys(definition, &context, Some(pin.position.sequence))
+                .await?
+                .pending
+                .is_empty())
+        }
+        _ => Ok(false),
+    }
+}

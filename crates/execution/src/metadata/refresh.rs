@@ -1,0 +1,126 @@
+//! The program that computes and publishes a new version of a subject.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_collective::Communicator;
+use cutwise_holders::{RankKeys, Synchronization, build_index, summarize_index, synchronize_keys};
+use cutwise_operators::{FragmentSummary, summarize_fragment};
+use cutwise_runtime::run_compute;
+use cutwise_topology::Tree;
+use cutwise_types::{Batch, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::epochs::install_epoch;
+use super::{Content, IndexDefinition, Publication, Subject, Version, load_rank_keys};
+use crate::job::{Failure, JobResult, Rank};
+
+/// Every pending key is broadcast, so above this many a new build moves fewer bytes.
+const MAX_FOLDED_KEY_COUNT: usize = 20_000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RefreshProgram {
+    pub subject: Subject,
+    pub version: Version,
+    pub method: Method,
+}
+
+/// How an index is refreshed.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Method {
+    /// Adds the pending keys to the epoch `base`.
+    Fold { base: Version },
+    /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
+    Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
+}
+
+impl RefreshProgram {
+    pub async fn run(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
+        let content = match &self.subject {
+            Subject::Table(table) => gather_statistics(rank, communicator, *table).await?,
+            Subject::Index(definition) => {
+                self.refresh_index(rank, communicator, definition).await?
+            }
+        };
+        let own_row_count =
+            rank.local.tables.values().map(|snapshot| snapshot.count_live_rows()).sum();
+        if rank.id() == rank.node.id {
+            let publication = Publication { version: self.version, content };
+            rank.node.metadata.store_publication(
+                &self.subject,
+                publication,
+                rank.is_pinned().then_some(own_row_count),
+            );
+        }
+        rank.deliver_answer(Batch::default(), communicator.get_logical_time());
+        Ok(())
+    }
+
+    async fn refresh_index(
+        &self,
+        rank: &Rank,
+        communicator: &Communicator,
+        definition: &IndexDefinition,
+    ) -> JobResult<Content> {
+        let tree = &rank.control_tree;
+        let base = if let Method::Fold { base } = self.method { Some(base) } else { None };
+        let mut keys = load_rank_keys(rank, definition, base).await?;
+        match &self.method {
+            Method::Fold { .. } => {
+                match synchronize_keys(communicator, tree, &keys, MAX_FOLDED_KEY_COUNT).await? {
+                    Synchronization::Unchanged { .. } => {}
+                    Synchronization::Patched(patch) => keys.apply_patch(&patch),
+                    Synchronization::TooManyPendingKeys => {
+                        return rank
+                            .fail_on_coordinator(Failure::TooManyPendingKeys { index_position: 0 })
+                            .await;
+                    }
+                }
+            }
+            Method::Build { extra_trees, direct_key_count } => {
+                let extra_trees =
+                    extra_trees.iter().map(|bytes| Tree::decode(bytes, &rank.catalog.topology));
+                let trees: Vec<Tree> =
+                    [Ok(tree.clone())].into_iter().chain(extra_trees).collect::<Result<_>>()?;
+                match build_index(communicator, &trees, &keys.pending, *direct_key_count).await? {
+                    Some(holders) => keys.holders = Arc::new(holders),
+                    None => return Ok(Content::OversizeIndex),
+                }
+            }
+        }
+        let keys = RankKeys {
+            holders: keys.holders,
+            known: keys.known.with_keys(keys.pending),
+            ..RankKeys::default()
+        };
+        install_epoch(rank, definition, &keys, self.version, base);
+        // The summary arrives only after every rank has installed the epoch, so a query that names
+        // the epoch pins after all the pins that the epoch was computed from.
+        let link_state = rank.node.mesh.get_link_state();
+        let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
+        Ok(Content::Index(
+            summarize_index(communicator, tree, &keys.known, &keys.holders, count_hops).await?,
+        ))
+    }
+}
+
+async fn gather_statistics(
+    rank: &Rank,
+    communicator: &Communicator,
+    table: TableId,
+) -> Result<Content> {
+    let column_count = rank.catalog.get_table_by_id(table).map_or(0, |schema| schema.columns.len());
+    let home = rank.id();
+    let summary = match rank.local.tables.get(&table).cloned() {
+        Some(snapshot) => {
+            run_compute(move || Ok(summarize_fragment(home, column_count, &snapshot))).await?
+        }
+        None => FragmentSummary::default(),
+    };
+    let total = communicator
+        .reduce(&rank.control_tree, summary, |total, other| total.merge(&other))
+        .await?;
+    let statistics =
+        communicator.broadcast(&rank.control_tree, total.map(|total| total.finish())).await?;
+    Ok(Content::Table(Arc::new(statistics)))
+}

@@ -1,0 +1,83 @@
+//! The recent queries that this node coordinated.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_planner::PlannedQuery;
+use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Measurements, QueryOutput};
+
+const RECORD_CAPACITY: usize = 100;
+const MAX_SQL_BYTES: usize = 4096;
+
+#[derive(Clone)]
+pub struct QueryRecord {
+    pub id: u64,
+    /// Truncated to 4,096 bytes.
+    pub sql: String,
+    pub start_time: Instant,
+    /// `None` while the query runs, as is `outcome`.
+    pub duration: Option<Duration>,
+    /// The row count or the error.
+    pub outcome: Option<Result<usize>>,
+    pub planned: Option<Arc<PlannedQuery>>,
+    pub measurements: Measurements,
+}
+
+#[derive(Default)]
+pub(crate) struct QueryLog {
+    records: Mutex<VecDeque<QueryRecord>>,
+}
+
+/// Records its query as cancelled if it is dropped before [`Self::finish`].
+pub(crate) struct OpenRecord<'a> {
+    log: &'a QueryLog,
+    id: u64,
+}
+
+impl QueryLog {
+    pub fn open_record(&self, sql: &str) -> OpenRecord<'_> {
+        let mut records = self.records.lock();
+        let id = records.front().map_or(1, |newest| newest.id + 1);
+        records.truncate(RECORD_CAPACITY - 1);
+        records.push_front(QueryRecord {
+            id,
+            sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].to_owned(),
+            start_time: Instant::now(),
+            duration: None,
+            outcome: None,
+            planned: None,
+            measurements: Measurements::default(),
+        });
+        OpenRecord { log: self, id }
+    }
+
+    pub fn list_records(&self) -> Vec<QueryRecord> {
+        self.records.lock().iter().cloned().collect()
+    }
+}
+
+impl OpenRecord<'_> {
+    pub fn finish(&self, result: &Result<QueryOutput>) {
+        let mut records = self.log.records.lock();
+        let is_open = |record: &&mut QueryRecord| record.id == self.id && record.outcome.is_none();
+        let Some(record) = records.iter_mut().find(is_open) else { return };
+        record.duration = Some(record.start_time.elapsed());
+        record.outcome =
+            Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
+        if let Ok(output) = result {
+            record.planned = Some(output.planned.clone());
+            record.measurements = output.measurements.clone();
+        }
+    }
+}
+
+impl Drop for OpenRecord<'_> {
+    fn drop(&mut self) {
+        self.finish(&Err(Error::new(SqlState::CANCELLED, "the query was cancelled")));
+    }
+}

@@ -1,0 +1,102 @@
+//! The errors, notices and measurements that a query shows its client.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cutwise_algebra::Plan;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_topology::Topology;
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
+
+use super::QueryOutput;
+
+const MAX_NAMED_NODE_COUNT: usize = 50;
+
+/// Fails if a plan over `tables` that was bound against `bound` has another meaning in `current`.
+pub(super) fn check_binding(
+    bound: &CatalogSnapshot,
+    current: &CatalogSnapshot,
+    tables: &[TableId],
+) -> Result<()> {
+    let is_equivalent = bound.version == current.version
+        || (tables
+            .iter()
+            .all(|&table| bound.get_table_by_id(table) == current.get_table_by_id(table))
+            && bound.views == current.views
+            && bound.topology.list_nodes() == current.topology.list_nodes());
+    if is_equivalent {
+        return Ok(());
+    }
+    let message = format!(
+        "the catalog changed from version {} to {} during the query",
+        bound.version, current.version
+    );
+    Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
+}
+
+pub(super) fn create_unavailable_error(
+    plan: &Plan,
+    catalog: &CatalogSnapshot,
+    homes: &NodeSet,
+    timeout: Duration,
+) -> Error {
+    let scans =
+        plan.list_scans().into_iter().filter(|scan| !scan.homes.intersection(homes).is_empty());
+    let schemas = scans.filter_map(|scan| catalog.get_table_by_id(scan.table));
+    let table_names: BTreeSet<String> =
+        schemas.map(|schema| format!("\"{}\"", schema.name)).collect();
+    let mut node_names: Vec<String> = homes
+        .iter()
+        .take(MAX_NAMED_NODE_COUNT)
+        .map(|home| catalog.topology.get_name(home).to_owned())
+        .collect();
+    if homes.len() > MAX_NAMED_NODE_COUNT {
+        node_names.push(format!("and {} more", homes.len() - MAX_NAMED_NODE_COUNT));
+    }
+    let (table_names, node_names) = (Vec::from_iter(table_names).join(", "), node_names.join(", "));
+    let message = format!(
+        "no current copy of the fragments of {table_names} on {node_names} was reachable for {timeout:?}"
+    );
+    Error::new(SqlState::UNAVAILABLE, message)
+}
+
+pub(super) fn describe_replica_read(
+    home: NodeId,
+    time_since_contact: Option<Duration>,
+    topology: &Topology,
+) -> String {
+    let last_contact = match time_since_contact {
+        Some(elapsed) => format!("{:.1} s ago", elapsed.as_secs_f64()),
+        None => "before the replica started".to_owned(),
+    };
+    format!(
+        "node {} was read from a replica; its last contact was {last_contact}",
+        topology.get_name(home)
+    )
+}
+
+pub(super) fn describe_measurements(
+    output: &QueryOutput,
+    elapsed: Duration,
+    topology: &Topology,
+) -> Vec<String> {
+    let measurements = &output.measurements;
+    let busiest_link = match measurements.busiest_link {
+        Some((source, target, byte_count)) => {
+            format!(
+                "{byte_count} bytes, {} -> {}",
+                topology.get_name(source),
+                topology.get_name(target)
+            )
+        }
+        None => "0 bytes".to_owned(),
+    };
+    vec![
+        format!("Measured rounds: {:.1}", measurements.rounds),
+        format!("Measured busiest link: {busiest_link}"),
+        format!("Measured bytes on all links: {}", measurements.total_bytes),
+        format!("Attempts: {}", measurements.attempt_count),
+        format!("Rows: {}", output.batch.row_count),
+        format!("Time until every node finished: {:.1} ms", elapsed.as_secs_f64() * 1e3),
+    ]
+}

@@ -1,0 +1,76 @@
+//! A query, from its logical plan to its rows.
+
+mod attempts;
+mod log;
+mod messages;
+mod planning;
+mod program;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::Plan;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_planner::{PlannedQuery, PlannerOptions};
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{Batch, NodeId, Result, TableId};
+
+pub(crate) use self::attempts::{Mode, QueryRun};
+pub(crate) use self::log::QueryLog;
+pub use self::log::QueryRecord;
+pub(crate) use self::program::QueryProgram;
+
+/// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
+/// Added rows must have row ids above those of every committed row.
+pub type SnapshotOverlay =
+    Arc<dyn Fn(TableId, TableSnapshot) -> Result<TableSnapshot> + Send + Sync>;
+
+pub struct QueryRequest {
+    pub plan: Plan,
+    /// The catalog that `plan` was bound against. If its tables, views or nodes prove stale, the
+    /// query fails with SQLSTATE 40001 after the local catalog has caught up; bind it again.
+    pub catalog: Arc<CatalogSnapshot>,
+    /// The statement's text, for the query log.
+    pub sql: String,
+    pub options: QueryOptions,
+    pub overlay: Option<SnapshotOverlay>,
+}
+
+#[derive(Clone, Debug)]
+pub struct QueryOptions {
+    /// How long to wait for an unreachable fragment.
+    pub unavailable_timeout: Duration,
+    pub max_query_time: Duration,
+    pub planner: PlannerOptions,
+}
+
+impl Default for QueryOptions {
+    fn default() -> Self {
+        Self {
+            unavailable_timeout: Duration::from_secs(10),
+            max_query_time: Duration::from_secs(60),
+            planner: PlannerOptions::default(),
+        }
+    }
+}
+
+pub struct QueryOutput {
+    /// Has the columns of the request's plan.
+    pub batch: Batch,
+    /// One for each fragment that was read from a replica.
+    pub notices: Vec<String>,
+    /// The plan of the last attempt.
+    pub planned: Arc<PlannedQuery>,
+    pub measurements: Measurements,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Measurements {
+    /// The latency and transmission time along the critical path of the last attempt, in rounds.
+    pub rounds: f64,
+    pub attempt_count: u32,
+    /// The sender, the receiver and the bytes. Only `EXPLAIN ANALYZE` waits for this and for
+    /// `total_bytes`.
+    pub busiest_link: Option<(NodeId, NodeId, u64)>,
+    pub total_bytes: u64,
+}

@@ -1,0 +1,136 @@
+//! Plans one attempt of a query on the current mesh, fetching the metadata that it needs.
+
+use std::sync::Arc;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_holders::WidespreadKeys;
+use cutwise_planner::{PlannedQuery, PlanningContext, plan_query};
+use cutwise_runtime::run_compute;
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use futures::future::join_all;
+
+use super::QueryRun;
+use crate::job::{Failure, JobResult};
+use crate::mesh_view::{MeshView, ReplicaHosts};
+use crate::metadata::{Content, IndexDefinition, Subject, Version, request_publication};
+
+/// A new index's statistics may change the plan, and the new plan may need another index.
+const MAX_PLANNING_COUNT: usize = 16;
+
+pub(super) struct PlannedAttempt {
+    pub catalog: Arc<CatalogSnapshot>,
+    pub view: Arc<MeshView>,
+    pub hosts: ReplicaHosts,
+    pub planned: Arc<PlannedQuery>,
+    /// The holder indexes of the plan, and the current epoch of each.
+    pub indexes: Vec<Subject>,
+    pub epochs: Vec<(Version, WidespreadKeys)>,
+}
+
+impl QueryRun<'_> {
+    pub(super) async fn plan_attempt(
+        &self,
+        catalog: Arc<CatalogSnapshot>,
+        hosts: ReplicaHosts,
+    ) -> JobResult<PlannedAttempt> {
+        if self.needs_statistics() {
+            let tables: Vec<Subject> = self.tables.iter().copied().map(Subject::Table).collect();
+            self.request_missing_subjects(&tables).await?;
+        }
+        for _ in 0..MAX_PLANNING_COUNT {
+            let view =
+                self.node.mesh_views.get_view(&catalog, &self.node.mesh.get_link_state(), &hosts);
+            let planned =
+                Arc::new(self.call_planner(&catalog, &view).await.map_err(classify_error)?);
+            let indexes: Vec<Subject> = IndexDefinition::list_for_plan(&planned.plan.root)
+                .into_iter()
+                .map(Subject::Index)
+                .collect();
+            if self.request_missing_subjects(&indexes).await? {
+                continue;
+            }
+            let epochs =
+                indexes.iter().map(|index| self.find_epoch(index)).collect::<Result<_>>()?;
+            return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes, epochs });
+        }
+        Err(Error::new(
+            SqlState::LIMIT_EXCEEDED,
+            format!("the query needs over {MAX_PLANNING_COUNT} rounds of index builds"),
+        )
+        .into())
+    }
+
+    /// A query that reads only this node's fragments must not wait for other nodes.
+    pub(super) fn needs_statistics(&self) -> bool {
+        !self.homes.is_subset(&NodeSet::single(self.node.id))
+    }
+
+    /// Waits for a version of `subject` that is newer than `stale`.
+    pub(super) async fn refresh_subject(
+        &self,
+        subject: &Subject,
+        stale: Option<Version>,
+    ) -> JobResult<()> {
+        request_publication(self.node, subject, stale).await.map_err(classify_error)
+    }
+
+    /// Returns whether any of `subjects` was missing.
+    async fn request_missing_subjects(&self, subjects: &[Subject]) -> JobResult<bool> {
+        let missing_subjects =
+            subjects.iter().filter(|subject| self.node.metadata.get_publication(subject).is_none());
+        let requests: Vec<_> =
+            missing_subjects.map(|subject| self.refresh_subject(subject, None)).collect();
+        let request_count = requests.len();
+        join_all(requests).await.into_iter().collect::<JobResult<()>>()?;
+        Ok(request_count > 0)
+    }
+
+    fn find_epoch(&self, index: &Subject) -> Result<(Version, WidespreadKeys)> {
+        self.node.metadata.record_use(index.compute_id());
+        match self
+            .node
+            .metadata
+            .get_publication(index)
+            .map(|publication| (publication.version, publication.content))
+        {
+            Some((version, Content::Index(summary))) => Ok((version, summary.widespread_keys)),
+            _ => Err(Error::new(
+                SqlState::LIMIT_EXCEEDED,
+                "the query's keys exceed the holder index's limit of 40 million distinct or 6 million shared values",
+            )),
+        }
+    }
+
+    async fn call_planner(
+        &self,
+        catalog: &Arc<CatalogSnapshot>,
+        view: &MeshView,
+    ) -> Result<PlannedQuery> {
+        let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
+        let (options, observed_sizes) = (self.request.options.clone(), self.observed_sizes.clone());
+        let graph = view.build_loaded_graph(&node.mesh.get_link_state());
+        let seed = node.draw_random();
+        run_compute(move || {
+            let get_schema = |table: TableId| catalog.get_table_by_id(table).cloned();
+            let context = PlanningContext {
+                coordinator: node.id,
+                graph: &graph,
+                topology: &catalog.topology,
+                statistics: &node.metadata,
+                get_schema: &get_schema,
+                time_budget: options.max_query_time,
+                seed,
+                observed_sizes: &observed_sizes,
+                options: options.planner,
+                needs_explanation: true,
+            };
+            plan_query(&plan, &context)
+        })
+        .await
+    }
+}
+
+/// An unreachable leader or home means that the link state changed during the attempt.
+fn classify_error(error: Error) -> Failure {
+    if error.state == SqlState::UNAVAILABLE { Failure::Disconnected } else { error.into() }
+}

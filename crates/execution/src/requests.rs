@@ -1,0 +1,99 @@
+//! Calls between executors, outside any job's channels.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, Result, TableId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::executor::NodeState;
+use crate::job::{Failure, JobId};
+use crate::metadata::{self, EpochCopy, Subject, SubjectId, Version};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Sent to a job's coordinator. The reply is `()`.
+    ReportFailure { job: JobId, failure: Failure },
+    /// The reply is whether the receiver can pin `tables` of `home`.
+    ProbeFragment { home: NodeId, tables: Vec<TableId> },
+    /// Sent to the leader. The reply is `Option<Result<Publication>>`: a version above `stale`, or
+    /// `None` if the refresh is still running.
+    Refresh { subject: Subject, stale: Option<Version> },
+    /// The reply is whether the copy was complete.
+    StoreEpochCopy { subject: SubjectId, rank: NodeId, copy: EpochCopy },
+    /// The reply is `Option<EpochCopy>`.
+    FetchEpochCopy { subject: SubjectId, rank: NodeId, version: Version },
+}
+
+impl NodeState {
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        destination: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T> {
+        let class = match request {
+            Request::StoreEpochCopy { .. } => Class::Background,
+            Request::FetchEpochCopy { .. } | Request::Refresh { .. } => Class::Write,
+            Request::ReportFailure { .. } | Request::ProbeFragment { .. } => Class::Control,
+        };
+        let payload = encode_message(request);
+        decode_message(
+            &self.mesh.call(destination, Service::EXECUTION, class, payload, timeout).await?,
+        )
+    }
+
+    /// Sends `request` once, without waiting for a reply.
+    pub fn notify(&self, destination: NodeId, request: &Request) {
+        let payload = encode_message(request);
+        if let Err(error) =
+            self.mesh.send(destination, Service::EXECUTION, Class::Background, payload)
+        {
+            tracing::debug!(%error, ?destination, "cannot send a notification");
+        }
+    }
+}
+
+pub(crate) async fn serve_requests(node: Arc<NodeState>) {
+    let mut subscription = node.mesh.subscribe(Service::EXECUTION);
+    while let Some(message) = subscription.recv().await {
+        let request = match decode_message(&message.payload) {
+            Ok(request) => request,
+            Err(error) => {
+                tracing::warn!(%error, source = ?message.source, "malformed request");
+                continue;
+            }
+        };
+        let handler_node = node.clone();
+        node.spawn_task(async move {
+            let reply = handle_request(&handler_node, request).await;
+            if let Some(address) = message.reply_address {
+                handler_node.mesh.reply(address, reply);
+            }
+        });
+    }
+}
+
+async fn handle_request(node: &Arc<NodeState>, request: Request) -> Bytes {
+    match request {
+        Request::ReportFailure { job, failure } => {
+            node.registry.fail_coordinated_job(job, failure);
+            Bytes::new()
+        }
+        Request::ProbeFragment { home, tables } => {
+            encode_message(&node.store.pin(home, &tables, None).await.is_ok())
+        }
+        Request::Refresh { subject, stale } => {
+            encode_message(&metadata::refresh_as_leader(node, subject, stale).await)
+        }
+        Request::StoreEpochCopy { subject, rank, copy } => {
+            encode_message(&node.metadata.epochs.store_copy(subject, rank, copy))
+        }
+        Request::FetchEpochCopy { subject, rank, version } => {
+            encode_message(&node.metadata.epochs.find_copy(subject, rank, version))
+        }
+    }
+}
