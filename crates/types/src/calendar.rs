@@ -97,6 +97,20 @@ pub fn build_timestamp(days: i64, microseconds: i64) -> Result<i64> {
     timestamp.ok_or_else(|| create_range_error("timestamp"))
 }
 
+/// Returns `days` if `DATE` can represent it.
+pub fn check_date(days: i64) -> Result<i64> {
+    if (MIN_DATE..=MAX_DATE).contains(&days) { Ok(days) } else { Err(create_range_error("date")) }
+}
+
+/// Returns `microseconds` if `TIMESTAMP` can represent it. Other systems mean infinity by `i64::MAX`.
+pub fn check_timestamp(microseconds: i64) -> Result<i64> {
+    if (MIN_TIMESTAMP..i64::MAX).contains(&microseconds) {
+        Ok(microseconds)
+    } else {
+        Err(create_range_error("timestamp"))
+    }
+}
+
 pub fn create_range_error(type_name: &str) -> Error {
     Error::new(SqlState::DATETIME_OVERFLOW, format!("{type_name} out of range"))
 }

@@ -39,12 +39,20 @@ define_states! {
     INVALID_PARAMETER = b"22023",
     INVALID_ESCAPE_SEQUENCE = b"22025",
     INVALID_TEXT = b"22P02",
+    INVALID_BINARY = b"22P03",
     BAD_COPY_FORMAT = b"22P04",
     NOT_NULL_VIOLATION = b"23502",
     UNIQUE_VIOLATION = b"23505",
+    READ_ONLY_TRANSACTION = b"25006",
+    NO_ACTIVE_TRANSACTION = b"25P01",
     IN_FAILED_TRANSACTION = b"25P02",
+    UNDEFINED_PREPARED_STATEMENT = b"26000",
+    INVALID_AUTHORIZATION = b"28000",
     INVALID_PASSWORD = b"28P01",
     DEPENDENT_OBJECTS = b"2BP01",
+    UNDEFINED_PORTAL = b"34000",
+    INVALID_SAVEPOINT = b"3B001",
+    UNDEFINED_DATABASE = b"3D000",
     SERIALIZATION_FAILURE = b"40001",
     OUTCOME_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",
@@ -64,6 +72,7 @@ define_states! {
     UNDEFINED_FUNCTION = b"42883",
     UNDEFINED_TABLE = b"42P01",
     UNDEFINED_PARAMETER = b"42P02",
+    DUPLICATE_PREPARED_STATEMENT = b"42P05",
     DUPLICATE_TABLE = b"42P07",
     INVALID_COLUMN_REFERENCE = b"42P10",
     INVALID_TABLE_DEFINITION = b"42P16",
@@ -74,6 +83,7 @@ define_states! {
     TOO_MANY_CONNECTIONS = b"53300",
     LIMIT_EXCEEDED = b"54000",
     CANCELLED = b"57014",
+    ADMIN_SHUTDOWN = b"57P01",
     UNAVAILABLE = b"57P03",
     IO_ERROR = b"58030",
     CONFIGURATION_ERROR = b"F0000",
@@ -104,6 +114,11 @@ pub struct Error {
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         Self { state, message: message.into() }
+    }
+
+    /// Prefixes the message with where the error occurred, such as a file or a line.
+    pub fn add_context(self, context: impl std::fmt::Display) -> Self {
+        Self::new(self.state, format!("{context}: {}", self.message))
     }
 
     /// A violated invariant.

@@ -11,6 +11,8 @@ mod exact_float;
 mod hash;
 mod identifiers;
 mod numeric;
+mod oid;
+mod quote;
 mod schema;
 mod text;
 mod value;
@@ -24,6 +26,8 @@ pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, deco
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
 pub use identifiers::{NodeId, NodeSet, TableId};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
+pub use oid::{POSTGRES_TYPES, PostgresType};
+pub use quote::{quote_identifier, quote_literal};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema};
 pub use text::{format_value, parse_value, truncate_text};
 pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

@@ -1,0 +1,230 @@
+//! Converts an Arrow array to a column of a declared type.
+//!
+//! Matching representations are copied in bulk. Any other value is converted through its text, so
+//! it follows the same rules and gets the same errors as a `COPY` field.
+
+use arrow_array::Array;
+use arrow_array::cast::AsArray;
+use arrow_array::types::{
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type,
+    Int8Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType, TimestampMillisecondType,
+    TimestampNanosecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
+};
+use arrow_schema::{DataType as ArrowType, TimeUnit};
+use cutwise_types::calendar::{check_date, check_timestamp};
+use cutwise_types::{
+    Column, ColumnData, ColumnSchema, DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState,
+    Value, parse_value,
+};
+
+use crate::copy_decoder::check_value;
+use crate::record::decode_text_value;
+
+/// Rejects an array of another kind than its column, such as numbers for a date. Writers choose an
+/// arbitrary type for an array that holds only NULLs.
+pub fn check_conversion(array: &dyn Array, column: &ColumnSchema) -> Result<()> {
+    if is_convertible(array, &column.data_type) {
+        return Ok(());
+    }
+    let message = format!(
+        "column \"{}\" has type {} in the file and {} in the table",
+        column.name,
+        array.data_type(),
+        column.data_type
+    );
+    Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+}
+
+fn is_convertible(array: &dyn Array, data_type: &DataType) -> bool {
+    array.logical_null_count() == array.len()
+        || match array.data_type() {
+            ArrowType::Utf8 | ArrowType::Binary => true,
+            ArrowType::Boolean => *data_type == DataType::Boolean,
+            ArrowType::Float16 | ArrowType::Timestamp(TimeUnit::Second, _) => false,
+            ArrowType::Date32 | ArrowType::Timestamp(..) => data_type.is_datetime(),
+            ArrowType::Decimal128(..) | ArrowType::Decimal256(..) => data_type.is_number(),
+            ArrowType::List(_) => data_type.get_element_type().is_some_and(|element_type| {
+                is_convertible(array.as_list::<i32>().values(), element_type)
+            }),
+            other => (other.is_integer() || other.is_floating()) && data_type.is_number(),
+        }
+}
+
+/// `array` has passed [`check_conversion`], and follows `preceding_row_count` rows of its file.
+pub fn convert_array(
+    array: &dyn Array,
+    column: &ColumnSchema,
+    preceding_row_count: usize,
+) -> Result<Column> {
+    let nulls =
+        array.logical_nulls().map(|validity| validity.iter().map(|is_valid| !is_valid).collect());
+    if (column.is_nullable || array.logical_null_count() == 0)
+        && let Some(data) = copy_data(array, &column.data_type)
+    {
+        return Ok(Column::new(data, nulls));
+    }
+    (0..array.len())
+        .map(|row| {
+            check_value(convert_value(array, row, &column.data_type), column).map_err(|error| {
+                error.add_context(format_args!("row {}", preceding_row_count + row + 1))
+            })
+        })
+        .collect()
+}
+
+/// Returns `None` if the representations differ or a value is out of range.
+fn copy_data(array: &dyn Array, data_type: &DataType) -> Option<ColumnData> {
+    Some(match (array.data_type(), data_type) {
+        (ArrowType::Float64, DataType::Double) => {
+            ColumnData::Float(map_values::<Float64Type, _>(array, Some)?)
+        }
+        (ArrowType::Float32, DataType::Real | DataType::Double) => {
+            ColumnData::Float(map_values::<Float32Type, _>(array, |value| Some(value.into()))?)
+        }
+        (&ArrowType::Decimal128(_, file_scale), &DataType::Numeric(Some((precision, scale))))
+            if i32::from(file_scale) == i32::from(scale) =>
+        {
+            let limit = 10u128.pow(precision.min(18).into());
+            let narrow =
+                |mantissa: i128| (mantissa.unsigned_abs() < limit).then_some(mantissa as i64);
+            ColumnData::Decimal {
+                scale,
+                mantissas: map_values::<Decimal128Type, _>(array, narrow)?,
+            }
+        }
+        _ if data_type.is_integer() => {
+            let range = data_type.get_integer_range();
+            ColumnData::Integer(
+                copy_integers(array)
+                    .filter(|values| values.iter().all(|value| range.contains(value)))?,
+            )
+        }
+        (ArrowType::Date32, DataType::Date) => {
+            ColumnData::Integer(map_values::<Date32Type, _>(array, |days| {
+                check_date(days.into()).ok()
+            })?)
+        }
+        (_, DataType::Date) => {
+            let to_days = |value: i64| {
+                (value % MICROSECONDS_PER_DAY == 0).then_some(value / MICROSECONDS_PER_DAY)
+            };
+            ColumnData::Integer(
+                copy_timestamps(array)?.into_iter().map(to_days).collect::<Option<_>>()?,
+            )
+        }
+        (_, DataType::Timestamp | DataType::TimestampTz) => {
+            ColumnData::Integer(copy_timestamps(array)?)
+        }
+        _ => return None,
+    })
+}
+
+fn copy_integers(array: &dyn Array) -> Option<Vec<i64>> {
+    fn widen<T: ArrowPrimitiveType<Native: TryInto<i64>>>(array: &dyn Array) -> Option<Vec<i64>> {
+        map_values::<T, _>(array, |value| value.try_into().ok())
+    }
+    match array.data_type() {
+        ArrowType::Int8 => widen::<Int8Type>(array),
+        ArrowType::Int16 => widen::<Int16Type>(array),
+        ArrowType::Int32 => widen::<Int32Type>(array),
+        ArrowType::Int64 => widen::<Int64Type>(array),
+        ArrowType::UInt8 => widen::<UInt8Type>(array),
+        ArrowType::UInt16 => widen::<UInt16Type>(array),
+        ArrowType::UInt32 => widen::<UInt32Type>(array),
+        ArrowType::UInt64 => widen::<UInt64Type>(array),
+        _ => None,
+    }
+}
+
+/// Returns microseconds. Nanoseconds are rounded to the nearest microsecond.
+fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
+    let scale = |value: i64, factor: i64| check_timestamp(value.checked_mul(factor)?).ok();
+    match array.data_type() {
+        ArrowType::Date32 => {
+            map_values::<Date32Type, _>(array, |days| scale(days.into(), MICROSECONDS_PER_DAY))
+        }
+        ArrowType::Timestamp(TimeUnit::Millisecond, _) => {
+            map_values::<TimestampMillisecondType, _>(array, |value| scale(value, 1000))
+        }
+        ArrowType::Timestamp(TimeUnit::Microsecond, _) => {
+            map_values::<TimestampMicrosecondType, _>(array, |value| scale(value, 1))
+        }
+        ArrowType::Timestamp(TimeUnit::Nanosecond, _) => {
+            map_values::<TimestampNanosecondType, _>(array, |value| {
+                Some(value.checked_add(500)?.div_euclid(1000))
+            })
+        }
+        _ => None,
+    }
+}
+
+/// A NULL becomes the default value.
+fn map_values<T: ArrowPrimitiveType, U: Default>(
+    array: &dyn Array,
+    map: impl Fn(T::Native) -> Option<U>,
+) -> Option<Vec<U>> {
+    let mut values = Vec::with_capacity(array.len());
+    for value in array.as_primitive::<T>() {
+        values.push(value.map_or(Some(U::default()), &map)?);
+    }
+    Some(values)
+}
+
+fn convert_value(array: &dyn Array, row: usize, data_type: &DataType) -> Result<Value> {
+    if array.is_null(row) || array.data_type().is_null() {
+        return Ok(Value::Null);
+    }
+    match array.data_type() {
+        ArrowType::Boolean => Ok(Value::Boolean(array.as_boolean().value(row))),
+        ArrowType::Utf8 => {
+            decode_text_value(array.as_string::<i32>().value(row).as_bytes(), data_type)
+        }
+        ArrowType::Binary => decode_text_value(array.as_binary::<i32>().value(row), data_type),
+        ArrowType::List(_) => {
+            let elements = array.as_list::<i32>().value(row);
+            let element_type = data_type.get_element_type().unwrap_or(data_type);
+            let values =
+                (0..elements.len()).map(|index| convert_value(&elements, index, element_type));
+            values.collect::<Result<_>>().map(Value::Array)
+        }
+        ArrowType::Date32 | ArrowType::Timestamp(..) => {
+            match copy_data(&array.slice(row, 1), data_type) {
+                Some(data) => Ok(Column::new(data, None).get_value(0)),
+                None => Err(Error::new(
+                    SqlState::DATETIME_OVERFLOW,
+                    format!("type {data_type} cannot represent the {} value", array.data_type()),
+                )),
+            }
+        }
+        _ => convert_number(&format_number(array, row), array.data_type(), data_type),
+    }
+}
+
+fn format_number(array: &dyn Array, row: usize) -> String {
+    match array.data_type() {
+        ArrowType::Float32 => array.as_primitive::<Float32Type>().value(row).to_string(),
+        ArrowType::Float64 => array.as_primitive::<Float64Type>().value(row).to_string(),
+        ArrowType::Decimal128(..) => array.as_primitive::<Decimal128Type>().value_as_string(row),
+        ArrowType::Decimal256(..) => array.as_primitive::<Decimal256Type>().value_as_string(row),
+        _ => arrow_array::downcast_integer_array!(
+            array => array.value(row).to_string(),
+            other => unreachable!("check_conversion accepted the type {other}")
+        ),
+    }
+}
+
+/// A float is rounded to a declared scale, but an exact number must keep its nonzero digits.
+fn convert_number(text: &str, file_type: &ArrowType, data_type: &DataType) -> Result<Value> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let fraction_length = fraction.trim_end_matches('0').len();
+    match *data_type {
+        DataType::Numeric(Some((_, scale)))
+            if !file_type.is_floating() && fraction_length > scale.into() =>
+        {
+            let message = format!("{text} has more decimal places than type {data_type}");
+            Err(Error::new(SqlState::OUT_OF_RANGE, message))
+        }
+        _ if data_type.is_integer() && fraction_length == 0 => parse_value(whole, data_type),
+        _ => parse_value(text, data_type),
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads the rows of a CSV file in bounded memory.
+
+use std::fs::File;
+use std::io::Read;
+
+use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState, Value};
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use crate::copy_decoder::{check_field_count, check_value, take_batch};
+use crate::csv_header::{CsvLayout, detect_layout};
+use crate::csv_value::{CsvOptions, parse_csv_value};
+use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
+use crate::record::{Field, Record};
+
+const READ_BYTES: usize = 1 << 20;
+
+/// The decoded bytes of a file.
+struct Input {
+    reader: DecodeReaderBytes<File, Vec<u8>>,
+    buffer: Vec<u8>,
+    position: usize,
+    is_end: bool,
+    discarded_bytes: usize,
+}
+
+impl Input {
+    fn refill_buffer(&mut self) -> Result<()> {
+        self.buffer.drain(..self.position);
+        self.discarded_bytes += std::mem::take(&mut self.position);
+        let mut reader = (&mut self.reader).take(READ_BYTES as u64);
+        self.is_end = reader.read_to_end(&mut self.buffer).map_err(create_read_error)? < READ_BYTES;
+        Ok(())
+    }
+}
+
+pub struct CsvReader {
+    input: Input,
+    file_bytes: u64,
+    layout: CsvLayout,
+    options: CsvOptions,
+    /// In the file's order.
+    columns: Vec<ColumnSchema>,
+    record: Record,
+    line_number: usize,
+}
+
+impl CsvReader {
+    pub fn open(file: File, columns: &[ColumnSchema], options: CsvOptions) -> Result<Self> {
+        let file_bytes = file.metadata().map_err(create_read_error)?.len();
+        let reader =
+            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
+        let mut input =
+            Input { reader, buffer: Vec::new(), position: 0, is_end: false, discarded_bytes: 0 };
+        input.refill_buffer()?;
+        let layout = detect_layout(&input.buffer, columns, options)?;
+        input.position = layout.data_offset;
+        Ok(Self {
+            columns: layout.column_indexes.iter().map(|&index| columns[index].clone()).collect(),
+            line_number: layout.data_line_number,
+            record: Record::default(),
+            input,
+            file_bytes,
+            layout,
+            options,
+        })
+    }
+
+    /// Appends the next record's values, unless it is blank. Returns false at the end of the file.
+    fn read_record(&mut self, column_values: &mut [Vec<Value>]) -> Result<bool> {
+        let input = &mut self.input;
+        input.position += loop {
+            let remainder = &input.buffer[input.position..];
+            match self.record.split_csv(remainder, self.layout.dialect, input.is_end)? {
+                Some(length) => break length,
+                None if input.is_end => return Ok(false),
+                None => input.refill_buffer()?,
+            }
+        };
+        if !self.record.iter_fields().all(|field| is_blank(&field) && !field.is_literal) {
+            self.parse_record(column_values)?;
+        }
+        self.line_number += self.record.count_lines();
+        Ok(true)
+    }
+
+    fn parse_record(&self, column_values: &mut [Vec<Value>]) -> Result<()> {
+        let mut column_index = 0;
+        for (field_index, field) in self.record.iter_fields().enumerate() {
+            if self.layout.is_named.get(field_index) == Some(&true) {
+                let column = &self.columns[column_index];
+                column_values[column_index]
+                    .push(check_value(self.parse_field(&field, column), column)?);
+                column_index += 1;
+            } else if !is_blank(&field) {
+                let message = format!(
+                    "field {} (\"{}\") has no column in the header",
+                    field_index + 1,
+                    field.to_text()?
+                );
+                return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+            }
+        }
+        check_field_count(column_index, self.columns.len())
+    }
+
+    fn parse_field(&self, field: &Field, column: &ColumnSchema) -> Result<Value> {
+        let mut text = field.to_text()?;
+        if self.layout.has_padding && !field.is_literal {
+            text = text.trim_matches(' ');
+        }
+        if text.is_empty() && !field.is_literal {
+            return Ok(Value::Null);
+        }
+        parse_csv_value(text, &column.data_type, self.options)
+    }
+}
+
+fn is_blank(field: &Field) -> bool {
+    field.bytes.trim_ascii().is_empty()
+}
+
+impl FormatReader for CsvReader {
+    fn get_column_indexes(&self) -> &[usize] {
+        &self.layout.column_indexes
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Batch>> {
+        let mut column_values = vec![Vec::new(); self.columns.len()];
+        while column_values[0].len() < BATCH_ROW_COUNT {
+            match self.read_record(&mut column_values) {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(error) => {
+                    return Err(error.add_context(format_args!("line {}", self.line_number)));
+                }
+            }
+        }
+        Ok(Some(take_batch(&mut column_values)).filter(|batch| !batch.is_empty()))
+    }
+
+    fn get_progress(&self) -> f64 {
+        (self.input.discarded_bytes + self.input.position) as f64 / self.file_bytes.max(1) as f64
+    }
+}

@@ -1,0 +1,93 @@
+//! Finds the header and the delimiter of a CSV file from the table's column names.
+
+use cutwise_types::{ColumnSchema, Error, Result, SqlState};
+
+use crate::csv_value::CsvOptions;
+use crate::file::{find_column, join_names, match_columns};
+use crate::record::{CsvDialect, Record};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const MAX_HEADER_LINE_NUMBER: usize = 20;
+
+pub struct CsvLayout {
+    pub dialect: CsvDialect,
+    /// The table's column index for each named field.
+    pub column_indexes: Vec<usize>,
+    /// Whether each field has a name. Spreadsheets add unnamed fields, which must stay empty.
+    pub is_named: Vec<bool>,
+    /// Whether a space follows each delimiter of the header, and so is not part of a value.
+    pub has_padding: bool,
+    pub data_offset: usize,
+    pub data_line_number: usize,
+}
+
+struct HeaderCandidate {
+    dialect: CsvDialect,
+    names: Vec<String>,
+    end_offset: usize,
+    line_number: usize,
+}
+
+/// Takes the first line and delimiter that give the most column names. Earlier lines are titles.
+pub fn detect_layout(
+    prefix: &[u8],
+    columns: &[ColumnSchema],
+    options: CsvOptions,
+) -> Result<CsvLayout> {
+    if options.is_headerless {
+        return Ok(CsvLayout {
+            dialect: CsvDialect::for_file(options.delimiter.unwrap_or(b',')),
+            column_indexes: (0..columns.len()).collect(),
+            is_named: vec![true; columns.len()],
+            has_padding: false,
+            data_offset: 0,
+            data_line_number: 1,
+        });
+    }
+    if prefix.trim_ascii().is_empty() {
+        return Err(Error::new(SqlState::BAD_COPY_FORMAT, "the file is empty"));
+    }
+    let count_matches = |candidate: &HeaderCandidate| {
+        candidate.names.iter().filter_map(|name| find_column(name, columns)).count()
+    };
+    let header = list_candidates(prefix, options).into_iter().rev().max_by_key(count_matches);
+    let Some(header) = header.filter(|header| count_matches(header) > 0) else {
+        let message = format!(
+            "none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the columns {}; add one, or pass --no-header",
+            join_names(columns)
+        );
+        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+    };
+    let names = header.names.iter().map(|name| name.trim());
+    Ok(CsvLayout {
+        dialect: header.dialect,
+        column_indexes: match_columns(names.clone().filter(|name| !name.is_empty()), columns)
+            .map_err(|error| error.add_context(format_args!("line {}", header.line_number)))?,
+        is_named: names.map(|name| !name.is_empty()).collect(),
+        has_padding: header.names.len() > 1
+            && header.names[1..].iter().all(|name| name.starts_with(' ')),
+        data_offset: header.end_offset,
+        data_line_number: header.line_number + 1,
+    })
+}
+
+fn list_candidates(prefix: &[u8], options: CsvOptions) -> Vec<HeaderCandidate> {
+    let delimiters = options.delimiter.map_or(DELIMITERS.to_vec(), |delimiter| vec![delimiter]);
+    let mut candidates = Vec::new();
+    let mut record = Record::default();
+    for dialect in delimiters.into_iter().map(CsvDialect::for_file) {
+        let (mut end_offset, mut line_number) = (0, 0);
+        while line_number < MAX_HEADER_LINE_NUMBER
+            && let Ok(Some(length)) = record.split_csv(&prefix[end_offset..], dialect, true)
+        {
+            end_offset += length;
+            line_number += record.count_lines();
+            let names = record
+                .iter_fields()
+                .map(|field| String::from_utf8_lossy(field.bytes).into())
+                .collect();
+            candidates.push(HeaderCandidate { dialect, names, end_offset, line_number });
+        }
+    }
+    candidates
+}

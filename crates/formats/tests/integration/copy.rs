@@ -1,0 +1,74 @@
+use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect};
+use cutwise_types::{Batch, DataType, Result, Value};
+
+use crate::{assert_error, define_columns};
+
+fn list_encodings() -> [CopyEncoding; 4] {
+    let dialect = CsvDialect { has_inner_quotes: true, ..CsvDialect::for_file(b',') };
+    [
+        CopyEncoding::Text { delimiter: b'\t', null_text: "\\N".into() },
+        CopyEncoding::Csv { dialect, null_text: String::new() },
+        CopyEncoding::Csv {
+            dialect: CsvDialect { escape: b'\\', ..dialect },
+            null_text: "NA".into(),
+        },
+        CopyEncoding::Binary,
+    ]
+}
+
+fn decode_in_chunks(
+    encoding: &CopyEncoding,
+    data: &[u8],
+    chunk_bytes: usize,
+) -> Result<Vec<Vec<Value>>> {
+    let columns = define_columns([("note", DataType::Text), ("id", DataType::Integer)]);
+    let mut decoder = CopyDecoder::new(encoding.clone(), true, columns);
+    let mut rows = Vec::new();
+    for chunk in data.chunks(chunk_bytes) {
+        rows.extend(decoder.decode_chunk(chunk, false)?.to_rows());
+    }
+    rows.extend(decoder.decode_chunk(&[], true)?.to_rows());
+    Ok(rows)
+}
+
+#[test]
+fn rows_round_trip_for_every_chunk_size() {
+    let texts = ["", "NA", "\\N", "\\.", "a,b\tc", "\"quoted\"", "line\r\nbreak", "süd\\"];
+    let notes = texts.map(Value::from).into_iter().chain([Value::Null]);
+    let rows: Vec<_> = notes.zip(0..).map(|(note, id)| vec![note, Value::Integer(id)]).collect();
+    let batch = Batch::from_rows(2, &rows);
+    for encoding in list_encodings() {
+        let encoder = CopyEncoder::new(encoding.clone(), [DataType::Text, DataType::Integer]);
+        let mut data = Vec::new();
+        encoder.encode_header(Some(vec!["note", "id"]), &mut data);
+        (0..rows.len()).for_each(|row| encoder.encode_row(&batch, row, &mut data));
+        encoder.encode_trailer(&mut data);
+        for chunk_bytes in 1..=data.len() {
+            assert_eq!(
+                decode_in_chunks(&encoding, &data, chunk_bytes).unwrap(),
+                rows,
+                "{encoding:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn text_format_decodes_numeric_escapes_and_the_end_marker() {
+    let rows =
+        decode_in_chunks(&list_encodings()[0], b"header\r\n\\101\\x42\\q\t1\r\n\\.\r\nignored", 1);
+    assert_eq!(rows.unwrap(), [[Value::from("ABq"), Value::Integer(1)]]);
+}
+
+#[test]
+fn errors_name_the_line_and_column() {
+    let [text, csv, _, binary] = list_encodings();
+    assert_error(decode_in_chunks(&csv, b"header\n\"a\nb\",1\nc,x\n", 3), "line 4: column \"id\"");
+    assert_error(decode_in_chunks(&csv, b"header\n\"a,1\n", 3), "line 2: unterminated");
+    assert_error(decode_in_chunks(&text, b"header\na\t1\t2\n", 3), "expected 2 fields, found 3");
+    assert_error(decode_in_chunks(&text, b"header\n\xff\t1\n", 3), "not UTF-8");
+    assert_error(
+        decode_in_chunks(&binary, b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0", 3),
+        "ends inside a row",
+    );
+}

@@ -1,0 +1,110 @@
+use cutwise_formats::{CsvOptions, DateOrder};
+use cutwise_types::{DataType, Result};
+
+use crate::{assert_error, define_columns, read_file};
+
+const CLEAN: &str = "meter_id,name,day,kwh\n1,5\" pipe,2024-02-01,1234.5\n2,,2024-01-31,\n";
+const EXPECTED: [&str; 2] = ["1|5\" pipe|2024-02-01|1234.500", "2|NULL|2024-01-31|NULL"];
+
+fn read_csv(content: impl AsRef<[u8]>, options: CsvOptions) -> Result<Vec<String>> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("readings.csv");
+    std::fs::write(&path, content).unwrap();
+    let columns = define_columns([
+        ("meter_id", DataType::BigInt),
+        ("name", DataType::Text),
+        ("day", DataType::Date),
+        ("kwh", DataType::Numeric(Some((12, 3)))),
+    ]);
+    read_file(&path, &columns, options)
+}
+
+#[test]
+fn ordinary_spellings_give_the_same_rows() {
+    let variants = [
+        CLEAN.to_owned(),
+        CLEAN.trim_end().to_owned(),
+        format!("\u{feff}{CLEAN}"),
+        format!("sep=,\nReadings by day,,,\n\n{CLEAN},,,\n  \n"),
+        CLEAN.replace('\n', "\r\n"),
+        CLEAN.replace('\n', "\r"),
+        CLEAN.replace('\n', ",\n"),
+        CLEAN.replace(',', ";"),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', ", "),
+        CLEAN.replace("meter_id", "Meter ID"),
+        CLEAN.replace("\n1,", "\n1.0,"),
+        CLEAN.replace("1234.5", "\"1,234.5\""),
+        CLEAN.replace("2024-02-01", "01.02.2024"),
+        CLEAN.replace("2024-02-01", "2024/2/1"),
+        CLEAN.replace("2024-02-01", "1 Feb 2024"),
+        CLEAN.replace("2024-01-31", "31/01/2024"),
+        "kwh,day,name,meter_id\n\"1234.5\",2024-02-01,\"5\"\" pipe\",1\n\"\",2024-01-31,,2"
+            .to_owned(),
+    ];
+    for variant in variants {
+        assert_eq!(read_csv(&variant, CsvOptions::default()).unwrap(), EXPECTED, "{variant:?}");
+    }
+    let utf16: Vec<u8> =
+        format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read_csv(utf16, CsvOptions::default()).unwrap(), EXPECTED);
+}
+
+#[test]
+fn ambiguous_spellings_need_an_option() {
+    let defaults = CsvOptions::default();
+    let cases = [
+        (
+            CLEAN.replace("1234.5", "\"1234,5\""),
+            "--decimal-comma",
+            CsvOptions { has_decimal_comma: true, ..defaults },
+        ),
+        (
+            CLEAN.replace("1234.5", "\"1.234,5\""),
+            "--decimal-comma",
+            CsvOptions { has_decimal_comma: true, ..defaults },
+        ),
+        (
+            CLEAN.replace("2024-02-01", "01/02/2024"),
+            "--date-order",
+            CsvOptions { date_order: Some(DateOrder::DayFirst), ..defaults },
+        ),
+        (
+            CLEAN.split_once('\n').unwrap().1.to_owned(),
+            "--no-header",
+            CsvOptions { is_headerless: true, ..defaults },
+        ),
+    ];
+    for (content, option_name, options) in cases {
+        assert_error(read_csv(&content, defaults), option_name);
+        assert_eq!(read_csv(&content, options).unwrap(), EXPECTED);
+    }
+}
+
+#[test]
+fn errors_name_the_file_line_column_and_value() {
+    let cases = [
+        (CLEAN.replace("\n2,", "\nTotal,"), "readings.csv: line 3: column \"meter_id\""),
+        (CLEAN.replace("\n2,", "\n2.000,"), "\"2.000\""),
+        (CLEAN.replace("2024-02-01", "45323"), "\"45323\" is ambiguous"),
+        (CLEAN.replace("2024-02-01", "01/02/24"), "\"01/02/24\" is ambiguous"),
+        (CLEAN.replace("1234.5", "1234,5"), "line 2: field 5 (\"5\") has no column"),
+        (CLEAN.replace(",1234.5", ""), "line 2: expected 4 fields, found 3"),
+        (CLEAN.replace("kwh", "mwh"), "line 1: column \"mwh\" is not in the table"),
+        (CLEAN.replace("kwh", "DAY"), "column \"DAY\" appears more than once"),
+        (String::new(), "the file is empty"),
+    ];
+    for (content, expected_text) in cases {
+        assert_error(read_csv(content, CsvOptions::default()), expected_text);
+    }
+    assert_error(read_csv(b"name\nS\xfcd\n", CsvOptions::default()), "is not UTF-8");
+}
+
+#[test]
+fn rows_that_span_read_buffers_are_complete() {
+    let lines = (0..100_000).map(|id| format!("{id},\"a\r\nb\",,\r\n"));
+    let content: String =
+        ["meter_id,name,day,kwh\r\n".to_owned()].into_iter().chain(lines).collect();
+    let expected = (0..100_000).map(|id| format!("{id}|a\r\nb|NULL|NULL"));
+    assert!(read_csv(content, CsvOptions::default()).unwrap().into_iter().eq(expected));
+}

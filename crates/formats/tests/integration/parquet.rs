@@ -1,0 +1,82 @@
+use std::sync::Arc;
+
+use arrow_array::types::{Int8Type, Int64Type};
+use arrow_array::{
+    Array, ArrayRef, Decimal128Array, DictionaryArray, Float64Array, Int32Array, Int64Array,
+    LargeListArray, NullArray, RecordBatch, StringViewArray, TimestampNanosecondArray, UInt64Array,
+};
+use cutwise_formats::CsvOptions;
+use cutwise_types::{DataType, Result};
+use parquet::arrow::ArrowWriter;
+
+use crate::{assert_error, define_columns, read_file};
+
+const MONEY: DataType = DataType::Numeric(Some((6, 2)));
+
+fn convert(array: impl Array + 'static, data_type: DataType) -> Result<String> {
+    let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
+    let batch = RecordBatch::try_from_iter([("Value", Arc::new(array) as ArrayRef)]).unwrap();
+    let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    Ok(read_file(file.path(), &define_columns([("value", data_type)]), CsvOptions::default())?
+        .join(" "))
+}
+
+fn build_decimals(mantissas: Vec<i128>, scale: i8) -> Decimal128Array {
+    Decimal128Array::from(mantissas).with_precision_and_scale(38, scale).unwrap()
+}
+
+#[test]
+fn physical_types_of_common_writers_convert_without_loss() {
+    let lists =
+        LargeListArray::from_iter_primitive::<Int64Type, _, _>([Some(vec![Some(1), None]), None]);
+    let cases = [
+        (convert(Int64Array::from(vec![Some(-7), None]), DataType::SmallInt), "-7 NULL"),
+        (convert(Float64Array::from(vec![Some(3.0), None]), DataType::BigInt), "3 NULL"),
+        (convert(Float64Array::from(vec![0.1 + 0.2]), MONEY), "0.30"),
+        (convert(Int32Array::from(vec![None]), DataType::Text), "NULL"),
+        (convert(NullArray::new(1), DataType::Date), "NULL"),
+        (convert(build_decimals(vec![-1500], 3), MONEY), "-1.50"),
+        (
+            convert(build_decimals(vec![10i128.pow(20)], 0), DataType::Numeric(Some((38, 0)))),
+            "100000000000000000000",
+        ),
+        (convert(StringViewArray::from(vec!["2024-02-29"]), DataType::Date), "2024-02-29"),
+        (convert(DictionaryArray::<Int8Type>::from_iter(["a", "b", "a"]), DataType::Text), "a b a"),
+        (
+            convert(
+                TimestampNanosecondArray::from(vec![2000]).with_timezone("+02:00"),
+                DataType::TimestampTz,
+            ),
+            "1970-01-01 00:00:00.000002+00",
+        ),
+        (convert(lists, DataType::Integer.to_array()), "{1,NULL} NULL"),
+    ];
+    for (actual, expected) in cases {
+        assert_eq!(actual.unwrap(), expected);
+    }
+}
+
+#[test]
+fn values_that_do_not_fit_are_errors() {
+    assert_error(
+        convert(Int64Array::from(vec![1, 40_000]), DataType::SmallInt),
+        "row 2: column \"value\"",
+    );
+    assert_error(
+        convert(UInt64Array::from(vec![u64::MAX]), DataType::BigInt),
+        "18446744073709551615",
+    );
+    assert_error(convert(Float64Array::from(vec![1.5]), DataType::Integer), "1.5");
+    assert_error(convert(build_decimals(vec![1501], 3), MONEY), "1.501 has more decimal places");
+    assert_error(convert(build_decimals(vec![1_000_000], 2), MONEY), "overflow");
+    assert_error(
+        convert(TimestampNanosecondArray::from(vec![2000]), DataType::Date),
+        "cannot represent",
+    );
+    assert_error(
+        convert(Int32Array::from(vec![1]), DataType::Date),
+        "Int32 in the file and date in the table",
+    );
+}
