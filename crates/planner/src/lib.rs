@@ -1,44 +1,72 @@
 //! Decomposition, placement and routing of queries. The planner performs no I/O.
+//!
+//! `distribute` walks the logical plan and returns candidates: placed sub-plans with costs. It hands
+//! each tree of joins to `block_search`. `routing` then builds trees for the cheapest candidate.
 
+mod aggregate;
+mod block;
+mod block_search;
+mod candidate;
+mod cardinality;
 mod context;
+mod cost;
+mod distribute;
+mod exchange;
+mod explain;
+mod factoring;
+mod holder_exchange;
 pub mod hypergraph;
+mod join_order;
+mod join_placement;
+mod lookup;
+mod measure;
+mod network;
+mod profile;
+mod recursion;
+mod routing;
+mod selectivity;
+mod simplify;
 
-pub use context::{
+use cutwise_algebra::Plan;
+use cutwise_types::{NodeSet, Result};
+
+use crate::candidate::Planner;
+pub use crate::context::{
     Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, Prediction,
 };
-use cutwise_algebra::{Combine, DistributedPlan, Exchange, ExchangeKind, Plan};
-use cutwise_topology::Route;
-use cutwise_types::{Error, NodeSet, Result, SqlState};
+use crate::explain::list_decompositions;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {
+    let planner = Planner::new(plan, context);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
-    let tree = context
-        .graph
-        .build_shallow_tree(context.coordinator, &homes, context.seed)
-        .ok_or_else(|| Error::new(SqlState::UNAVAILABLE, "a scanned home is unreachable"))?;
-    let routes = vec![Route { trees: vec![(tree, 1)] }];
-    let plan = DistributedPlan { root: gather_scans(plan.clone()), routes };
-    let explanation = context.needs_explanation.then(|| Explanation {
-        lines: plan.root.to_string().lines().map(str::to_owned).collect(),
-        bottleneck: None,
-        lower_bound: context.graph.compute_lower_bound(context.coordinator, &homes, 0.0),
-    });
-    Ok(PlannedQuery { plan, prediction: Prediction::default(), explanation })
-}
-
-fn find_scan_homes(plan: &Plan) -> Option<NodeSet> {
-    match plan {
-        Plan::Scan(scan) => Some(scan.homes.clone()),
-        Plan::Filter { input, .. } | Plan::Project { input, .. } => find_scan_homes(input),
-        _ => None,
-    }
-}
-
-fn gather_scans(plan: Plan) -> Plan {
-    let Some(senders) = find_scan_homes(&plan) else { return plan.map_children(gather_scans) };
-    let kind = ExchangeKind::Reduce { route: 0, combine: Combine::Concatenate };
-    let exchange =
-        Exchange { input: plan, senders, kind, estimated_bytes: 1 << 24, fingerprint: 0 };
-    Plan::Exchange(Box::new(exchange))
+    let root = planner.gather_cheapest(&planner.distribute(plan)?)?;
+    let routed = planner.route_plan(&root, &homes)?;
+    planner.check_time_budget(&routed.stages)?;
+    let decompositions = list_decompositions(&root);
+    let busy_seconds: f64 = routed.stages.iter().map(|stage| stage.busy_seconds).sum();
+    let network_seconds = root.cost.latency_seconds + busy_seconds;
+    let prediction = Prediction {
+        seconds: network_seconds + root.cost.compute_seconds,
+        rounds: network_seconds / planner.network.round_seconds,
+        busiest_link_bytes: routed
+            .stages
+            .iter()
+            .map(|stage| stage.busiest_link_bytes)
+            .fold(0.0, f64::max),
+        search_cost: root.cost.get_score(),
+        width: decompositions
+            .iter()
+            .map(|mapped| mapped.decomposition.get_width())
+            .max()
+            .unwrap_or(1),
+        internal_bag_count: decompositions
+            .iter()
+            .map(|mapped| mapped.decomposition.tree.count_internal_bags())
+            .sum(),
+    };
+    let explanation = context
+        .needs_explanation
+        .then(|| planner.explain_plan(&routed, &decompositions, &prediction, &homes));
+    Ok(PlannedQuery { plan: routed.plan, prediction, explanation })
 }

@@ -1,0 +1,182 @@
+//! Finishes aggregates, and splits holistic ones into a mergeable histogram and a second stage.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, pass_fields,
+};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_types::{DataType, Result};
+use itertools::Itertools;
+
+use crate::block_search::PartialAggregate;
+use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
+use crate::measure::{coalesce_count, get_merge_function, is_idempotent};
+
+type NamedCall = (ColumnId, AggregateCall);
+
+pub fn is_mergeable(call: &AggregateCall) -> bool {
+    is_idempotent(call.function)
+        || matches!(call.function, AggregateFunction::Count | AggregateFunction::Sum)
+            && !call.is_distinct
+}
+
+fn takes_multiplicity(call: &AggregateCall) -> bool {
+    use AggregateFunction::{Mode, PercentileCont, PercentileDisc};
+    matches!(call.function, PercentileCont | PercentileDisc | Mode)
+}
+
+/// Returns the value whose histogram determines the holistic `call`, if there is one. The call
+/// ignores NULLs, so the value is NULL where its filter fails.
+fn find_histogram_value(call: &AggregateCall) -> Option<Expr> {
+    let value = match call.function {
+        _ if takes_multiplicity(call) && call.multiplicity.is_none() => {
+            &call.order_by.first()?.expr
+        }
+        AggregateFunction::Count | AggregateFunction::Sum => {
+            call.arguments.iter().exactly_one().ok()?
+        }
+        _ => return None,
+    };
+    let Some(filter) = &call.filter else { return Some(value.clone()) };
+    let data_type = value.get_type().clone();
+    Some(Expr::call(
+        Function::Case,
+        vec![filter.clone(), value.clone(), Expr::null(data_type.clone())],
+        data_type,
+    ))
+}
+
+fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
+    group_by.iter().map(|(id, key)| Field::new(*id, key.get_type().clone())).collect()
+}
+
+impl Planner<'_> {
+    pub fn plan_aggregate(&self, aggregate: &Aggregate) -> Result<Candidates> {
+        let (mergeable, holistic): (Vec<_>, Vec<_>) =
+            aggregate.calls.iter().cloned().partition(|(_, call)| is_mergeable(call));
+        if holistic.is_empty() {
+            let partials =
+                self.plan_partial_aggregate(&aggregate.input, &aggregate.group_by, &mergeable)?;
+            return Ok(partials.iter().flat_map(|partial| self.merge_groups(partial)).collect());
+        }
+        let values: Option<Vec<_>> =
+            holistic.iter().map(|(_, call)| find_histogram_value(call)).collect();
+        let Some(values) = values else { return self.aggregate_whole_groups(aggregate) };
+        let mut mergeable = Some(mergeable);
+        let stages = values.iter().unique().map(|value| {
+            let calls = holistic
+                .iter()
+                .zip(&values)
+                .filter(|pair| pair.1 == value)
+                .map(|pair| pair.0.clone());
+            self.build_histogram_stages(
+                aggregate,
+                value,
+                calls.collect(),
+                mergeable.take().unwrap_or_default(),
+            )
+        });
+        let keys = list_key_fields(&aggregate.group_by);
+        let joined =
+            stages.reduce(|left, right| self.join_groups(left, right, &keys)).unwrap_or_default();
+        let results =
+            aggregate.calls.iter().map(|(id, call)| Field::new(*id, call.data_type.clone()));
+        self.distribute(&joined.select_fields(keys.iter().cloned().chain(results).collect()))
+    }
+
+    /// Lists the ways to merge the partial rows of each group, and compute the results.
+    pub fn merge_groups(&self, partial: &PartialAggregate) -> Candidates {
+        let finish = |merged: Rc<Candidate>| {
+            let lineage = merged.lineage.wrapping_add(compute_hash("merged"));
+            let merged =
+                Candidate { lineage, combine: Combine::Concatenate, ..Rc::unwrap_or_clone(merged) };
+            self.apply_project(&self.finish_candidate(merged), partial.results.clone())
+        };
+        self.colocate(&partial.candidate, &partial.candidate.list_merge_keys())
+            .into_iter()
+            .map(finish)
+            .collect()
+    }
+
+    /// Moves all rows of each group to one node.
+    fn aggregate_whole_groups(&self, aggregate: &Aggregate) -> Result<Candidates> {
+        let Aggregate { input, group_by, calls } = aggregate;
+        let inputs =
+            if calls.iter().all(|(_, call)| call.is_distinct || is_idempotent(call.function)) {
+                self.plan_row_set(input, &pass_fields(input.get_fields()))?
+            } else {
+                self.distribute(input)?
+            };
+        let keys = group_by.iter().map(|(_, key)| key.clone()).collect_vec();
+        Ok(self.apply_to_partitions(
+            &Plan::default().aggregate(group_by.clone(), calls.clone()),
+            &inputs,
+            &keys,
+        ))
+    }
+
+    /// Groups by the keys and `value` first, and then computes `holistic` from that histogram.
+    fn build_histogram_stages(
+        &self,
+        aggregate: &Aggregate,
+        value: &Expr,
+        mut holistic: Vec<NamedCall>,
+        mergeable: Vec<NamedCall>,
+    ) -> Plan {
+        let value_field = self.allocate_field(value.get_type().clone());
+        let multiplicity = self.allocate_field(DataType::BigInt);
+        let mut inner_calls = Vec::new();
+        if holistic.iter().any(|(_, call)| takes_multiplicity(call)) {
+            inner_calls.push((multiplicity.id, AggregateCall::count_rows()));
+        }
+        let outer_keys = pass_fields(list_key_fields(&aggregate.group_by));
+        let mut results = outer_keys.clone();
+        for (id, call) in &mut holistic {
+            (call.filter, call.is_distinct) = (None, false);
+            if takes_multiplicity(call) {
+                call.order_by[0].expr = value_field.to_expr();
+                call.multiplicity = Some(multiplicity.to_expr());
+            } else {
+                (call.arguments, call.order_by) = (vec![value_field.to_expr()], Vec::new());
+            }
+            results.push((*id, Expr::column(*id, call.data_type.clone())));
+        }
+        let mut outer_calls = holistic;
+        for (id, call) in mergeable {
+            let [partial, total] = [(); 2].map(|()| self.allocate_field(call.data_type.clone()));
+            let merge = AggregateCall::new(
+                get_merge_function(call.function),
+                vec![partial.to_expr()],
+                partial.data_type,
+            );
+            let is_count = call.function == AggregateFunction::Count;
+            results.push((
+                id,
+                if is_count { coalesce_count(total.to_expr(), 0) } else { total.to_expr() },
+            ));
+            inner_calls.push((partial.id, call));
+            outer_calls.push((total.id, merge));
+        }
+        let inner_keys =
+            aggregate.group_by.iter().cloned().chain([(value_field.id, value.clone())]).collect();
+        aggregate
+            .input
+            .clone()
+            .aggregate(inner_keys, inner_calls)
+            .aggregate(outer_keys, outer_calls)
+            .project(results)
+    }
+
+    /// Joins two aggregates that have the same groups, and start with the same `keys`.
+    fn join_groups(&self, left: Plan, right: Plan, keys: &[Field]) -> Plan {
+        let mut columns = pass_fields(right.get_fields());
+        let rename_key = |((id, _), key): (&mut (ColumnId, Expr), &Field)| {
+            let renamed = self.allocate_field(key.data_type.clone());
+            *id = renamed.id;
+            JoinKey { left: key.to_expr(), right: renamed.to_expr(), nulls_equal: true }
+        };
+        let join_keys = columns.iter_mut().zip(keys).map(rename_key).collect();
+        left.join(JoinKind::Inner, right.project(columns), join_keys, None)
+    }
+}

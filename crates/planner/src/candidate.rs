@@ -1,0 +1,408 @@
+//! Candidates: sub-plans that are placed on nodes, with their estimates and cost.
+//!
+//! Candidates share their inputs, so the search builds one without copying a subtree.
+
+use std::cell::{Cell, RefCell};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    AggregateCall, ColumnAllocator, Combine, Join, Plan, RelationId, Scan, pass_fields,
+};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{DataType, NodeId, NodeSet};
+
+use crate::cardinality::profile_scan;
+use crate::cost::{Cost, ROW_SECONDS, SCAN_ROW_SECONDS};
+use crate::explain::BlockTrace;
+use crate::network::{Network, Transfer};
+use crate::profile::{ColumnProfile, Origin, Profile};
+use crate::{PlannerOptions, PlanningContext};
+
+/// The most candidates that the default search keeps for one sub-plan.
+const BEAM_WIDTH: usize = 5;
+
+#[derive(Clone)]
+pub struct Candidate {
+    /// Its children are placeholders for `inputs`.
+    pub operator: Plan,
+    pub inputs: Vec<Rc<Candidate>>,
+    /// The nodes on which the operator is active. Never empty.
+    pub nodes: Rc<NodeSet>,
+    pub profile: Profile,
+    pub cost: Cost,
+    /// A hash of the scans and row-removing operators below, independent of join order.
+    pub lineage: u64,
+    /// How an exchange may combine these rows.
+    pub combine: Combine,
+    /// `Some` for an exchange or a lookup.
+    pub transfer: Option<Transfer>,
+    /// `Some` for the result of a join block.
+    pub trace: Option<Rc<BlockTrace>>,
+}
+
+pub type Candidates = Vec<Rc<Candidate>>;
+
+/// The state of one call of `plan_query`.
+pub struct Planner<'a> {
+    pub context: &'a PlanningContext<'a>,
+    pub options: PlannerOptions,
+    pub network: Network<'a>,
+    pub coordinator_nodes: Rc<NodeSet>,
+    /// The values of the enclosing `Let` and `Recursive` operators.
+    pub relations: RefCell<Vec<(RelationId, Rc<Candidate>)>>,
+    pub columns: RefCell<ColumnAllocator>,
+    /// The next relation id or scan index.
+    next_index: Cell<u32>,
+}
+
+pub fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Candidate {
+    pub fn get_only_node(&self) -> Option<NodeId> {
+        self.nodes.first().filter(|_| self.nodes.len() == 1)
+    }
+
+    /// Whether rows with equal `keys` are on one node.
+    pub fn is_partitioned_by(&self, keys: &[Expr]) -> bool {
+        self.nodes.len() == 1 || self.profile.is_partitioned_by(keys)
+    }
+
+    pub fn get_fingerprint(&self) -> u32 {
+        let shape = (
+            self.profile.columns.len(),
+            self.nodes.len() > 1,
+            std::mem::discriminant(&self.combine),
+        );
+        compute_hash((self.lineage, shape)) as u32
+    }
+
+    pub fn list_merge_keys(&self) -> Vec<Expr> {
+        let Combine::Merge { key_count, .. } = self.combine else { return Vec::new() };
+        self.profile.columns[..key_count].iter().map(|column| column.field.to_expr()).collect()
+    }
+
+    /// Estimates the rows that remain when all of them meet on one node.
+    pub fn count_combined_rows(&self) -> f64 {
+        match &self.combine {
+            Combine::Concatenate => self.profile.row_count,
+            Combine::Merge { key_count, .. } => self.profile.count_groups(*key_count),
+            Combine::Top { limit, .. } => self.profile.row_count.min(*limit as f64).max(1.0),
+        }
+    }
+
+    /// Whether every placement fact of `other` also holds for `self`, column by column.
+    fn has_placement_of(&self, other: &Self) -> bool {
+        let has_origin = |column: &ColumnProfile| {
+            column.origin == Origin::Unknown
+                || self
+                    .profile
+                    .find_column(column.field.id)
+                    .is_none_or(|own| own.origin == column.origin)
+        };
+        let (own_keys, other_keys) = (&self.profile.partition_keys, &other.profile.partition_keys);
+        self.nodes == other.nodes
+            && (self.nodes.len() == 1
+                || (other_keys.is_none() || own_keys == other_keys)
+                    && other.profile.columns.iter().all(has_origin))
+    }
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(plan: &Plan, context: &'a PlanningContext<'a>) -> Self {
+        let mut next_index = 0;
+        plan.visit_operators(&mut |operator| match operator {
+            Plan::Let { id, .. } | Plan::Reference { id, .. } => {
+                next_index = next_index.max(id.0 + 1)
+            }
+            Plan::Recursive(recursive) => next_index = next_index.max(recursive.id.0 + 1),
+            _ => {}
+        });
+        Self {
+            context,
+            options: context.options,
+            network: Network::new(context.graph),
+            coordinator_nodes: Rc::new(NodeSet::single(context.coordinator)),
+            relations: RefCell::default(),
+            columns: RefCell::new(ColumnAllocator::start_above(plan)),
+            next_index: Cell::new(next_index),
+        }
+    }
+
+    pub fn allocate_field(&self, data_type: DataType) -> Field {
+        self.columns.borrow_mut().allocate_field(data_type)
+    }
+
+    pub fn allocate_index(&self) -> u32 {
+        self.next_index.replace(self.next_index.get() + 1)
+    }
+
+    /// Keeps the cheapest item of each placement, cheapest first. The one on the coordinator is
+    /// always kept, because the others have yet to pay for reaching it.
+    pub fn prune<T>(&self, mut items: Vec<T>, get_candidate: impl Fn(&T) -> &Candidate) -> Vec<T> {
+        let get_score = |item: &T| get_candidate(item).cost.get_score();
+        items.sort_by(|left, right| get_score(left).total_cmp(&get_score(right)));
+        let mut kept: Vec<T> = Vec::new();
+        for item in items {
+            let candidate = get_candidate(&item);
+            let is_dominated = kept.iter().map(&get_candidate).any(|other| {
+                other.has_placement_of(candidate)
+                    && (!self.options.exhaustive_search
+                        || other.cost.dominates(&candidate.cost)
+                            && other.profile.row_count <= candidate.profile.row_count)
+            });
+            let has_room = kept.len() < BEAM_WIDTH
+                || self.options.exhaustive_search
+                || candidate.nodes == self.coordinator_nodes;
+            if has_room && !is_dominated {
+                kept.push(item);
+            }
+        }
+        kept
+    }
+
+    pub fn prune_candidates(&self, candidates: Candidates) -> Candidates {
+        self.prune(candidates, |candidate| candidate)
+    }
+
+    /// Returns an operator that starts when all `inputs` have finished, and costs nothing itself.
+    pub fn create_candidate(
+        &self,
+        operator: Plan,
+        inputs: Candidates,
+        nodes: Rc<NodeSet>,
+        profile: Profile,
+    ) -> Candidate {
+        let mut cost = Cost::join_branches(inputs.iter().map(|input| input.cost));
+        if inputs.is_empty() {
+            cost.latency_seconds =
+                self.network.get_span(self.context.coordinator, &nodes).latency_seconds;
+        }
+        let lineage = inputs.iter().map(|input| input.lineage).fold(0, u64::wrapping_add);
+        let combine = Combine::Concatenate;
+        Candidate {
+            operator,
+            inputs,
+            nodes,
+            profile,
+            cost,
+            lineage,
+            combine,
+            transfer: None,
+            trace: None,
+        }
+    }
+
+    /// Replaces the estimates of `candidate` by what an earlier attempt measured.
+    pub fn finish_candidate(&self, mut candidate: Candidate) -> Rc<Candidate> {
+        let observed_sizes = self.context.observed_sizes;
+        if !observed_sizes.is_empty()
+            && let Some(observed) = observed_sizes.get(&candidate.get_fingerprint())
+        {
+            let profile = &mut candidate.profile;
+            profile.correct_row_count(observed.row_count as f64);
+            profile.known_row_count = match &candidate.combine {
+                Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
+                    .filter(|key| key.origin != Origin::Unknown)
+                    .map(|key| key.estimate.distinct_count)
+                    .fold(profile.row_count / candidate.nodes.len() as f64, f64::max),
+                _ => profile.row_count,
+            };
+        }
+        Rc::new(candidate)
+    }
+
+    pub fn create_scan(&self, scan: &Scan) -> Rc<Candidate> {
+        if scan.homes.is_empty() {
+            return self.create_leaf(Plan::empty(scan.get_fields()), 0.0);
+        }
+        let statistics = self.context.statistics.get_table(scan.table);
+        let profile = profile_scan(scan, statistics.as_deref(), self.allocate_index());
+        let nodes = Rc::new(scan.homes.clone());
+        let mut candidate =
+            self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
+        candidate.cost.compute_seconds =
+            candidate.profile.get_largest_row_count() * SCAN_ROW_SECONDS;
+        candidate.lineage = compute_hash((scan.table, &scan.columns));
+        self.finish_candidate(candidate)
+    }
+
+    /// Places an operator without inputs on the coordinator.
+    pub fn create_leaf(&self, operator: Plan, row_count: f64) -> Rc<Candidate> {
+        let fields = operator.get_fields();
+        let profile = Profile::guess(&fields, row_count);
+        let candidate =
+            self.create_candidate(operator, Vec::new(), self.coordinator_nodes.clone(), profile);
+        self.finish_candidate(Candidate { lineage: compute_hash(fields), ..candidate })
+    }
+
+    /// Runs the unary `operator` on each node of `input`.
+    pub fn apply_operator(&self, operator: Plan, input: &Rc<Candidate>) -> Rc<Candidate> {
+        self.finish_candidate(self.derive_candidate(operator, input))
+    }
+
+    pub fn derive_candidate(&self, operator: Plan, input: &Rc<Candidate>) -> Candidate {
+        let profile = derive_profile(&operator, &input.profile);
+        let row_seconds = match &operator {
+            Plan::Filter { .. } | Plan::Project { .. } => 0.0,
+            Plan::Aggregate(_) => SCAN_ROW_SECONDS,
+            _ => ROW_SECONDS,
+        };
+        let lineage = match &operator {
+            Plan::Project { .. } | Plan::Aggregate(_) => 0,
+            other => compute_hash(std::mem::discriminant(other)),
+        };
+        let mut candidate =
+            self.create_candidate(operator, vec![input.clone()], input.nodes.clone(), profile);
+        candidate.cost.compute_seconds += input.profile.get_largest_row_count() * row_seconds;
+        candidate.lineage = candidate.lineage.wrapping_add(lineage);
+        candidate
+    }
+
+    pub fn apply_filter(&self, input: &Rc<Candidate>, predicate: Expr) -> Rc<Candidate> {
+        if predicate.is_true() {
+            return input.clone();
+        }
+        self.apply_operator(Plan::default().filter(predicate), input)
+    }
+
+    pub fn apply_project(
+        &self,
+        input: &Rc<Candidate>,
+        columns: Vec<(ColumnId, Expr)>,
+    ) -> Rc<Candidate> {
+        let input_ids = input.profile.columns.iter().map(|column| Some(column.field.id));
+        let passed_ids =
+            columns.iter().map(|(id, expr)| expr.as_column().filter(|source| source == id));
+        if input_ids.eq(passed_ids) {
+            return input.clone();
+        }
+        self.apply_operator(Plan::default().project(columns), input)
+    }
+
+    pub fn select_fields(&self, input: &Rc<Candidate>, fields: Vec<Field>) -> Rc<Candidate> {
+        self.apply_project(input, pass_fields(fields))
+    }
+
+    /// Aggregates on each node with mergeable `calls`.
+    pub fn aggregate_partially(
+        &self,
+        input: &Rc<Candidate>,
+        group_by: Vec<(ColumnId, Expr)>,
+        calls: Vec<(ColumnId, AggregateCall)>,
+    ) -> Rc<Candidate> {
+        let functions =
+            calls.iter().map(|(_, call)| crate::measure::get_merge_function(call.function));
+        let combine = Combine::Merge { key_count: group_by.len(), functions: functions.collect() };
+        let candidate = self.derive_candidate(Plan::default().aggregate(group_by, calls), input);
+        self.finish_candidate(Candidate { combine, ..candidate })
+    }
+
+    /// Joins on each node of `left`. The caller has brought the matching rows of `right` there.
+    pub fn apply_join(
+        &self,
+        join: &Join,
+        left: &Rc<Candidate>,
+        right: &Rc<Candidate>,
+    ) -> Rc<Candidate> {
+        let profile = left.profile.join(&right.profile, join);
+        let (left_rows, right_rows) =
+            (left.profile.get_largest_row_count(), right.profile.get_largest_row_count());
+        let mut processed_rows = left_rows + right_rows + profile.get_largest_row_count();
+        if join.keys.is_empty() && join.residual.is_some() {
+            processed_rows += left_rows * right_rows / 4.0;
+        }
+        let operator = Plan::Join(Box::new(join.clone()));
+        let mut candidate = self.create_candidate(
+            operator,
+            vec![left.clone(), right.clone()],
+            left.nodes.clone(),
+            profile,
+        );
+        candidate.cost.compute_seconds += processed_rows * ROW_SECONDS;
+        self.finish_candidate(candidate)
+    }
+
+    /// Reads `value` under the names `fields`. Only its latency is charged; `create_let` adds the rest.
+    pub fn create_reference(
+        &self,
+        id: RelationId,
+        value: &Candidate,
+        fields: Vec<Field>,
+    ) -> Rc<Candidate> {
+        let renames = fields.iter().zip(&value.profile.columns);
+        let renames: Vec<_> =
+            renames.map(|(field, column)| (field.id, column.field.to_expr())).collect();
+        Rc::new(Candidate {
+            operator: Plan::Reference { id, fields },
+            inputs: Vec::new(),
+            nodes: value.nodes.clone(),
+            profile: value.profile.project(&renames),
+            cost: Cost { latency_seconds: value.cost.latency_seconds, ..Cost::default() },
+            lineage: value.lineage,
+            combine: value.combine.clone(),
+            transfer: None,
+            trace: None,
+        })
+    }
+
+    pub fn create_let(
+        &self,
+        id: RelationId,
+        value: &Rc<Candidate>,
+        body: &Rc<Candidate>,
+    ) -> Rc<Candidate> {
+        let operator = Plan::Let { id, value: Box::default(), body: Box::default() };
+        let inputs = vec![value.clone(), body.clone()];
+        let candidate =
+            self.create_candidate(operator, inputs, body.nodes.clone(), body.profile.clone());
+        Rc::new(Candidate { lineage: body.lineage, combine: body.combine.clone(), ..candidate })
+    }
+
+    /// Evaluates `value` once for the candidates that `build_bodies` builds from a reference to it.
+    pub fn share_value(
+        &self,
+        value: &Rc<Candidate>,
+        build_bodies: impl FnOnce(&Rc<Candidate>) -> Candidates,
+    ) -> Candidates {
+        if matches!(value.operator, Plan::Reference { .. }) {
+            return build_bodies(value);
+        }
+        let id = RelationId(self.allocate_index());
+        let bodies = build_bodies(&self.create_reference(id, value, value.profile.list_fields()));
+        bodies.iter().map(|body| self.create_let(id, value, body)).collect()
+    }
+}
+
+fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
+    const ARRAY_LENGTH: f64 = 5.0;
+    let mut profile = match operator {
+        Plan::Project { columns, .. } => return input.project(columns),
+        Plan::Aggregate(aggregate) => return input.aggregate(aggregate),
+        _ => input.clone(),
+    };
+    match operator {
+        Plan::Filter { predicate, .. } => profile.apply_filter(predicate),
+        Plan::Sort { limit: Some(limit), .. } => {
+            profile.row_count = profile.row_count.min(*limit as f64 * profile.node_count);
+            profile.known_row_count = profile.known_row_count.min(*limit as f64);
+        }
+        Plan::Unnest { .. } => {
+            profile.row_count *= ARRAY_LENGTH;
+            profile.known_row_count = 0.0;
+            profile.columns.iter_mut().for_each(|column| column.estimate.is_nearly_unique = false);
+        }
+        _ => {}
+    }
+    // The placeholder input has no columns, so these are the columns that the operator appends.
+    let row_count = profile.row_count;
+    profile.columns.extend(
+        operator.get_fields().into_iter().map(|field| ColumnProfile::guess(field, row_count)),
+    );
+    profile.limit_distinct_counts();
+    profile
+}

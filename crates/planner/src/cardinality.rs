@@ -1,0 +1,289 @@
+//! Derives the [`Profile`] of each local operator from the profiles of its inputs.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    Aggregate, AggregateCall, AggregateFunction, ColumnStatistics, Join, JoinKind, Scan,
+    ScanColumn, TableStatistics,
+};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{DataType, Value};
+
+use crate::profile::{ColumnEstimate, ColumnProfile, Origin, Profile, UNIQUE_RATIO};
+use crate::selectivity::convert_to_float;
+
+/// The assumed size of a fragment of a table without statistics.
+const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
+
+pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
+    let home_count = scan.homes.len() as f64;
+    let mut profile = Profile::guess(&scan.get_fields(), home_count * DEFAULT_FRAGMENT_ROW_COUNT);
+    profile.redistribute(home_count);
+    if let Some(statistics) = statistics {
+        size_scan(&mut profile, scan, statistics);
+    }
+    for (column, (scan_column, field)) in profile.columns.iter_mut().zip(&scan.columns) {
+        column.estimate = ColumnEstimate::guess(&field.data_type, profile.row_count);
+        match *scan_column {
+            ScanColumn::Stored(index) => {
+                let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));
+                column.origin = Origin::Stored { scan_index, table: scan.table, key };
+                if let Some((table, stored)) =
+                    statistics.and_then(|table| Some((table, table.columns.get(index)?)))
+                {
+                    column.estimate =
+                        estimate_stored_column(table, stored, field, profile.row_count);
+                }
+            }
+            ScanColumn::HomeName => {
+                column.origin = Origin::NodeName;
+                column.estimate = ColumnEstimate {
+                    local_distinct_count: 1.0,
+                    value_bytes: 3.0,
+                    ..ColumnEstimate::guess(&field.data_type, profile.node_count)
+                };
+            }
+            ScanColumn::RowId => column.estimate.is_nearly_unique = true,
+        }
+    }
+    profile.limit_distinct_counts();
+    profile
+}
+
+/// Counts the listed fragments exactly, and each other home as an average fragment.
+fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
+    let listed = &statistics.largest_fragments;
+    let scanned = listed.iter().filter(|(home, _)| scan.homes.contains(*home));
+    let scanned: Vec<f64> = scanned.map(|&(_, row_count)| row_count as f64).collect();
+    let unlisted_count = (statistics.nonempty_fragment_count as usize).saturating_sub(listed.len());
+    let unlisted_rows =
+        statistics.row_count.saturating_sub(listed.iter().map(|entry| entry.1).sum());
+    let mean_row_count = unlisted_rows as f64 / unlisted_count.max(1) as f64;
+    let other_count = unlisted_count.min(scan.homes.len() - scanned.len());
+    let listed_rows: f64 = scanned.iter().sum();
+    profile.row_count = (listed_rows + other_count as f64 * mean_row_count).max(1.0);
+    profile.known_row_count =
+        if other_count == unlisted_count { profile.row_count } else { listed_rows };
+    profile.node_count = (scanned.len() + other_count).max(1) as f64;
+    profile.largest_share = (scanned.first().unwrap_or(&mean_row_count) / profile.row_count)
+        .clamp(1.0 / profile.node_count, 1.0);
+}
+
+fn estimate_stored_column(
+    table: &TableStatistics,
+    column: &ColumnStatistics,
+    field: &Field,
+    scanned_row_count: f64,
+) -> ColumnEstimate {
+    let table_row_count = table.row_count.max(1) as f64;
+    let domain_size = column.distinct_count.max(1) as f64;
+    let distinct_sum = (column.fragment_distinct_sum as f64).max(domain_size);
+    let range = column.range.as_ref();
+    let numeric_range =
+        range.and_then(|(low, high)| convert_to_float(low).zip(convert_to_float(high)));
+    // Stored values compress by their order and repetition, which a message may lack.
+    let unordered_bytes = match (range, numeric_range) {
+        (_, Some((low, high))) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
+        (Some((Value::Text(low), Value::Text(high))), _) => (low.len() + high.len()) as f64 / 4.0,
+        _ => domain_size.log2() / 8.0,
+    };
+    ColumnEstimate {
+        distinct_count: domain_size.min(distinct_sum * scanned_row_count / table_row_count),
+        local_distinct_count: distinct_sum / f64::from(table.nonempty_fragment_count.max(1)),
+        domain_size,
+        null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
+        value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
+        range: numeric_range,
+        is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
+    }
+}
+
+impl Profile {
+    pub fn project(&self, columns: &[(ColumnId, Expr)]) -> Self {
+        let profile_column = |(id, expr): &(ColumnId, Expr)| ColumnProfile {
+            field: Field::new(*id, expr.get_type().clone()),
+            estimate: self.estimate_expr(expr),
+            origin: self.get_origin(expr),
+        };
+        let find_new_id = |&old_id: &ColumnId| {
+            columns.iter().find(|(_, expr)| expr.as_column() == Some(old_id)).map(|(id, _)| *id)
+        };
+        Self {
+            columns: columns.iter().map(profile_column).collect(),
+            partition_keys: self
+                .partition_keys
+                .as_ref()
+                .and_then(|ids| ids.iter().map(find_new_id).collect()),
+            ..*self
+        }
+    }
+
+    /// Estimates the groups of the first `key_count` columns over all nodes.
+    pub fn count_groups(&self, key_count: usize) -> f64 {
+        let counts = self.columns[..key_count].iter().map(|column| column.estimate.distinct_count);
+        counts.product::<f64>().min(self.row_count)
+    }
+
+    /// Sets the row count of a result with one row for each group on each node.
+    pub fn set_group_count(&mut self, key_count: usize, row_count: f64) {
+        self.row_count = row_count;
+        self.limit_distinct_counts();
+        if let [key] = &mut self.columns[..key_count] {
+            key.estimate.is_nearly_unique = key.estimate.distinct_count >= UNIQUE_RATIO * row_count;
+        }
+    }
+
+    /// Each node aggregates its own rows.
+    pub fn aggregate(&self, aggregate: &Aggregate) -> Self {
+        let mut profile = self.project(&aggregate.group_by);
+        let keys = || profile.columns.iter();
+        let local_group_count: f64 =
+            keys().map(|key| key.estimate.local_distinct_count.max(1.0)).product();
+        let occupancy = keys().map(|key| key.estimate.local_distinct_count).fold(1.0, f64::min);
+        let row_count =
+            (local_group_count * occupancy * self.node_count).clamp(1.0, self.row_count);
+        let is_stored = |key: &&ColumnProfile| matches!(&key.origin, Origin::Stored { key, .. } if key.as_column().is_some());
+        let known_counts = keys().filter(is_stored).map(|key| key.estimate.distinct_count);
+        profile.known_row_count = known_counts.fold(0.0, f64::max).min(self.known_row_count);
+        let group_size = self.row_count / row_count;
+        profile.columns.extend(aggregate.calls.iter().map(|(id, call)| {
+            let mut column =
+                ColumnProfile::guess(Field::new(*id, call.data_type.clone()), row_count);
+            column.estimate.value_bytes = self.estimate_call_bytes(call, group_size);
+            column
+        }));
+        profile.largest_share =
+            self.largest_share.min(profile.count_groups(aggregate.group_by.len()) / row_count);
+        profile.set_group_count(aggregate.group_by.len(), row_count);
+        profile
+    }
+
+    fn estimate_call_bytes(&self, call: &AggregateCall, group_size: f64) -> f64 {
+        let argument = call.order_by.first().map(|key| &key.expr).or(call.arguments.first());
+        let argument_bytes = argument.map_or(0.0, |expr| self.estimate_expr(expr).value_bytes);
+        let count_bytes = (group_size.log2() + 1.0) / 8.0;
+        match call.function {
+            AggregateFunction::Count => count_bytes,
+            AggregateFunction::Sum if call.data_type == DataType::ExactFloat => 9.0 + count_bytes,
+            AggregateFunction::Sum => argument_bytes + count_bytes,
+            AggregateFunction::ArrayAgg | AggregateFunction::StringAgg => {
+                argument_bytes * group_size
+            }
+            _ => argument_bytes,
+        }
+    }
+
+    /// The rows of `self`, the left input, stay on their nodes.
+    pub fn join(&self, right: &Self, join: &Join) -> Self {
+        let estimates: Vec<_> = (join.keys.iter())
+            .map(|key| (self.estimate_expr(&key.left), right.estimate_expr(&key.right)))
+            .collect();
+        let domain_sizes =
+            estimates.iter().map(|(left, right)| left.domain_size.max(right.domain_size));
+        // The columns of a composite key are correlated, so their product overstates its domain.
+        let max_domain_size =
+            domain_sizes.clone().fold(self.row_count.max(right.row_count), f64::max);
+        let domain_size = domain_sizes.product::<f64>().min(max_domain_size);
+        let left_key_count: f64 = estimates.iter().map(|pair| pair.0.distinct_count).product();
+        let right_key_count: f64 = estimates.iter().map(|pair| pair.1.distinct_count).product();
+        let left_match_fraction = (right_key_count.min(right.row_count) / domain_size).min(1.0);
+        let right_match_fraction = (left_key_count.min(self.row_count) / domain_size).min(1.0);
+        let mut profile = self.clone();
+        match join.kind {
+            JoinKind::Semi => profile.sample_rows(left_match_fraction),
+            JoinKind::Anti => profile.sample_rows((1.0 - left_match_fraction).max(0.05)),
+            JoinKind::Mark(id) => {
+                profile.columns.push(ColumnProfile::guess(Field::new(id, DataType::Boolean), 2.0));
+            }
+            _ => {
+                let fanout = right.row_count / domain_size;
+                let local_key_count: f64 =
+                    estimates.iter().map(|pair| pair.0.local_distinct_count).product();
+                let mut matches = right.clone();
+                matches.sample_rows(right_match_fraction);
+                if join.kind == JoinKind::Inner {
+                    profile.sample_rows(left_match_fraction);
+                }
+                let is_left_key_unique = estimates.iter().any(|pair| pair.0.is_nearly_unique);
+                let is_right_key_unique = estimates.iter().any(|pair| pair.1.is_nearly_unique);
+                for column in &mut profile.columns {
+                    column.estimate.is_nearly_unique &= is_right_key_unique;
+                }
+                for ColumnProfile { estimate, .. } in &mut matches.columns {
+                    estimate.is_nearly_unique &= is_left_key_unique;
+                    estimate.local_distinct_count =
+                        estimate.local_distinct_count.min(local_key_count * fanout);
+                }
+                profile.append_matches(matches, join, self.row_count, fanout);
+            }
+        }
+        profile
+    }
+
+    fn append_matches(&mut self, mut matches: Self, join: &Join, left_row_count: f64, fanout: f64) {
+        if join.kind != JoinKind::Inner {
+            // An unmatched row has NULLs, which no stored row accounts for.
+            matches.clear_placement();
+            for column in &mut matches.columns {
+                column.estimate.null_fraction = (1.0 - fanout).clamp(0.05, 0.999);
+            }
+        }
+        self.columns.extend(matches.columns);
+        self.row_count = left_row_count * fanout;
+        if join.kind == JoinKind::Inner {
+            for key in &join.keys {
+                self.equate_columns(&key.left, &key.right);
+                self.equate_columns(&key.right, &key.left);
+            }
+            self.limit_distinct_counts();
+            if let Some(residual) = &join.residual {
+                self.apply_filter(residual);
+            }
+            return;
+        }
+        let selectivity =
+            join.residual.as_ref().map_or(1.0, |residual| self.estimate_selectivity(residual));
+        self.row_count = (self.row_count * selectivity).max(left_row_count);
+        if join.kind == JoinKind::Full {
+            self.clear_placement();
+        }
+        self.limit_distinct_counts();
+    }
+
+    /// Gives the column `target` what is known about the equal value `source`.
+    fn equate_columns(&mut self, source: &Expr, target: &Expr) {
+        let (source_estimate, origin) = (self.estimate_expr(source), self.get_origin(source));
+        let Some(column) = self.find_column_mut(target) else { return };
+        let estimate = &mut column.estimate;
+        estimate.domain_size = estimate.domain_size.min(source_estimate.domain_size);
+        estimate.distinct_count = estimate.distinct_count.min(source_estimate.distinct_count);
+        estimate.local_distinct_count =
+            estimate.local_distinct_count.min(source_estimate.local_distinct_count);
+        if column.origin == Origin::Unknown {
+            column.origin = origin;
+        }
+    }
+
+    /// Describes the union of `inputs` on `node_count` nodes.
+    pub fn union(inputs: &[&Self], fields: &[Field], node_count: f64) -> Self {
+        let mut profile = Self::guess(fields, inputs.iter().map(|input| input.row_count).sum());
+        profile.known_row_count = inputs.iter().map(|input| input.known_row_count).sum();
+        profile.node_count =
+            inputs.iter().map(|input| input.node_count).sum::<f64>().clamp(1.0, node_count);
+        let largest_rows =
+            inputs.iter().map(|input| input.get_largest_row_count()).fold(1.0, f64::max);
+        profile.largest_share = (largest_rows / profile.row_count).max(1.0 / profile.node_count);
+        for (index, column) in profile.columns.iter_mut().enumerate() {
+            let estimates = inputs.iter().map(|input| input.columns[index].estimate);
+            let largest = estimates
+                .max_by(|left, right| left.distinct_count.total_cmp(&right.distinct_count));
+            column.estimate =
+                ColumnEstimate { is_nearly_unique: false, ..largest.unwrap_or(column.estimate) };
+            if inputs.iter().all(|input| input.columns[index].origin == Origin::NodeName) {
+                column.origin = Origin::NodeName;
+            }
+        }
+        profile.limit_distinct_counts();
+        profile
+    }
+}

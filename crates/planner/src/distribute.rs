@@ -1,0 +1,230 @@
+//! Places each operator of a logical plan, bottom-up.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey, Window, pass_fields};
+use cutwise_expression::{Expr, Field};
+use cutwise_types::{Error, NodeSet, Result};
+use itertools::Itertools;
+
+use crate::block::is_join_tree;
+use crate::candidate::{Candidate, Candidates, Planner};
+use crate::join_placement::create_join;
+use crate::profile::{Origin, Profile};
+
+/// The body of a `Let` is planned once for each placement of its value, so only this many
+/// enclosing ones try more than one.
+const MAX_BRANCHING_LET_DEPTH: usize = 2;
+
+impl Planner<'_> {
+    /// Returns at least one candidate, cheapest first. Each has the columns of `plan`.
+    pub fn distribute(&self, plan: &Plan) -> Result<Candidates> {
+        let apply_to_input = |operator: Plan, input: &Plan| -> Result<Candidates> {
+            Ok(self
+                .distribute(input)?
+                .iter()
+                .map(|input| self.apply_operator(operator.clone(), input))
+                .collect())
+        };
+        let candidates = match plan {
+            _ if is_join_tree(plan, false) => self.plan_join_rows(plan)?,
+            Plan::Scan(scan) => vec![self.create_scan(scan)],
+            Plan::Values { rows, .. } => vec![self.create_leaf(plan.clone(), rows.len() as f64)],
+            Plan::Filter { input, predicate } => {
+                apply_to_input(Plan::default().filter(predicate.clone()), input)?
+            }
+            Plan::Project { input, columns } => {
+                apply_to_input(Plan::default().project(columns.clone()), input)?
+            }
+            Plan::Unnest { input, arrays, ordinality } => {
+                let operator = Plan::Unnest {
+                    input: Box::default(),
+                    arrays: arrays.clone(),
+                    ordinality: *ordinality,
+                };
+                apply_to_input(operator, input)?
+            }
+            Plan::Join(full_join) => {
+                let join =
+                    create_join(full_join.kind, full_join.keys.clone(), full_join.residual.clone());
+                let pairs = self
+                    .distribute(&full_join.left)?
+                    .into_iter()
+                    .cartesian_product(self.distribute(&full_join.right)?);
+                pairs.flat_map(|(left, right)| self.join_elsewhere(&join, &left, &right)).collect()
+            }
+            Plan::Aggregate(aggregate) => self.plan_aggregate(aggregate)?,
+            Plan::Window(window) => {
+                let operator = Plan::Window(Box::new(Window {
+                    input: Plan::default(),
+                    ..Window::clone(window)
+                }));
+                self.apply_to_partitions(
+                    &operator,
+                    &self.distribute(&window.input)?,
+                    &window.partition_by,
+                )
+            }
+            Plan::Sort { input, keys, offset, limit } => {
+                self.plan_sort(input, keys, *offset, *limit)?
+            }
+            Plan::UnionAll { inputs, fields } => self.plan_union(inputs, fields)?,
+            Plan::Let { id, value, body } => self.plan_let(*id, value, body)?,
+            Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
+            Plan::Recursive(recursive) => self.plan_recursive(recursive)?,
+            Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)],
+            Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) => {
+                return Err(Error::internal("the planner's input is already distributed"));
+            }
+        };
+        Ok(self.prune_candidates(candidates))
+    }
+
+    /// Returns the cheapest way to have the rows of one of `candidates` on the coordinator.
+    pub fn gather_cheapest(&self, candidates: &[Rc<Candidate>]) -> Result<Rc<Candidate>> {
+        let gathered =
+            candidates.iter().map(|candidate| self.gather(candidate, self.context.coordinator));
+        gathered
+            .min_by(|left, right| left.cost.get_score().total_cmp(&right.cost.get_score()))
+            .ok_or_else(|| Error::internal("the planner found no candidate"))
+    }
+
+    /// Runs `operator` where the rows with equal `keys` have met.
+    pub fn apply_to_partitions(
+        &self,
+        operator: &Plan,
+        inputs: &[Rc<Candidate>],
+        keys: &[Expr],
+    ) -> Candidates {
+        let partitioned = inputs.iter().flat_map(|input| self.colocate(input, keys));
+        partitioned.map(|input| self.apply_operator(operator.clone(), &input)).collect()
+    }
+
+    /// An exchange does not keep row order, so the final sort runs on the coordinator.
+    fn plan_sort(
+        &self,
+        input: &Plan,
+        keys: &[SortKey],
+        offset: u64,
+        limit: Option<u64>,
+    ) -> Result<Candidates> {
+        let fields = input.get_fields();
+        let mut inputs = if (offset, limit) == (0, Some(1)) && is_join_tree(input, true) {
+            self.plan_row_set(input, &pass_fields(fields.clone()))?
+        } else {
+            self.distribute(input)?
+        };
+        if let Some(row_count) = limit.map(|limit| limit.saturating_add(offset)) {
+            inputs =
+                inputs.iter().map(|input| self.keep_top_rows(input, keys, row_count)).collect();
+        }
+        let sort = Plan::default().sort(keys.to_vec(), offset, limit);
+        Ok(vec![
+            self.select_fields(&self.apply_operator(sort, &self.gather_cheapest(&inputs)?), fields),
+        ])
+    }
+
+    /// Keeps the first `limit` rows on each node, and on each hop of the next exchange.
+    pub fn keep_top_rows(
+        &self,
+        input: &Rc<Candidate>,
+        keys: &[SortKey],
+        limit: u64,
+    ) -> Rc<Candidate> {
+        if input.nodes == self.coordinator_nodes {
+            return input.clone();
+        }
+        let top = self.derive_candidate(Plan::default().sort(keys.to_vec(), 0, Some(limit)), input);
+        self.finish_candidate(Candidate {
+            combine: Combine::Top { keys: keys.to_vec(), limit },
+            ..top
+        })
+    }
+
+    fn plan_union(&self, inputs: &[Plan], fields: &[Field]) -> Result<Candidates> {
+        let inputs: Vec<Candidates> =
+            inputs.iter().map(|input| self.distribute(input)).try_collect()?;
+        let cheapest = inputs.iter().map(|candidates| candidates[0].clone()).collect();
+        let gathered =
+            inputs.iter().map(|candidates| self.gather_cheapest(candidates)).try_collect()?;
+        Ok(vec![self.create_union(cheapest, fields), self.create_union(gathered, fields)])
+    }
+
+    pub fn create_union(&self, inputs: Candidates, fields: &[Field]) -> Rc<Candidate> {
+        let nodes = inputs.iter().fold(NodeSet::new(), |nodes, input| nodes.union(&input.nodes));
+        if nodes.is_empty() {
+            return self.create_leaf(Plan::empty(fields.to_vec()), 0.0);
+        }
+        let profiles = inputs.iter().map(|input| &input.profile).collect_vec();
+        let profile = Profile::union(&profiles, fields, nodes.len() as f64);
+        let operator =
+            Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields: fields.to_vec() };
+        self.finish_candidate(self.create_candidate(operator, inputs, Rc::new(nodes), profile))
+    }
+
+    fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<Candidates> {
+        let candidates = self.distribute(value)?;
+        let (cheapest, gathered) = (candidates[0].clone(), self.gather_cheapest(&candidates)?);
+        let values = if cheapest.nodes == gathered.nodes {
+            vec![gathered]
+        } else if self.relations.borrow().len() < MAX_BRANCHING_LET_DEPTH {
+            vec![cheapest, gathered]
+        } else {
+            vec![cheapest]
+        };
+        let mut results = Vec::new();
+        for value in values {
+            let bodies = self.distribute_with_relation(body, id, &value)?;
+            results.extend(bodies.iter().map(|body| self.create_let(id, &value, body)));
+        }
+        Ok(results)
+    }
+
+    pub fn distribute_with_relation(
+        &self,
+        plan: &Plan,
+        id: RelationId,
+        value: &Rc<Candidate>,
+    ) -> Result<Candidates> {
+        self.relations.borrow_mut().push((id, value.clone()));
+        let candidates = self.distribute(plan);
+        self.relations.borrow_mut().pop();
+        candidates
+    }
+
+    fn plan_reference(&self, id: RelationId, fields: &[Field]) -> Result<Rc<Candidate>> {
+        let relations = self.relations.borrow();
+        let Some((_, value)) = relations.iter().rfind(|relation| relation.0 == id) else {
+            return Err(Error::internal(format!(
+                "relation {} is referenced outside its definition",
+                id.0
+            )));
+        };
+        let mut reference = Rc::unwrap_or_clone(self.create_reference(id, value, fields.to_vec()));
+        reference.combine = Combine::Concatenate;
+        reference.lineage = crate::candidate::compute_hash((value.lineage, fields));
+        // In a self join, two references stand for different stored rows.
+        let mut new_indexes = BTreeMap::new();
+        for column in &mut reference.profile.columns {
+            if let Origin::Stored { scan_index, .. } = &mut column.origin {
+                *scan_index =
+                    *new_indexes.entry(*scan_index).or_insert_with(|| self.allocate_index());
+            }
+        }
+        Ok(self.finish_candidate(reference))
+    }
+
+    /// Inference plans its own messages, in about two round trips over the control tree.
+    fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Rc<Candidate> {
+        const ASSUMED_VARIABLE_COUNT: usize = 1000;
+        let variable_count = marginals.variables.as_ref().map_or(ASSUMED_VARIABLE_COUNT, Vec::len);
+        let mut candidate =
+            Rc::unwrap_or_clone(self.create_leaf(plan.clone(), 2.0 * variable_count as f64));
+        let span = self
+            .network
+            .get_span(self.context.coordinator, &Rc::new(marginals.factors.homes.clone()));
+        candidate.cost.latency_seconds += 4.0 * span.latency_seconds;
+        Rc::new(candidate)
+    }
+}

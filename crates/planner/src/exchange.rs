@@ -1,0 +1,237 @@
+//! Builds and prices exchanges.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan};
+use cutwise_expression::Expr;
+use cutwise_topology::Direction;
+use cutwise_types::{NodeId, NodeSet};
+use itertools::Itertools;
+
+use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
+use crate::cost::ROW_SECONDS;
+use crate::network::{Collective, Transfer};
+use crate::profile::Profile;
+use crate::simplify::build_merge;
+
+/// The headers of one individually routed message.
+pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
+/// The CPU time that each node of an exchange takes from other queries.
+const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
+/// Every sender of a shuffle messages every receiver, so more receivers mostly add headers.
+const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
+
+/// The predicted size of a candidate's rows as messages.
+pub struct MessageSize {
+    /// The sum over the senders.
+    pub sent_bytes: f64,
+    pub combined_bytes: f64,
+    /// See [`Transfer::known_share`].
+    pub known_share: f64,
+}
+
+impl Planner<'_> {
+    pub fn estimate_message_size(&self, input: &Candidate) -> MessageSize {
+        let profile = &input.profile;
+        let combined_row_count = input.count_combined_rows();
+        let local_bytes = profile.estimate_bytes(profile.row_count / profile.node_count);
+        let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
+        let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
+        let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
+        if let Some(observed) = self.context.observed_sizes.get(&input.get_fingerprint()) {
+            let merged_bytes = observed.merged_byte_count as f64;
+            sent_bytes = (observed.byte_count as f64).max(merged_bytes).max(1.0);
+            combined_bytes =
+                (sent_bytes * combined_row_count / profile.row_count).max(merged_bytes);
+            known_share = known_share.max(merged_bytes / combined_bytes);
+        }
+        MessageSize { sent_bytes, combined_bytes, known_share }
+    }
+
+    pub fn create_exchange(
+        &self,
+        input: &Rc<Candidate>,
+        kind: ExchangeKind,
+        receivers: Rc<NodeSet>,
+        profile: Profile,
+        transfer: Transfer,
+    ) -> Candidate {
+        let salt = compute_hash(std::mem::discriminant(&kind));
+        // Lowering fills in the input, the senders, the route and the size.
+        let exchange = Exchange {
+            input: Plan::default(),
+            senders: NodeSet::new(),
+            kind,
+            estimated_bytes: 0,
+            fingerprint: 0,
+        };
+        let operator = Plan::Exchange(Box::new(exchange));
+        let mut candidate =
+            self.create_candidate(operator, vec![input.clone()], receivers, profile);
+        candidate.cost.compute_seconds += input.profile.get_largest_row_count() * ROW_SECONDS;
+        self.charge_transfer(&mut candidate, transfer, salt);
+        candidate
+    }
+
+    /// `salt` distinguishes the strategies that a perturbation chooses between.
+    pub fn charge_transfer(&self, candidate: &mut Candidate, transfer: Transfer, salt: u64) {
+        let node_count = candidate.nodes.len().max(candidate.inputs[0].nodes.len());
+        let cost = &mut candidate.cost;
+        cost.latency_seconds += transfer.latency_seconds;
+        cost.transfer_seconds += transfer.busy_seconds;
+        cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
+        if let Some(seed) = self.options.perturbation_seed {
+            let random = compute_hash((seed, salt, candidate.lineage, &candidate.nodes));
+            // Some costs are negative, so that strategies with many exchanges also win.
+            cost.overhead_seconds += (random % 1000) as f64 - 300.0;
+        }
+        candidate.transfer = Some(transfer);
+    }
+
+    /// Moves all rows to `sink`, and combines them.
+    pub fn gather(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
+        if input.get_only_node() == Some(sink) {
+            return input.clone();
+        }
+        if !self.options.in_network_merging
+            && matches!(input.combine, Combine::Merge { key_count: 1.., .. })
+        {
+            let unmerged =
+                Rc::new(Candidate { combine: Combine::Concatenate, ..Candidate::clone(input) });
+            return self.merge_locally(&self.gather(&unmerged, sink), &input.combine);
+        }
+        let size = self.estimate_message_size(input);
+        let collective = Collective {
+            root: sink,
+            terminals: input.nodes.clone(),
+            direction: Direction::ToRoot,
+            terminal_bytes: (size.sent_bytes / input.nodes.len() as f64).min(size.combined_bytes),
+            total_bytes: size.combined_bytes,
+        };
+        let largest_bytes =
+            (size.sent_bytes * input.profile.largest_share).min(size.combined_bytes);
+        let transfer =
+            self.network.estimate_collective(collective, largest_bytes, size.known_share);
+        let kind = ExchangeKind::Reduce { route: 0, combine: input.combine.clone() };
+        let profile = profile_combined_rows(input, 1.0);
+        let exchange =
+            self.create_exchange(input, kind, Rc::new(NodeSet::single(sink)), profile, transfer);
+        Rc::new(Candidate { combine: input.combine.clone(), ..exchange })
+    }
+
+    /// Lists the nodes on which rows from `nodes` may meet.
+    pub fn list_sinks(&self, nodes: &Rc<NodeSet>) -> Vec<NodeId> {
+        let centre = self.network.find_centre(nodes).filter(|_| self.options.placement_search);
+        std::iter::once(self.context.coordinator).chain(centre).dedup().collect()
+    }
+
+    /// Lists the ways to copy all rows to each of `receivers`.
+    pub fn broadcast(&self, input: &Rc<Candidate>, receivers: &Rc<NodeSet>) -> Candidates {
+        if receivers.len() == 1 {
+            return receivers.iter().map(|sink| self.gather(input, sink)).collect();
+        }
+        if matches!(input.operator, Plan::Values { .. }) {
+            return vec![Rc::new(Candidate {
+                nodes: receivers.clone(),
+                ..Candidate::clone(input)
+            })];
+        }
+        let Some(root) = input.get_only_node() else {
+            let sinks = self.list_sinks(receivers).into_iter();
+            return sinks
+                .flat_map(|sink| self.broadcast(&self.gather(input, sink), receivers))
+                .collect();
+        };
+        let MessageSize { sent_bytes, known_share, .. } = self.estimate_message_size(input);
+        let collective = Collective {
+            root,
+            terminals: receivers.clone(),
+            direction: Direction::FromRoot,
+            terminal_bytes: sent_bytes,
+            total_bytes: sent_bytes,
+        };
+        let transfer = self.network.estimate_collective(collective, sent_bytes, known_share);
+        let mut profile = input.profile.clone();
+        profile.clear_placement();
+        let kind = ExchangeKind::Broadcast { route: 0 };
+        let mut exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
+        exchange.cost.overhead_seconds +=
+            self.network.price_mesh_bytes(sent_bytes * receivers.len() as f64);
+        vec![Rc::new(exchange)]
+    }
+
+    /// Selects evenly spaced members of `nodes`.
+    pub fn choose_shuffle_receivers(&self, nodes: &NodeSet) -> Rc<NodeSet> {
+        Rc::new(nodes.iter().step_by(nodes.len().div_ceil(MAX_SHUFFLE_RECEIVER_COUNT)).collect())
+    }
+
+    /// Partitions the rows over `receivers` by a hash of `keys`, and combines them.
+    pub fn shuffle(
+        &self,
+        input: &Rc<Candidate>,
+        keys: &[Expr],
+        receivers: &Rc<NodeSet>,
+    ) -> Rc<Candidate> {
+        let size = self.estimate_message_size(input);
+        let (sender_count, receiver_count) = (input.nodes.len() as f64, receivers.len() as f64);
+        let total_bytes = size.sent_bytes + sender_count * receiver_count * MESSAGE_OVERHEAD_BYTES;
+        let farthest_receiver =
+            self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
+        let span = self.network.get_span(farthest_receiver, &input.nodes);
+        let busiest_share =
+            (self.network.estimate_busiest_share(span.hop_count / 2.0, receiver_count))
+                .max(input.profile.largest_share);
+        let transfer = Transfer {
+            collective: None,
+            total_bytes,
+            known_share: size.known_share,
+            latency_seconds: span.latency_seconds,
+            busy_seconds: total_bytes * busiest_share / self.network.link_rate,
+        };
+        let mut profile = input.profile.clone();
+        profile.redistribute(receiver_count);
+        profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+        let kind =
+            ExchangeKind::Shuffle { keys: keys.to_vec(), receivers: NodeSet::clone(receivers) };
+        let exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
+        self.merge_locally(&Rc::new(exchange), &input.combine)
+    }
+
+    /// Applies a `Merge` with keys on each node. Any other `combine` is optional, and is skipped.
+    fn merge_locally(&self, input: &Rc<Candidate>, combine: &Combine) -> Rc<Candidate> {
+        let Combine::Merge { key_count: 1.., functions } = combine else {
+            return input.clone();
+        };
+        let (keys, calls) = build_merge(input.profile.list_fields(), functions);
+        self.aggregate_partially(input, keys, calls)
+    }
+
+    /// Lists the ways to bring rows with equal `keys` to one node, and combine them.
+    pub fn colocate(&self, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
+        if input.is_partitioned_by(keys) {
+            return vec![input.clone()];
+        }
+        let sinks = self.list_sinks(&input.nodes).into_iter();
+        let mut candidates: Candidates = sinks.map(|sink| self.gather(input, sink)).collect();
+        if self.options.placement_search && !keys.is_empty() {
+            candidates.extend(self.send_to_owners(input, keys));
+            let receivers = self.choose_shuffle_receivers(&input.nodes);
+            let key_count: f64 =
+                keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();
+            if key_count >= receivers.len() as f64 {
+                candidates.push(self.shuffle(input, keys, &receivers));
+            }
+        }
+        candidates
+    }
+}
+
+/// Describes the rows of `input` after they are combined on `node_count` nodes.
+pub fn profile_combined_rows(input: &Candidate, node_count: f64) -> Profile {
+    let mut profile = input.profile.clone();
+    let key_count =
+        if let Combine::Merge { key_count, .. } = input.combine { key_count } else { 0 };
+    profile.set_group_count(key_count, input.count_combined_rows());
+    profile.redistribute(node_count);
+    profile
+}

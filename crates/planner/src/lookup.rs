@@ -1,0 +1,144 @@
+//! Joins a fragmented input with a large table that has one home, through cached slices.
+//!
+//! The table's filters and aggregates move above the `Lookup`, so that the slices do not depend on
+//! literals. That is valid because the lookup key survives them unchanged: every row of a group
+//! with a requested key is in the slice, and any other group matches no local row.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn};
+use cutwise_expression::Expr;
+use cutwise_topology::Direction;
+use cutwise_types::NodeId;
+
+use crate::candidate::{Candidate, Candidates, Planner};
+use crate::cost::ROW_SECONDS;
+use crate::holder_exchange::AMORTIZATION_QUERY_COUNT;
+use crate::network::Collective;
+use crate::profile::Origin;
+
+/// The size of the message that tells the requesters the table's version.
+const VERSION_BYTES: f64 = 32.0;
+
+impl Planner<'_> {
+    pub fn join_by_lookup(
+        &self,
+        join: &Join,
+        left: &Rc<Candidate>,
+        right: &Rc<Candidate>,
+    ) -> Candidates {
+        let (Some(home), Some((table, scan))) = (right.get_only_node(), find_scan(right)) else {
+            return Vec::new();
+        };
+        let (keys, scan_keys): (Vec<_>, Vec<_>) = (join.keys.iter())
+            .filter_map(|key| Some((key.left.clone(), convert_to_scan_key(key, right, scan)?)))
+            .unzip();
+        if keys.is_empty() {
+            return Vec::new();
+        }
+        self.share_value(left, |left| {
+            let requesters = (*left.nodes).clone();
+            let lookup = Lookup {
+                input: Plan::default(),
+                requesters,
+                keys,
+                scan: scan.clone(),
+                scan_keys,
+                route: 0,
+            };
+            let slices = self.create_lookup(lookup, left, table, home);
+            slices
+                .iter()
+                .map(|slices| self.apply_join(join, left, &self.replace_scan(right, slices)))
+                .collect()
+        })
+    }
+
+    /// Returns `None` if the first transfer of the slices would exceed the time budget.
+    fn create_lookup(
+        &self,
+        lookup: Lookup,
+        requester: &Rc<Candidate>,
+        table: &Candidate,
+        home: NodeId,
+    ) -> Option<Rc<Candidate>> {
+        let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
+        let local_key_count: f64 = key_estimates.map(|key| key.local_distinct_count).product();
+        let request_count =
+            (local_key_count * requester.profile.node_count).min(requester.profile.row_count);
+        let mut profile = table.profile.clone();
+        let table_key_count: f64 =
+            lookup.scan_keys.iter().map(|key| profile.estimate_expr(key).distinct_count).product();
+        let slice_row_count = request_count * (profile.row_count / table_key_count).max(1.0);
+        let slice_bytes = profile.estimate_bytes(slice_row_count / requester.profile.node_count);
+        let cold_bytes = slice_bytes * requester.profile.node_count;
+        let cold_seconds = cold_bytes / self.context.graph.get_cut_capacity(home, &requester.nodes);
+        if cold_seconds > self.context.time_budget.as_secs_f64() {
+            return None;
+        }
+        profile.clear_placement();
+        profile.largest_share =
+            (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
+        let collective = Collective {
+            root: home,
+            terminals: requester.nodes.clone(),
+            direction: Direction::FromRoot,
+            terminal_bytes: VERSION_BYTES,
+            total_bytes: VERSION_BYTES,
+        };
+        let transfer = self.network.estimate_collective(collective, VERSION_BYTES, 1.0);
+        // Some query in a few has a key that is not cached, which costs a request and its reply.
+        let miss_seconds = transfer.latency_seconds / 2.0;
+        let operator = Plan::Lookup(Box::new(lookup));
+        let mut candidate = self.create_candidate(
+            operator,
+            vec![requester.clone()],
+            requester.nodes.clone(),
+            profile,
+        );
+        // The version's broadcast starts when the plan reaches the home.
+        let ready_seconds = candidate
+            .cost
+            .latency_seconds
+            .max(table.cost.latency_seconds + transfer.latency_seconds);
+        candidate.lineage = table.lineage;
+        self.charge_transfer(&mut candidate, transfer, 0);
+        candidate.cost.latency_seconds = ready_seconds;
+        candidate.cost.compute_seconds += requester.profile.get_largest_row_count() * ROW_SECONDS;
+        candidate.cost.overhead_seconds += cold_seconds / AMORTIZATION_QUERY_COUNT + miss_seconds;
+        Some(Rc::new(candidate))
+    }
+
+    /// Rebuilds the operators of `pipeline`, which `find_scan` accepted, on `slices`.
+    fn replace_scan(&self, pipeline: &Candidate, slices: &Rc<Candidate>) -> Rc<Candidate> {
+        match pipeline.inputs.first() {
+            Some(input) => {
+                self.apply_operator(pipeline.operator.clone(), &self.replace_scan(input, slices))
+            }
+            None => slices.clone(),
+        }
+    }
+}
+
+/// Returns the scan below a chain of filters, projections and aggregates.
+fn find_scan(candidate: &Candidate) -> Option<(&Candidate, &Scan)> {
+    match &candidate.operator {
+        Plan::Scan(scan) => Some((candidate, scan)),
+        Plan::Filter { .. } | Plan::Project { .. } | Plan::Aggregate(_) => {
+            find_scan(&candidate.inputs[0])
+        }
+        _ => None,
+    }
+}
+
+/// Expresses the right side of `key` over the columns of `scan`.
+fn convert_to_scan_key(key: &JoinKey, right: &Candidate, scan: &Scan) -> Option<Expr> {
+    let Origin::Stored { key: stored_key, .. } = right.profile.get_origin(&key.right) else {
+        return None;
+    };
+    let scan_key = Expr::clone(&stored_key).substitute_columns(&|id| {
+        let stored = ScanColumn::Stored(id.0 as usize);
+        scan.columns.iter().find(|(column, _)| *column == stored).map(|(_, field)| field.to_expr())
+    });
+    (!key.nulls_equal).then_some(scan_key)
+}

@@ -1,0 +1,252 @@
+//! What the planner knows about the rows of a sub-plan: size estimates, which affect cost only, and
+//! placement facts, on which the correctness of an exchange depends.
+
+use std::rc::Rc;
+
+use cutwise_algebra::KeySource;
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{DataType, TableId};
+use itertools::Itertools;
+
+#[derive(Clone, Debug)]
+pub struct Profile {
+    pub columns: Vec<ColumnProfile>,
+    /// The sum over the nodes. A row that was copied to several nodes counts once.
+    pub row_count: f64,
+    /// A lower bound on the rows after merging that rests on no guessed selectivity.
+    pub known_row_count: f64,
+    /// The number of nodes that have rows.
+    pub node_count: f64,
+    /// The share of `row_count` on the node with the most rows.
+    pub largest_share: f64,
+    /// Fact: rows that are equal in these columns are on one node.
+    pub partition_keys: Option<Vec<ColumnId>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ColumnProfile {
+    pub field: Field,
+    pub estimate: ColumnEstimate,
+    pub origin: Origin,
+}
+
+/// Fact: how a value relates to the node that its row is on.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Origin {
+    #[default]
+    Unknown,
+    /// The value is that node's name.
+    NodeName,
+    /// The value equals `key` of a row of `table` on that node. Columns with the same `scan_index`
+    /// refer to the same stored row.
+    Stored { scan_index: u32, table: TableId, key: Rc<Expr> },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ColumnEstimate {
+    pub distinct_count: f64,
+    /// The mean over the nodes that have rows.
+    pub local_distinct_count: f64,
+    /// The size of the set that the values are drawn from. Filters on other columns keep it.
+    pub domain_size: f64,
+    pub null_fraction: f64,
+    /// The encoded size of a value without a dictionary.
+    pub value_bytes: f64,
+    pub range: Option<(f64, f64)>,
+    /// Whether grouping by this column would remove few rows, whatever the filters select.
+    pub is_nearly_unique: bool,
+}
+
+/// A column with this many distinct values for each row is nearly unique.
+pub const UNIQUE_RATIO: f64 = 0.7;
+
+impl ColumnEstimate {
+    /// The estimate for a column without statistics.
+    pub fn guess(data_type: &DataType, distinct_count: f64) -> Self {
+        let (value_bytes, max_distinct_count) = match data_type {
+            DataType::Boolean => (0.125, 2.0),
+            DataType::SmallInt | DataType::Date => (1.5, 65_536.0),
+            DataType::Integer | DataType::BigInt | DataType::Numeric(_) => (3.0, f64::MAX),
+            DataType::Real | DataType::Timestamp | DataType::TimestampTz => (4.0, f64::MAX),
+            DataType::Double | DataType::Interval => (8.0, f64::MAX),
+            DataType::Text | DataType::Varchar(_) | DataType::ExactFloat => (10.0, f64::MAX),
+            DataType::Array(_) => (24.0, f64::MAX),
+        };
+        let distinct_count = distinct_count.clamp(1.0, max_distinct_count);
+        Self {
+            distinct_count,
+            local_distinct_count: distinct_count,
+            domain_size: distinct_count,
+            null_fraction: 0.0,
+            value_bytes,
+            range: None,
+            is_nearly_unique: false,
+        }
+    }
+
+    /// The smaller of the plain and the dictionary encoding.
+    fn estimate_bytes(&self, row_count: f64) -> f64 {
+        let distinct_count = self.distinct_count.min(row_count).max(1.0);
+        let dictionary_bytes =
+            distinct_count * self.value_bytes + row_count * distinct_count.log2() / 8.0;
+        dictionary_bytes.min(row_count * self.value_bytes)
+    }
+}
+
+impl ColumnProfile {
+    pub fn guess(field: Field, distinct_count: f64) -> Self {
+        let estimate = ColumnEstimate::guess(&field.data_type, distinct_count);
+        Self { field, estimate, origin: Origin::Unknown }
+    }
+}
+
+impl Profile {
+    /// The profile of `row_count` rows on one node.
+    pub fn guess(fields: &[Field], row_count: f64) -> Self {
+        Self {
+            columns: fields
+                .iter()
+                .map(|field| ColumnProfile::guess(field.clone(), row_count))
+                .collect(),
+            row_count: row_count.max(1.0),
+            known_row_count: 0.0,
+            node_count: 1.0,
+            largest_share: 1.0,
+            partition_keys: None,
+        }
+    }
+
+    pub fn find_column(&self, id: ColumnId) -> Option<&ColumnProfile> {
+        self.columns.iter().find(|column| column.field.id == id)
+    }
+
+    /// Returns the column that `expr` is a plain reference to.
+    pub fn find_column_mut(&mut self, expr: &Expr) -> Option<&mut ColumnProfile> {
+        let id = expr.as_column()?;
+        self.columns.iter_mut().find(|column| column.field.id == id)
+    }
+
+    pub fn list_fields(&self) -> Vec<Field> {
+        self.columns.iter().map(|column| column.field.clone()).collect()
+    }
+
+    /// The encoded size of `row_count` of these rows.
+    pub fn estimate_bytes(&self, row_count: f64) -> f64 {
+        let bytes: f64 =
+            self.columns.iter().map(|column| column.estimate.estimate_bytes(row_count)).sum();
+        // A message is a bag, so sorting it saves the bits of a permutation.
+        let permutation_bytes = row_count * (row_count.log2() - 3.0).max(0.0) / 8.0;
+        (bytes - permutation_bytes).max(bytes * 0.4)
+    }
+
+    pub fn get_largest_row_count(&self) -> f64 {
+        self.row_count * self.largest_share
+    }
+
+    pub fn get_origin(&self, expr: &Expr) -> Origin {
+        let find_origin = |id| self.find_column(id).map(|column| &column.origin);
+        if let Some(id) = expr.as_column() {
+            return find_origin(id).cloned().unwrap_or_default();
+        }
+        let Some(&Origin::Stored { scan_index, table, .. }) =
+            expr.get_columns().first().and_then(|&id| find_origin(id))
+        else {
+            return Origin::Unknown;
+        };
+        let find_key = |id| match find_origin(id)? {
+            Origin::Stored { scan_index: index, key, .. } if *index == scan_index => Some(&**key),
+            _ => None,
+        };
+        // The holder index evaluates a key on all stored rows, including those that filters remove.
+        if !expr.references_only(&|id| find_key(id).is_some()) || expr.can_fail() {
+            return Origin::Unknown;
+        }
+        let key = expr.clone().substitute_columns(&|id| find_key(id).cloned());
+        Origin::Stored { scan_index, table, key: Rc::new(key) }
+    }
+
+    /// Returns the stored keys that `exprs` equal, if all belong to one stored row.
+    pub fn find_key_source<'a>(&self, exprs: impl Iterator<Item = &'a Expr>) -> Option<KeySource> {
+        let mut scans = Vec::new();
+        let mut keys = Vec::new();
+        for expr in exprs {
+            let Origin::Stored { scan_index, table, key } = self.get_origin(expr) else {
+                return None;
+            };
+            scans.push((scan_index, table));
+            keys.push(Expr::clone(&key));
+        }
+        let (_, table) = scans.into_iter().all_equal_value().ok()?;
+        Some(KeySource { table, keys })
+    }
+
+    /// Whether rows with equal `keys` are on one node.
+    pub fn is_partitioned_by(&self, keys: &[Expr]) -> bool {
+        let is_key = |id: &ColumnId| keys.iter().any(|key| key.as_column() == Some(*id));
+        self.partition_keys.as_ref().is_some_and(|ids| ids.iter().all(is_key))
+            || keys.iter().any(|key| self.is_node_name(key))
+    }
+
+    pub fn is_node_name(&self, expr: &Expr) -> bool {
+        expr.as_column().is_some() && self.get_origin(expr) == Origin::NodeName
+    }
+
+    /// Drops the placement facts, which do not survive a move to another node.
+    pub fn clear_placement(&mut self) {
+        self.partition_keys = None;
+        for column in &mut self.columns {
+            column.origin = Origin::Unknown;
+        }
+    }
+
+    /// Describes the rows after they are spread evenly over `node_count` nodes.
+    pub fn redistribute(&mut self, node_count: f64) {
+        self.clear_placement();
+        self.node_count = node_count;
+        self.largest_share = 1.0 / node_count;
+        for ColumnProfile { estimate, .. } in &mut self.columns {
+            estimate.local_distinct_count = estimate.distinct_count;
+        }
+        self.limit_distinct_counts();
+    }
+
+    /// Keeps each row with probability `selectivity`.
+    pub fn sample_rows(&mut self, selectivity: f64) {
+        let local_row_count = self.row_count / self.node_count;
+        let count_remaining = |distinct_count: f64, row_count: f64| {
+            distinct_count * (1.0 - (1.0 - selectivity).powf((row_count / distinct_count).max(1.0)))
+        };
+        for ColumnProfile { estimate, .. } in &mut self.columns {
+            estimate.distinct_count = count_remaining(estimate.distinct_count, self.row_count);
+            estimate.local_distinct_count =
+                count_remaining(estimate.local_distinct_count, local_row_count);
+        }
+        self.row_count *= selectivity;
+        self.known_row_count = 0.0;
+        self.limit_distinct_counts();
+    }
+
+    /// Corrects the estimates to a measured `row_count`.
+    pub fn correct_row_count(&mut self, row_count: f64) {
+        let growth = (row_count / self.row_count).max(1.0);
+        for ColumnProfile { estimate, .. } in &mut self.columns {
+            estimate.distinct_count = (estimate.distinct_count * growth).min(estimate.domain_size);
+            estimate.local_distinct_count *= growth;
+        }
+        self.row_count = row_count;
+        self.limit_distinct_counts();
+    }
+
+    /// Restores `local_distinct_count <= distinct_count <= row_count`.
+    pub fn limit_distinct_counts(&mut self) {
+        const MAX_ROW_COUNT: f64 = 1e30;
+        self.row_count = self.row_count.clamp(1.0, MAX_ROW_COUNT);
+        let local_row_count = self.row_count / self.node_count;
+        for ColumnProfile { estimate, .. } in &mut self.columns {
+            estimate.distinct_count = estimate.distinct_count.clamp(1.0, self.row_count);
+            estimate.local_distinct_count = (estimate.local_distinct_count)
+                .min(estimate.distinct_count.min(local_row_count))
+                .max(estimate.distinct_count / self.node_count);
+        }
+    }
+}

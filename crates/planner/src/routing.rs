@@ -1,0 +1,203 @@
+//! Turns the chosen candidate into a distributed plan: builds its routes and checks the time budget.
+
+use cutwise_algebra::{DistributedPlan, ExchangeKind, Plan, RouteIndex};
+use cutwise_topology::{Cut, Direction, Route};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
+
+use crate::candidate::{Candidate, Planner};
+use crate::network::{Collective, Transfer};
+use crate::simplify::simplify_operator;
+
+/// Below this ratio of busy time to latency, no packing can beat one shallow tree.
+const MIN_PACKING_RATIO: f64 = 0.15;
+/// An exchange whose guessed size needs longer than this is measured before it is sent: it gets a
+/// small `estimated_bytes`, so the executor aborts it at once if the guess was right.
+const MAX_GUESSED_SECONDS: f64 = 2.0;
+
+pub struct RoutedPlan {
+    pub plan: DistributedPlan,
+    /// In the order of a preorder traversal of the plan.
+    pub stages: Vec<Stage>,
+}
+
+/// An exchange or a lookup, with the prediction for its route.
+pub struct Stage {
+    pub transfer: Transfer,
+    pub senders: NodeSet,
+    pub row_count: f64,
+    pub busy_seconds: f64,
+    pub busiest_link_bytes: f64,
+}
+
+struct Router<'a> {
+    planner: &'a Planner<'a>,
+    /// The nodes that run an operator.
+    participants: NodeSet,
+    /// The first is a placeholder for the control route, which depends on the others.
+    routes: Vec<Route>,
+    stages: Vec<Stage>,
+}
+
+fn create_unreachable_error() -> Error {
+    Error::new(SqlState::UNAVAILABLE, "a node that the query reads is unreachable")
+}
+
+impl Planner<'_> {
+    /// `root` must be on the coordinator.
+    pub fn route_plan(&self, root: &Candidate, homes: &NodeSet) -> Result<RoutedPlan> {
+        let control_route = Route { trees: Vec::new() };
+        let mut router = Router {
+            planner: self,
+            participants: homes.clone(),
+            routes: vec![control_route],
+            stages: Vec::new(),
+        };
+        let root = router.lower_candidate(root, &self.coordinator_nodes)?;
+        let Router { participants, mut routes, stages, .. } = router;
+        let trees = routes.iter().flat_map(|route| &route.trees);
+        let members =
+            trees.fold(participants, |members, (tree, _)| members.union(&tree.list_members()));
+        let context = self.context;
+        let tree = context.graph.build_shallow_tree(context.coordinator, &members, context.seed);
+        routes[0].trees.push((tree.ok_or_else(create_unreachable_error)?, 1));
+        Ok(RoutedPlan { plan: DistributedPlan { root, routes }, stages })
+    }
+
+    /// Refuses a plan whose known bytes cannot cross their cuts within the budget.
+    pub fn check_time_budget(&self, stages: &[Stage]) -> Result<()> {
+        let get_known_seconds =
+            |stage: &Stage| stage.transfer.busy_seconds * stage.transfer.known_share;
+        let known_seconds: f64 = stages.iter().map(get_known_seconds).sum();
+        let budget_seconds = self.context.time_budget.as_secs_f64();
+        let slowest = stages
+            .iter()
+            .max_by(|left, right| get_known_seconds(left).total_cmp(&get_known_seconds(right)));
+        let Some(stage) = slowest.filter(|_| known_seconds > budget_seconds) else { return Ok(()) };
+        let (cut, bytes) = self.find_bottleneck(stage);
+        let message = format!(
+            "the cheapest plan must move {:.0} bytes across the {}, and needs {known_seconds:.3} s; \
+             cutwise.max_query_time is {budget_seconds} s",
+            bytes * stage.transfer.known_share,
+            cut.format_description(self.context.topology),
+        );
+        Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
+    }
+
+    /// Returns the cut that limits `stage`, and the bytes that cross it.
+    pub fn find_bottleneck(&self, stage: &Stage) -> (Cut, f64) {
+        let graph = self.context.graph;
+        let Some(Collective { root, terminals, direction, terminal_bytes, total_bytes }) =
+            &stage.transfer.collective
+        else {
+            // Routed messages have no root, so this reports the links of the sender with the fewest.
+            let sender =
+                stage.senders.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
+            let sender: NodeSet = sender.into_iter().collect();
+            let cut = graph.find_min_cut(&sender, &graph.get_nodes().difference(&sender));
+            return (cut, stage.transfer.total_bytes / stage.senders.len() as f64);
+        };
+        let find_cut = |terminals: &NodeSet| match direction {
+            Direction::ToRoot => graph.find_min_cut(terminals, &NodeSet::single(*root)),
+            Direction::FromRoot => graph.find_min_cut(
+                &NodeSet::single(*root),
+                &terminals.difference(&NodeSet::single(*root)),
+            ),
+        };
+        let farthest = NodeSet::single(self.network.get_span(*root, terminals).farthest_terminal);
+        let cuts = [(find_cut(&farthest), *terminal_bytes), (find_cut(terminals), *total_bytes)];
+        let [first, second] = cuts;
+        std::cmp::max_by(first, second, |(left, left_bytes), (right, right_bytes)| {
+            (left_bytes / left.bytes_per_second).total_cmp(&(right_bytes / right.bytes_per_second))
+        })
+    }
+}
+
+impl Router<'_> {
+    fn lower_candidate(&mut self, candidate: &Candidate, active_nodes: &NodeSet) -> Result<Plan> {
+        let mut plan = candidate.operator.clone();
+        let mut input_nodes = &*candidate.nodes;
+        if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
+            input_nodes = &input.nodes;
+            let route_index = self.add_stage(transfer, input)?;
+            fill_transfer(&mut plan, transfer, input, route_index);
+        }
+        for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
+            *child = self.lower_candidate(input, input_nodes)?;
+        }
+        let plan = simplify_operator(plan);
+        if *candidate.nodes == *active_nodes {
+            return Ok(plan);
+        }
+        Ok(Plan::At { nodes: NodeSet::clone(&candidate.nodes), input: Box::new(plan) })
+    }
+
+    fn add_stage(&mut self, transfer: &Transfer, input: &Candidate) -> Result<RouteIndex> {
+        let mut stage = Stage {
+            transfer: transfer.clone(),
+            senders: NodeSet::clone(&input.nodes),
+            row_count: input.count_combined_rows(),
+            busy_seconds: transfer.busy_seconds,
+            busiest_link_bytes: (transfer.busy_seconds * self.planner.network.link_rate)
+                .min(transfer.total_bytes),
+        };
+        self.participants = self.participants.union(&input.nodes);
+        let route_index = match &transfer.collective {
+            Some(collective) => self.add_route(collective, &mut stage)?,
+            None => 0,
+        };
+        self.stages.push(stage);
+        Ok(route_index)
+    }
+
+    fn add_route(&mut self, collective: &Collective, stage: &mut Stage) -> Result<RouteIndex> {
+        let context = self.planner.context;
+        let is_large = stage.busy_seconds > MIN_PACKING_RATIO * stage.transfer.latency_seconds;
+        let is_packed = is_large && self.planner.options.tree_packing;
+        // Every member of a route sends a message, so a few terminals get a route of their own.
+        if !is_packed
+            && collective.root == context.coordinator
+            && 2 * collective.terminals.len() > self.participants.len()
+        {
+            return Ok(0);
+        }
+        let route = if is_packed {
+            let packing = context.graph.pack_trees(&collective.to_demand(), context.seed);
+            let (route, cost) = packing.ok_or_else(create_unreachable_error)?;
+            stage.busy_seconds =
+                stage.busy_seconds.max(cost.seconds - stage.transfer.latency_seconds);
+            stage.busiest_link_bytes = cost.busiest_link_bytes;
+            route
+        } else {
+            let tree = context.graph.build_shallow_tree(
+                collective.root,
+                &collective.terminals,
+                context.seed,
+            );
+            Route { trees: vec![(tree.ok_or_else(create_unreachable_error)?, 1)] }
+        };
+        Ok(self.routes.iter().position(|existing| *existing == route).unwrap_or_else(|| {
+            self.routes.push(route);
+            self.routes.len() - 1
+        }))
+    }
+}
+
+fn fill_transfer(plan: &mut Plan, transfer: &Transfer, input: &Candidate, route_index: RouteIndex) {
+    match plan {
+        Plan::Exchange(exchange) => {
+            let needs_measurement =
+                transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS;
+            let estimated_bytes = if needs_measurement { 0 } else { transfer.total_bytes as u64 };
+            exchange.estimated_bytes = estimated_bytes.min(1 << 50).next_power_of_two();
+            exchange.senders = NodeSet::clone(&input.nodes);
+            exchange.fingerprint = input.get_fingerprint();
+            if let ExchangeKind::Reduce { route, .. } | ExchangeKind::Broadcast { route } =
+                &mut exchange.kind
+            {
+                *route = route_index;
+            }
+        }
+        Plan::Lookup(lookup) => lookup.route = route_index,
+        _ => {}
+    }
+}

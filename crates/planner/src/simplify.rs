@@ -1,0 +1,82 @@
+//! Local rewrites of the chosen plan, which make it smaller to send or faster to run.
+
+use cutwise_algebra::{Aggregate, AggregateCall, Plan, pass_fields};
+use cutwise_expression::{ColumnId, Expr, Field};
+
+use crate::aggregate::is_mergeable;
+use crate::measure::get_merge_function;
+
+/// The children of `plan` must be simplified.
+pub fn simplify_operator(mut plan: Plan) -> Plan {
+    if matches!(plan, Plan::Project { .. } | Plan::Aggregate(_)) {
+        plan = inline_projection(plan);
+    }
+    match plan {
+        Plan::Project { input, columns } if columns == pass_fields(input.get_fields()) => *input,
+        Plan::Aggregate(aggregate) => push_below_union(*aggregate),
+        other => other,
+    }
+}
+
+/// Merges a `Project` input into `plan`, unless that would evaluate an expression twice.
+fn inline_projection(mut plan: Plan) -> Plan {
+    let [Plan::Project { columns, .. }] = plan.list_children()[..] else { return plan };
+    let mut references = Vec::new();
+    for expr in plan.list_expressions() {
+        expr.visit(&mut |expr| references.extend(expr.as_column()));
+    }
+    let is_repeated =
+        |id: &ColumnId| references.iter().filter(|&reference| reference == id).count() > 1;
+    if columns.iter().any(|(id, expr)| expr.as_call().is_some() && is_repeated(id)) {
+        return plan;
+    }
+    let columns = columns.clone();
+    let find_definition =
+        |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
+    plan = plan.map_expressions(|expr| expr.substitute_columns(&find_definition));
+    plan.map_children(|child| if let Plan::Project { input, .. } = child { *input } else { child })
+}
+
+/// Aggregates each input of a `UnionAll`, so that an aggregate over a scan stays one fused operator.
+fn push_below_union(aggregate: Aggregate) -> Plan {
+    let Aggregate { input, group_by, calls } = aggregate;
+    let (inputs, fields) = match input {
+        Plan::UnionAll { inputs, fields } if calls.iter().all(|(_, call)| is_mergeable(call)) => {
+            (inputs, fields)
+        }
+        other => return other.aggregate(group_by, calls),
+    };
+    let aggregate_input = |input: Plan| {
+        let renames: Vec<(ColumnId, Expr)> = fields
+            .iter()
+            .zip(input.get_fields())
+            .map(|(field, source)| (field.id, source.to_expr()))
+            .collect();
+        let renamed = simplify_operator(input.project(renames));
+        simplify_operator(renamed.aggregate(group_by.clone(), calls.clone()))
+    };
+    let aggregate_on_nodes = |input: Plan| match input {
+        Plan::At { nodes, input } => Plan::At { nodes, input: Box::new(aggregate_input(*input)) },
+        other => aggregate_input(other),
+    };
+    let partial_fields = Plan::default().aggregate(group_by.clone(), calls.clone()).get_fields();
+    let functions: Vec<_> =
+        calls.iter().map(|(_, call)| get_merge_function(call.function)).collect();
+    let (keys, merges) = build_merge(partial_fields.clone(), &functions);
+    let inputs = inputs.into_iter().map(aggregate_on_nodes).collect();
+    Plan::UnionAll { inputs, fields: partial_fields }.aggregate(keys, merges)
+}
+
+type MergeColumns = (Vec<(ColumnId, Expr)>, Vec<(ColumnId, AggregateCall)>);
+
+/// Returns the keys and calls that merge the last of `fields` by `functions`, keeping their ids.
+pub fn build_merge(
+    mut fields: Vec<Field>,
+    functions: &[cutwise_algebra::AggregateFunction],
+) -> MergeColumns {
+    let values = fields.split_off(fields.len() - functions.len());
+    let calls = values.into_iter().zip(functions).map(|(field, &function)| {
+        (field.id, AggregateCall::new(function, vec![field.to_expr()], field.data_type))
+    });
+    (pass_fields(fields), calls.collect())
+}
