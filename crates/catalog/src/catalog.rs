@@ -81,6 +81,11 @@ impl Catalog {
         self.history.watch_snapshot()
     }
 
+    /// Watches the latest version that is durable on this node.
+    pub fn watch_stored_version(&self) -> watch::Receiver<u64> {
+        self.stored_version.clone()
+    }
+
     /// Commits `change` and returns a local snapshot that includes it. Fails with 57P03 if the
     /// change was not applied for lack of voters, and with 40003 if its outcome is unknown.
     pub async fn propose(&self, change: CatalogChange) -> Result<Arc<CatalogSnapshot>> {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
-use cutwise_types::{ColumnSchema, Error, NodeId, Result, Retention, SqlState, TableSchema};
+use cutwise_types::{
+    ColumnSchema, Error, NodeId, Position, Result, Retention, SqlState, TableSchema,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates, choose_voters};
@@ -61,9 +63,18 @@ pub enum CatalogChange {
         expected: Vec<NodeId>,
         candidates: Vec<NodeId>,
     },
-    SetSeal {
+    /// Has no effect if `home` has a seal.
+    BeginSeal {
         home: NodeId,
-        seal: Option<Seal>,
+    },
+    /// Has no effect unless `home` has the unfinished seal that began at `version`.
+    FinishSeal {
+        home: NodeId,
+        version: u64,
+        position: Position,
+    },
+    LiftSeal {
+        home: NodeId,
     },
     SetRetired {
         node: NodeId,
@@ -139,9 +150,21 @@ impl CatalogSnapshot {
             SetCandidates { home, expected, candidates } => {
                 self.set_candidates(*home, expected, candidates)
             }
-            SetSeal { home, seal } => {
+            BeginSeal { home } => {
+                self.seals
+                    .entry(*home)
+                    .or_insert(Seal { version: self.version + 1, position: None });
+                Ok(())
+            }
+            FinishSeal { home, version, position } => {
+                if let Some(seal) = self.seals.get_mut(home).filter(|seal| seal.version == *version)
+                {
+                    seal.position.get_or_insert(*position);
+                }
+                Ok(())
+            }
+            LiftSeal { home } => {
                 self.seals.remove(home);
-                self.seals.extend(seal.map(|seal| (*home, seal)));
                 Ok(())
             }
             SetRetired { node, is_retired } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
-use cutwise_types::{NodeId, NodeSet, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, Position, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,12 +56,13 @@ pub struct ScramVerifier {
     pub server_key: Vec<u8>,
 }
 
-/// The last entry of a home's log. Any copy that matches it is readable.
+/// Makes the candidates of a home refuse its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
-    pub incarnation: u64,
-    pub sequence: u64,
-    pub checksum: u64,
+    /// The catalog version that began the seal.
+    pub version: u64,
+    /// The last entry of the home's log, once known. Any copy that matches it is readable.
+    pub position: Option<Position>,
 }
 
 impl CatalogSnapshot {

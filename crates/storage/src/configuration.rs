@@ -10,6 +10,9 @@ use crate::Position;
 #[derive(Clone, Debug)]
 pub struct StoreConfiguration {
     pub version: u64,
+    /// Whether the node has compared its catalog with its neighbours' since it started. Until then
+    /// it accepts no entries, because it may have lost a seal with its disk.
+    pub is_synchronized: bool,
     /// The ordered replica candidates of each home, indexed by node. A changed list takes effect
     /// when the home has logged it.
     pub candidates: Arc<Vec<Vec<NodeId>>>,
@@ -20,10 +23,10 @@ pub struct StoreConfiguration {
 }
 
 /// While a home has a seal, its candidates refuse its entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SealState {
-    /// The catalog version that began the seal.
-    pub version: u64,
+    /// The catalog version that began the seal, once it is durable on this node.
+    pub version: Option<u64>,
     /// Any copy at this position is readable by itself. Set it only if a quorum has confirmed the
     /// catalog since this process started, because a restored disk may hold a lifted seal.
     pub position: Option<Position>,

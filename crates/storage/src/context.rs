@@ -82,11 +82,19 @@ impl Context {
     }
 
     /// Returns the candidates in the log of `fragment`, followed by the others in the catalog.
+    /// Leaves out the nodes that an operator has removed from the topology.
     pub fn list_known_candidates(&self, home: NodeId, fragment: &Fragment) -> Vec<NodeId> {
         let configuration = self.get_configuration();
         let configured = configuration.get_candidates(home).iter();
         let added = configured.filter(|candidate| !fragment.candidates.contains(candidate));
-        fragment.candidates.iter().chain(added).copied().collect()
+        let topology = self.mesh.get_topology();
+        fragment
+            .candidates
+            .iter()
+            .chain(added)
+            .copied()
+            .filter(|&node| topology.contains(node))
+            .collect()
     }
 
     pub fn format_names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {

@@ -21,7 +21,7 @@ mod write;
 pub use bulk::{BulkLoad, StagedRows};
 pub use configuration::{SealState, StoreConfiguration};
 pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
-pub use fragment::entry::Position;
+pub use cutwise_types::Position;
 pub use fragment::keys::find_rows_by_key;
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use seeder::FragmentSeeder;

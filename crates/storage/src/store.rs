@@ -146,6 +146,10 @@ impl Store {
         table.missing.is_empty().then(|| table.create_snapshot())
     }
 
+    pub fn get_own_status(&self) -> CopyStatus {
+        CopyStatus::from_copy(&self.open_copy(self.shared.context.node))
+    }
+
     /// Describes the own fragment and the replicas on this node.
     pub fn list_copies(&self) -> Vec<CopyStatus> {
         let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
@@ -243,7 +247,7 @@ impl Store {
         let copy = &if is_from_home { self.open_copy(home) } else { self.find_copy(home)? };
         match request {
             Request::CloseSession if is_from_home => {
-                encode_reply(handlers::close_session(context, copy))
+                encode_reply(handlers::close_session(context, copy).await)
             }
             Request::OpenSession { session, is_first } if is_from_home => {
                 encode_reply(handlers::open_session(context, copy, session, is_first)?)

@@ -1,4 +1,4 @@
-//! Identifiers of nodes and tables.
+//! Identifiers of nodes, tables and log entries.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,18 @@ impl NodeId {
 /// Identifies a table for its lifetime. A dropped table's identifier is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u32);
+
+/// Identifies a log entry and the history before it. Among the copies of a fragment, the one with
+/// the greatest position has every confirmed entry.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Increases each time that the home reconciles with its candidates. Zero for seeded rows.
+    pub incarnation: u64,
+    pub sequence: u64,
+    pub checksum: u64,
+}
 
 /// A set of nodes. It is serialized as run lengths, so "every node" takes four bytes.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub use data_type::DataType;
 pub use error::{Error, Result, SqlState};
 pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, decompose_float};
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
-pub use identifiers::{NodeId, NodeSet, TableId};
+pub use identifiers::{NodeId, NodeSet, Position, TableId};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use oid::{POSTGRES_TYPES, PostgresType};
 pub use quote::{quote_identifier, quote_literal};

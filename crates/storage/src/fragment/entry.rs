@@ -1,39 +1,14 @@
-//! Log entries and their positions.
+//! Log entries.
 
 use bytes::Bytes;
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_runtime::encode_message;
 use cutwise_segment::{PartRows, Segment, SegmentId};
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{NodeId, Position, Result, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::row_ids::RowIdSet;
-
-/// Identifies a log entry and the history before it. Among the copies of a fragment, the one with
-/// the greatest position has every confirmed entry.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Position {
-    /// Increases each time that the home reconciles with its candidates. Zero for seeded rows.
-    pub incarnation: u64,
-    pub sequence: u64,
-    pub checksum: u64,
-}
-
-impl Position {
-    pub(crate) fn advance(self, entry: &Entry) -> Self {
-        Self {
-            incarnation: match entry.change {
-                Change::Configure { incarnation, .. } => incarnation,
-                Change::Write(_) => self.incarnation,
-            },
-            sequence: self.sequence.saturating_add(1),
-            checksum: xxh3_64_with_seed(&entry.checksum.to_le_bytes(), self.checksum),
-        }
-    }
-}
 
 /// Serialized as its change alone.
 #[derive(Debug, Deserialize, Serialize)]
@@ -84,6 +59,17 @@ impl From<Change> for Entry {
 }
 
 impl Entry {
+    pub fn compute_position(&self, previous: Position) -> Position {
+        Position {
+            incarnation: match self.change {
+                Change::Configure { incarnation, .. } => incarnation,
+                Change::Write(_) => previous.incarnation,
+            },
+            sequence: previous.sequence.saturating_add(1),
+            checksum: xxh3_64_with_seed(&self.checksum.to_le_bytes(), previous.checksum),
+        }
+    }
+
     pub fn is_configuration(&self) -> bool {
         matches!(self.change, Change::Configure { .. })
     }

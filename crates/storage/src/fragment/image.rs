@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use cutwise_segment::{Part, SegmentId};
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{NodeId, Position, Result, TableId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::Fragment;
-use super::entry::{FindSegment, Position, ResolvedRows, RowsReference};
+use super::entry::{FindSegment, ResolvedRows, RowsReference};
 use super::row_ids::RowIdSet;
 use super::table::{StoredPart, Table};
 

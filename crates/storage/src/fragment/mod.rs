@@ -15,9 +15,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_segment::SegmentId;
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{NodeId, Position, Result, TableId};
 
-use entry::{Change, Entry, FindSegment, Position};
+use entry::{Change, Entry, FindSegment};
 use table::Table;
 
 /// Cloning is cheap.
@@ -42,7 +42,7 @@ impl Fragment {
 
     /// Returns the fragment after `entry`. The rows of an absent segment become missing rows.
     pub fn apply_entry(&self, entry: &Entry, find_segment: FindSegment) -> Result<Self> {
-        let mut next = Self { position: self.position.advance(entry), ..self.clone() };
+        let mut next = Self { position: entry.compute_position(self.position), ..self.clone() };
         match &entry.change {
             Change::Configure { candidates, .. } => next.candidates.clone_from(candidates),
             Change::Write(changes) => {

@@ -132,11 +132,16 @@ pub(crate) async fn run_home(
     write_lock: Arc<Mutex<()>>,
 ) {
     let is_sealed = || context.get_configuration().seals.contains_key(&copy.home);
+    let has_only_removed_peers = |state: &CopyState| {
+        let (topology, peers) = (context.mesh.get_topology(), &state.home.peers);
+        !peers.is_empty() && peers.iter().all(|peer| !topology.contains(peer.node))
+    };
     loop {
-        copy.wait_until(|_| (!is_sealed()).into()).await;
+        copy.wait_until(|_| (context.get_configuration().is_synchronized && !is_sealed()).into())
+            .await;
         tokio::select! {
             biased;
-            () = copy.wait_until(|_| is_sealed().into()) => {}
+            () = copy.wait_until(|state| (is_sealed() || has_only_removed_peers(state)).into()) => {}
             () = run_incarnation(&context, &copy, &write_lock) => {}
         }
         copy.update_state(|state| {

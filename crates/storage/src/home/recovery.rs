@@ -55,11 +55,12 @@ async fn attempt_reconciliation(
             .filter(|candidate| !positions.contains_key(*candidate))
             .partition(|&&candidate| context.is_reachable(candidate));
         if reachable.is_empty() {
+            let mut logged = fragment.candidates;
+            logged.retain(|candidate| candidates.contains(candidate));
             return match unreachable.first() {
                 Some(&node) => Ok(Err(node)),
                 None if candidates.is_empty() => Err(create_refusal("the node has no candidates")),
-                None if fragment.candidates.is_empty() => Ok(Ok(candidates)),
-                None => Ok(Ok(fragment.candidates)),
+                None => Ok(Ok(if logged.is_empty() { candidates } else { logged })),
             };
         }
         let polls = reachable.iter().map(|&candidate| poll_candidate(context, candidate));

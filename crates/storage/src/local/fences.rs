@@ -8,7 +8,7 @@ use cutwise_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::fragment::entry::Position;
+use crate::Position;
 
 /// The counters of both nodes start again when their process does. Using both means that a late
 /// release cannot match a new fence after either node restarts.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cutwise_segment::SegmentId;
-use cutwise_types::{Error, Result};
+use cutwise_types::{Error, Position, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -12,7 +12,7 @@ use super::fences::Fences;
 use super::log_writer::LogState;
 use super::segment_files::SegmentFiles;
 use crate::fragment::Fragment;
-use crate::fragment::entry::{Entry, Position};
+use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
 use crate::home::HomeState;
 use crate::replica::ReplicaState;
@@ -107,7 +107,7 @@ impl CopyState {
     /// A configuration is logged only once confirmed. Otherwise a restored copy of this disk could
     /// hold an incarnation or a candidate list that no other node knows.
     pub fn append_pending(&mut self, entry: Arc<Entry>, append_time: Option<Instant>) -> Position {
-        let position = self.get_last_position().advance(&entry);
+        let position = entry.compute_position(self.get_last_position());
         if !entry.is_configuration() {
             self.log.push_entry(entry.clone());
         }
@@ -200,8 +200,9 @@ impl CopyState {
         entries: &[Arc<Entry>],
     ) -> Result<Fragment> {
         let mut fragment = manifest.restore_fragment(&|_| None)?.strip_rows();
-        let final_position =
-            entries.iter().fold(fragment.position, |position, entry| position.advance(entry));
+        let final_position = entries
+            .iter()
+            .fold(fragment.position, |position, entry| entry.compute_position(position));
         // A copy that is ahead of its home belongs to an abandoned history, whose incarnations
         // and row ids may have been used again.
         if self.fragment.position < final_position {

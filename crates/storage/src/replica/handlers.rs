@@ -20,7 +20,8 @@ use crate::protocol::{AppendReply, CandidateReport, SessionId};
 /// A request to stage a segment is answered after this time even if the download continues.
 pub(crate) const STAGE_REPLY_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) fn close_session(context: &Context, copy: &LocalCopy) -> CandidateReport {
+pub(crate) async fn close_session(context: &Context, copy: &LocalCopy) -> CandidateReport {
+    copy.wait_until(|_| context.get_configuration().is_synchronized.into()).await;
     let mut state = copy.lock_state();
     state.replica.session = None;
     create_report(context, copy.home, &state, None)
@@ -78,8 +79,9 @@ pub(crate) async fn append_entries(
 }
 
 fn check_accepting(context: &Context, home: NodeId, state: &CopyState) -> Result<()> {
-    if context.get_configuration().seals.contains_key(&home) {
-        return Err(create_refusal("the fragment is sealed"));
+    let configuration = context.get_configuration();
+    if !configuration.is_synchronized || configuration.seals.contains_key(&home) {
+        return Err(create_refusal("the fragment is sealed, or the catalog is not synchronized"));
     }
     state.log.check_health()
 }
@@ -153,7 +155,7 @@ fn create_report(
         is_reconciled: state.is_reconciled,
         is_synced: state.log.is_synced(),
         catalog_version: configuration.version,
-        seal_version: configuration.seals.get(&home).map(|seal| seal.version),
+        seal_version: configuration.seals.get(&home).and_then(|seal| seal.version),
         fence,
     }
 }

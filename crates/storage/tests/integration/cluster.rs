@@ -99,6 +99,7 @@ impl Cluster {
             network: MemoryNetwork::new(),
             configuration: StoreConfiguration {
                 version: 1,
+                is_synchronized: true,
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
                 tables: vec![TABLE, OTHER_TABLE],

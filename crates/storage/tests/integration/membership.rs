@@ -10,9 +10,10 @@ fn set_candidates(candidates: &[NodeId]) -> impl FnOnce(&mut StoreConfiguration)
 }
 
 async fn seal_home(cluster: &mut Cluster) {
-    let mut seal = SealState { version: cluster.configuration.version + 1, position: None };
+    let version = cluster.configuration.version + 1;
+    let mut seal = SealState { version: Some(version), position: None };
     cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
-    let position = cluster.get_store(FIRST).find_final_position(HOME, seal.version).await;
+    let position = cluster.get_store(FIRST).find_final_position(HOME, version).await;
     seal.position = Some(position.unwrap());
     cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
 }
