@@ -40,8 +40,8 @@ use Transform::{Dictionary, Differences, Distances, Exceptions, FloatFields, Run
 
 const TRANSFORMS: [Transform; 6] =
     [Differences, Exceptions, Runs, Dictionary, Distances, FloatFields];
-/// The longest chain of transforms that the encoder writes.
-const MAX_DEPTH: usize = 4;
+/// Exceeds every chain of transforms that the encoder writes: nested exceptions halve each time.
+const MAX_DEPTH: usize = 40;
 
 pub(crate) fn write_integers(writer: &mut BitWriter, values: &[i64]) {
     write_sequence(writer, values, &TRANSFORMS);
@@ -159,7 +159,7 @@ impl Trial<'_> {
         writer.write_signed(majority);
         writer.write_length(exception_count);
         write_sequence(writer, &gaps, &[]);
-        write_sequence(writer, &exceptions, &[]);
+        write_sequence(writer, &exceptions, &[Exceptions]);
         Some(())
     }
 

@@ -1,0 +1,19 @@
+mod differential;
+mod generator;
+mod limits;
+mod partials;
+mod reference;
+
+use cutwise_algebra::Plan;
+use cutwise_operators::{LocalContext, NodeResources, execute_local};
+use cutwise_types::{NodeId, compare_rows};
+
+fn create_context() -> LocalContext {
+    LocalContext::new(NodeId(0), "s000", NodeResources::default())
+}
+
+fn get_sorted_rows(plan: &Plan, context: &LocalContext) -> Vec<reference::Row> {
+    let mut rows = execute_local(plan, context).unwrap().batch.to_rows();
+    rows.sort_by(|left, right| compare_rows(left, right));
+    rows
+}
