@@ -1,1 +1,27 @@
-//! Exact marginals by variable elimination in the network.
+//! Exact marginals of a factor model whose factors are spread over the ranks of a job.
+//!
+//! The ranks together hold one junction tree of the model. Each rank compiles two parts of it, both
+//! without evidence, and keeps them between queries: the *local stage* eliminates private
+//! variables, and the *merge stage* eliminates the variables whose holders are all in the rank's
+//! subtree. The factors that a stage leaves are its *residual*, which is the next stage's input.
+//!
+//! A query recomputes only the messages on the paths from its evidence up to the root, and from
+//! the root down to its query variables (Shafer-Shenoy propagation, which never divides).
+
+mod cache;
+mod contract;
+mod forest;
+mod load;
+mod model;
+mod ordering;
+mod plan;
+mod propagate;
+mod protocol;
+mod query;
+mod stage;
+mod table;
+mod weight;
+mod wire;
+
+pub use cache::InferenceCache;
+pub use query::{RankInput, compute_marginals};

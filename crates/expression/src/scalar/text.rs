@@ -222,7 +222,9 @@ fn expand_format(
                 output += &take_argument()?.map_or("NULL".into(), |text| quote_literal(&text))
             }
             Some(other) => {
-                return Err(Error::unsupported(format_args!("the format() specifier \"%{other}\"")));
+                return Err(Error::unsupported(format_args!(
+                    "the format() specifier \"%{other}\""
+                )));
             }
             None => return Err(Error::invalid_parameter("unterminated format() type specifier")),
         }

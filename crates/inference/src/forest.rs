@@ -1,0 +1,150 @@
+//! One stage's part of the junction tree, with its messages when there is no evidence.
+
+use std::sync::Arc;
+
+use cutwise_types::Result;
+use itertools::Itertools;
+
+use crate::cache::Cached;
+use crate::contract::contract_tables;
+use crate::model::{Model, Variables, create_zero_model_error};
+use crate::plan::{Cluster, MAX_STORED_ENTRIES, PlanOptions, create_width_error, plan_clusters};
+use crate::table::Table;
+use crate::weight::Weight;
+
+pub struct Forest<W> {
+    pub variables: Variables,
+    pub clusters: Vec<Cluster>,
+    /// For each variable, the cluster that eliminates it, if this stage does.
+    pub eliminating_clusters: Vec<Option<u32>>,
+    /// For each factor of `residual`, its cluster, in ascending order.
+    pub residual_clusters: Vec<u32>,
+    pub residual: Arc<Model<W>>,
+    /// `None` for a transient cluster.
+    messages: Vec<Option<Arc<Table<W>>>>,
+}
+
+/// What one query's evidence changes in a forest, by cluster.
+#[derive(Default)]
+pub struct Overlay<W> {
+    pub messages: foldhash::HashMap<u32, Arc<Table<W>>>,
+    /// For an observed variable, a table that is one at its state and zero elsewhere.
+    pub indicators: foldhash::HashMap<u32, Arc<Table<W>>>,
+}
+
+impl<W: Weight> Forest<W> {
+    pub fn compile(model: Model<W>, options: &PlanOptions) -> Result<Self> {
+        if model.factors.iter().any(|factor| factor.is_zero()) {
+            return Err(create_zero_model_error());
+        }
+        let clusters = plan_clusters(&model, options)?;
+        let mut eliminating_clusters = vec![None; model.variables.list.len()];
+        for (index, cluster) in (0..).zip(&clusters) {
+            if let Some(variable) = cluster.eliminated {
+                eliminating_clusters[variable as usize] = Some(index);
+            }
+        }
+        let mut forest = Self {
+            variables: model.variables,
+            residual_clusters: clusters
+                .iter()
+                .positions(Cluster::is_open_root)
+                .map(|index| index as u32)
+                .collect(),
+            clusters,
+            eliminating_clusters,
+            residual: Arc::new(Model { variables: Variables::default(), factors: Vec::new() }),
+            messages: model.factors.into_iter().map(Some).collect(),
+        };
+        forest.store_messages()?;
+        forest.residual = Arc::new(forest.build_residual()?);
+        Ok(forest)
+    }
+
+    /// Counts the entries again, because the plan only estimates those of sparse messages.
+    fn store_messages(&mut self) -> Result<()> {
+        let (overlay, mut entry_count) = (Overlay::default(), 0.0);
+        for index in self.messages.len()..self.clusters.len() {
+            if self.clusters[index].is_transient {
+                self.messages.push(None);
+                continue;
+            }
+            let message = self.compute_message(index as u32, &overlay)?;
+            if message.is_zero() {
+                return Err(create_zero_model_error());
+            }
+            entry_count += message.weights.len() as f64;
+            if entry_count > MAX_STORED_ENTRIES {
+                return Err(create_width_error(
+                    entry_count,
+                    "or more stored entries",
+                    MAX_STORED_ENTRIES,
+                ));
+            }
+            self.messages.push(Some(message));
+        }
+        Ok(())
+    }
+
+    fn build_residual(&self) -> Result<Model<W>> {
+        let scopes =
+            self.residual_clusters.iter().flat_map(|&index| &self.get_cluster(index).scope);
+        let variables: Variables = scopes
+            .unique()
+            .map(|&variable| self.variables.get_variable(variable).clone())
+            .sorted_by(|left, right| left.name.cmp(&right.name))
+            .collect();
+        let export_factor = |&index: &u32| {
+            variables.import_table(&*self.get_message(index, &Overlay::default())?, &self.variables)
+        };
+        Ok(Model {
+            factors: self.residual_clusters.iter().map(export_factor).collect::<Result<_>>()?,
+            variables,
+        })
+    }
+
+    pub fn get_cluster(&self, index: u32) -> &Cluster {
+        &self.clusters[index as usize]
+    }
+
+    /// Returns the index and the cluster of the variable `name`, if this stage eliminates it.
+    pub fn find_eliminated(&self, name: &str) -> Option<(u32, u32)> {
+        let variable = self.variables.find_index(name)?;
+        Some((variable, self.eliminating_clusters[variable as usize]?))
+    }
+
+    pub fn get_message(&self, index: u32, overlay: &Overlay<W>) -> Result<Arc<Table<W>>> {
+        match overlay.messages.get(&index).or(self.messages[index as usize].as_ref()) {
+            Some(message) => Ok(message.clone()),
+            None => self.compute_message(index, overlay),
+        }
+    }
+
+    pub fn compute_message(&self, index: u32, overlay: &Overlay<W>) -> Result<Arc<Table<W>>> {
+        let eliminated = self.get_cluster(index).eliminated;
+        let operands = self.list_operands(index, None, overlay)?;
+        contract_tables(&operands, |variable| Some(variable) != eliminated).map(Arc::new)
+    }
+
+    /// Returns the tables that cluster `index` multiplies, without that of `excluded_input`.
+    pub fn list_operands(
+        &self,
+        index: u32,
+        excluded_input: Option<u32>,
+        overlay: &Overlay<W>,
+    ) -> Result<Vec<Arc<Table<W>>>> {
+        let inputs =
+            self.get_cluster(index).inputs.iter().filter(|&&input| Some(input) != excluded_input);
+        let indicator = overlay.indicators.get(&index).cloned().map(Ok);
+        indicator.into_iter().chain(inputs.map(|&input| self.get_message(input, overlay))).collect()
+    }
+}
+
+impl<W: Weight> Cached for Forest<W> {
+    fn estimate_bytes(&self) -> usize {
+        const CLUSTER_BYTES: usize = 256;
+        let message_bytes: usize =
+            self.messages.iter().flatten().map(|message| message.estimate_bytes()).sum();
+        message_bytes + CLUSTER_BYTES * self.clusters.len()
+    }
+}

@@ -1,0 +1,124 @@
+//! Lists of factors with their own numbering of variables and states.
+
+use std::sync::Arc;
+
+use cutwise_types::{Error, NodeId, Result, SqlState};
+use foldhash::HashMap;
+
+use crate::cache::Cached;
+use crate::table::{Axis, Table};
+use crate::weight::Weight;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Variable {
+    pub name: Arc<str>,
+    /// In ascending order. Every other state has probability zero.
+    pub states: Vec<i32>,
+    /// The lowest rank of the tree whose subtree has all holders. `None` in the local stage.
+    pub meeting_rank: Option<NodeId>,
+}
+
+#[derive(Default)]
+pub struct Variables {
+    pub list: Vec<Variable>,
+    indexes: HashMap<Arc<str>, u32>,
+}
+
+pub struct Model<W> {
+    pub variables: Variables,
+    pub factors: Vec<Arc<Table<W>>>,
+}
+
+impl<W: Weight> Cached for Model<W> {
+    fn estimate_bytes(&self) -> usize {
+        self.factors.iter().map(|factor| factor.estimate_bytes()).sum()
+    }
+}
+
+/// Tables that each refer to one factor of a model, by its index.
+pub type IndexedTables<W> = Vec<(u32, Arc<Table<W>>)>;
+
+pub fn create_zero_model_error() -> Error {
+    Error::new(
+        SqlState::DATA_EXCEPTION,
+        "the factors contradict each other: every joint state has probability zero",
+    )
+}
+
+impl FromIterator<Variable> for Variables {
+    /// A variable that occurs more than once keeps the states that all occurrences have.
+    fn from_iter<I: IntoIterator<Item = Variable>>(occurrences: I) -> Self {
+        let mut variables = Self::default();
+        for occurrence in occurrences {
+            match variables.find_index(&occurrence.name) {
+                Some(index) => variables.list[index as usize]
+                    .states
+                    .retain(|state| occurrence.states.binary_search(state).is_ok()),
+                None => _ = variables.add_variable(occurrence),
+            }
+        }
+        variables
+    }
+}
+
+impl Variables {
+    /// Adds a variable with a new name, and returns its index.
+    pub fn add_variable(&mut self, variable: Variable) -> u32 {
+        let index = self.list.len() as u32;
+        self.indexes.insert(variable.name.clone(), index);
+        self.list.push(variable);
+        index
+    }
+
+    pub fn find_index(&self, name: &str) -> Option<u32> {
+        self.indexes.get(name).copied()
+    }
+
+    pub fn get_variable(&self, index: u32) -> &Variable {
+        &self.list[index as usize]
+    }
+
+    pub fn get_axis(&self, variable: u32) -> Axis {
+        Axis { variable, state_count: self.get_variable(variable).states.len() as u32 }
+    }
+
+    /// Renumbers `table` from `source` to these variables, and drops the states that they lack.
+    pub fn import_table<W: Weight>(
+        &self,
+        table: &Table<W>,
+        source: &Self,
+    ) -> Result<Arc<Table<W>>> {
+        let import_axis = |axis: &Axis| {
+            let name = &source.get_variable(axis.variable).name;
+            let index = self.find_index(name).ok_or_else(|| {
+                Error::internal(format!("variable \"{name}\" is not in the receiving stage"))
+            })?;
+            Ok(self.get_axis(index))
+        };
+        let axes: Vec<Axis> = table.axes.iter().map(import_axis).collect::<Result<_>>()?;
+        let get_states = |position: usize| {
+            (
+                &source.get_variable(table.axes[position].variable).states,
+                &self.get_variable(axes[position].variable).states,
+            )
+        };
+        if (0..axes.len()).map(get_states).all(|(old_states, new_states)| old_states == new_states)
+        {
+            return Ok(Arc::new(Table { axes, ..table.clone() }));
+        }
+        let (mut joint_states, mut weights) = (Vec::new(), Vec::new());
+        table.visit_entries(|states, weight| {
+            let import_state = |(position, &state): (usize, &u32)| {
+                let (old_states, new_states) = get_states(position);
+                new_states.binary_search(&old_states[state as usize]).ok().map(|index| index as u32)
+            };
+            if let Some(states) =
+                states.iter().enumerate().map(import_state).collect::<Option<Vec<_>>>()
+            {
+                joint_states.extend(states);
+                weights.push(weight.clone());
+            }
+        });
+        Ok(Arc::new(Table::from_entries(axes, joint_states, weights)))
+    }
+}

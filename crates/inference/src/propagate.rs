@@ -1,0 +1,229 @@
+//! One query's upward and downward pass through a compiled forest.
+
+use std::sync::Arc;
+
+use cutwise_types::{Error, Result, SqlState, Value};
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+
+use crate::contract::contract_tables;
+use crate::forest::{Forest, Overlay};
+use crate::model::IndexedTables;
+use crate::table::Table;
+use crate::weight::{Weight, WideWeight, round_probability};
+
+/// Rows of variable, state and probability. The probability is NULL if its rounding is undecided.
+pub type ResultRows = Vec<[Value; 3]>;
+
+/// A forest under one query's evidence.
+///
+/// The *outside message* of a cluster is the product of all factors that are not below it, summed
+/// onto its scope. A cluster that has none is the root of a connected component.
+pub struct Propagation<W> {
+    pub forest: Arc<Forest<W>>,
+    overlay: Overlay<W>,
+    /// The clusters that eliminate a query variable.
+    targets: HashSet<u32>,
+    /// The targets, the requested input factors, and their ancestors.
+    requested: HashSet<u32>,
+    one: W,
+}
+
+impl<W: Weight> Propagation<W> {
+    /// Runs the upward pass. Earlier stages replace `changed_factors` of the forest's input, and
+    /// need the outside messages of `requested_factors`.
+    pub fn run_upward(
+        forest: Arc<Forest<W>>,
+        query: &cutwise_algebra::Marginals,
+        changed_factors: IndexedTables<W>,
+        requested_factors: Vec<u32>,
+        precision: usize,
+    ) -> Result<Self> {
+        let targets: HashSet<u32> = match &query.variables {
+            Some(names) => {
+                names.iter().filter_map(|name| Some(forest.find_eliminated(name)?.1)).collect()
+            }
+            None => forest.eliminating_clusters.iter().flatten().copied().collect(),
+        };
+        let mut propagation = Self {
+            requested: collect_ancestors(&forest, targets.iter().copied().chain(requested_factors)),
+            overlay: Overlay {
+                messages: changed_factors.into_iter().collect(),
+                indicators: HashMap::default(),
+            },
+            one: W::from_wide(WideWeight::from_double(1.0, precision)),
+            targets,
+            forest,
+        };
+        propagation.apply_evidence(&query.evidence)?;
+        Ok(propagation)
+    }
+
+    fn apply_evidence(&mut self, evidence: &[(String, i32)]) -> Result<()> {
+        let (forest, overlay) = (&*self.forest, &mut self.overlay);
+        for (name, state) in evidence {
+            let Some((variable, cluster)) = forest.find_eliminated(name) else { continue };
+            let state_index = forest
+                .variables
+                .get_variable(variable)
+                .states
+                .binary_search(state)
+                .map_err(|_| create_evidence_error(evidence))?;
+            let axes = vec![forest.variables.get_axis(variable)];
+            let indicator = Arc::new(Table::from_entries(
+                axes,
+                vec![state_index as u32],
+                vec![self.one.clone()],
+            ));
+            if *overlay.indicators.entry(cluster).or_insert(indicator.clone()) != indicator {
+                return Err(create_evidence_error(evidence));
+            }
+        }
+        let changed_parents =
+            overlay.messages.keys().filter_map(|&index| forest.get_cluster(index).parent);
+        let changed =
+            collect_ancestors(forest, changed_parents.chain(overlay.indicators.keys().copied()));
+        for index in changed
+            .into_iter()
+            .sorted_unstable()
+            .filter(|&index| !forest.get_cluster(index).is_transient)
+        {
+            let message = forest.compute_message(index, overlay)?;
+            if message.is_zero() {
+                return Err(create_evidence_error(evidence));
+            }
+            overlay.messages.insert(index, message);
+        }
+        Ok(())
+    }
+
+    /// Whether the downward pass has any work.
+    pub fn has_requests(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
+    pub fn has_targets(&self) -> bool {
+        !self.targets.is_empty()
+    }
+
+    /// The factors of the residual that the evidence changes, in the residual's numbering.
+    pub fn list_changed_factors(&self) -> Result<IndexedTables<W>> {
+        let export_factor = |factor: u32| {
+            let message = &self.overlay.messages[&self.forest.residual_clusters[factor as usize]];
+            Ok((
+                factor,
+                self.forest.residual.variables.import_table(message, &self.forest.variables)?,
+            ))
+        };
+        self.find_residual_factors(self.overlay.messages.keys()).map(export_factor).collect()
+    }
+
+    /// The factors of the residual whose outside messages the downward pass needs.
+    pub fn list_requested_factors(&self) -> Vec<u32> {
+        self.find_residual_factors(self.requested.iter()).collect()
+    }
+
+    fn find_residual_factors<'a>(
+        &self,
+        clusters: impl Iterator<Item = &'a u32>,
+    ) -> impl Iterator<Item = u32> {
+        let factors = clusters
+            .filter_map(|cluster| self.forest.residual_clusters.binary_search(cluster).ok());
+        factors.map(|factor| factor as u32).sorted_unstable()
+    }
+
+    /// Takes the outside messages of the residual, appends the marginals of the targets to `rows`,
+    /// and returns the outside messages of the requested input factors.
+    pub fn run_downward(
+        &self,
+        residual_messages: &IndexedTables<W>,
+        rows: &mut ResultRows,
+    ) -> Result<IndexedTables<W>> {
+        let forest = &*self.forest;
+        let mut outside_messages = HashMap::default();
+        for (factor, message) in residual_messages {
+            let message = forest.variables.import_table(message, &forest.residual.variables)?;
+            outside_messages.insert(forest.residual_clusters[*factor as usize], message);
+        }
+        let mut input_messages = Vec::new();
+        for &index in self.requested.iter().sorted_unstable().rev() {
+            let (cluster, outside) = (forest.get_cluster(index), outside_messages.remove(&index));
+            for &input in cluster.inputs.iter().filter(|input| self.requested.contains(input)) {
+                let message = self.compute_outside_message(index, input, outside.clone())?;
+                outside_messages.extend(message.map(|message| (input, Arc::new(message))));
+            }
+            if cluster.inputs.is_empty() {
+                input_messages.extend(outside.map(|message| (index, message)));
+            } else if let Some(variable) =
+                cluster.eliminated.filter(|_| self.targets.contains(&index))
+            {
+                let mut operands = forest.list_operands(index, None, &self.overlay)?;
+                operands.extend(outside);
+                self.append_marginal(&contract_tables(&operands, |other| other == variable)?, rows);
+            }
+        }
+        Ok(input_messages)
+    }
+
+    fn compute_outside_message(
+        &self,
+        parent: u32,
+        input: u32,
+        parent_outside: Option<Arc<Table<W>>>,
+    ) -> Result<Option<Table<W>>> {
+        let cluster = self.forest.get_cluster(input);
+        let mut operands = self.forest.list_operands(parent, Some(input), &self.overlay)?;
+        operands.extend(parent_outside);
+        if operands.is_empty() {
+            return Ok(None);
+        }
+        // Only the cells where the input is nonzero matter, and the others may be far too many.
+        if !cluster.is_transient
+            && let message = self.forest.get_message(input, &self.overlay)?
+            && message.is_sparse()
+        {
+            operands.push(Arc::new(Table {
+                weights: vec![self.one.clone(); message.weights.len()],
+                ..Table::clone(&message)
+            }));
+        }
+        contract_tables(&operands, |variable| cluster.scope.contains(&variable)).map(Some)
+    }
+
+    fn append_marginal(&self, belief: &Table<W>, rows: &mut ResultRows) {
+        let variable = self.forest.variables.get_variable(belief.axes[0].variable);
+        let total =
+            belief.weights.iter().fold(W::default(), |total, weight| total.add(weight)).to_wide();
+        belief.visit_entries(|states, weight| {
+            rows.push([
+                Value::Text(variable.name.clone()),
+                Value::Integer(variable.states[states[0] as usize].into()),
+                round_probability(&weight.to_wide(), &total).map_or(Value::Null, Value::Float),
+            ]);
+        });
+    }
+}
+
+/// Includes `clusters` themselves.
+fn collect_ancestors<W: Weight>(
+    forest: &Forest<W>,
+    clusters: impl Iterator<Item = u32>,
+) -> HashSet<u32> {
+    let mut ancestors = HashSet::default();
+    for cluster in clusters {
+        let mut next = Some(cluster);
+        while let Some(index) = next.filter(|&index| ancestors.insert(index)) {
+            next = forest.get_cluster(index).parent;
+        }
+    }
+    ancestors
+}
+
+fn create_evidence_error(evidence: &[(String, i32)]) -> Error {
+    const MAX_LISTED_COUNT: usize = 16;
+    let observations =
+        evidence.iter().take(MAX_LISTED_COUNT).map(|(name, state)| format!("\"{name}\": {state}"));
+    let listed =
+        observations.chain((evidence.len() > MAX_LISTED_COUNT).then(|| "...".into())).join(", ");
+    Error::new(SqlState::DATA_EXCEPTION, format!("the evidence has probability zero: {{{listed}}}"))
+}

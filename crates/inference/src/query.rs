@@ -1,0 +1,148 @@
+//! The entry point, which repeats attempts until the coordinator has a decided answer.
+
+use std::sync::Arc;
+
+use cutwise_algebra::Marginals;
+use cutwise_collective::Communicator;
+use cutwise_encoding::decode_batch;
+use cutwise_holders::HolderMap;
+use cutwise_runtime::run_compute;
+use cutwise_segment::TableSnapshot;
+use cutwise_topology::Tree;
+use cutwise_types::{Batch, Error, NodeId, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::InferenceCache;
+use crate::protocol::{Announcement, Participant};
+use crate::stage::RankContext;
+use crate::weight::{FastWeight, WideWeight};
+
+const PRECISION_GROWTH: usize = 8;
+const MAX_PRECISION: usize = 65_536;
+
+#[derive(Clone)]
+pub struct RankInput {
+    pub query: Arc<Marginals>,
+    /// Spans the homes of the model, and is the same on every rank. The compiled model is reused
+    /// for as long as this tree stays the same, so it should not depend on the coordinator.
+    pub model_tree: Arc<Tree>,
+    /// The rank's fragment of the model, which is empty if the rank is not a scanned home.
+    pub snapshot: TableSnapshot,
+    /// The holders of each variable of `snapshot` that another rank has too.
+    pub holders: Arc<HolderMap>,
+    pub cache: Arc<InferenceCache>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    /// The mantissa bits of a weight.
+    pub precision: usize,
+    /// Set after a refusal, in case eliminations below the root made the model wider.
+    pub is_conservative: bool,
+}
+
+enum Outcome {
+    Answer(Batch),
+    Retry(Attempt),
+}
+
+/// Every member of `control_tree`, which includes those of the model tree, calls this. Its root gets
+/// the rows, ordered by variable and state, and the others get none.
+///
+/// An error is returned only on the rank that finds it. The caller then cancels the other ranks.
+pub async fn compute_marginals(
+    communicator: &Communicator,
+    control_tree: &Tree,
+    input: RankInput,
+) -> Result<Batch> {
+    let mut attempt = Attempt { precision: FastWeight::PRECISION, is_conservative: false };
+    let mut attempt_index = 0;
+    loop {
+        match run_attempt(&communicator.open_channel(attempt_index), control_tree, &input, attempt)
+            .await?
+        {
+            Outcome::Answer(batch) => return Ok(batch),
+            Outcome::Retry(next_attempt) => attempt = next_attempt,
+        }
+        attempt_index += 1;
+    }
+}
+
+async fn run_attempt(
+    communicator: &Communicator,
+    control_tree: &Tree,
+    input: &RankInput,
+    attempt: Attempt,
+) -> Result<Outcome> {
+    let (tree_channel, result_channel) =
+        (&communicator.open_channel(0), &communicator.open_channel(1));
+    let context = Arc::new(RankContext::new(input.clone(), communicator.rank(), attempt));
+    let participant =
+        Participant { context, tree_channel, result_channel, coordinator: control_tree.root };
+    let serve_attempt = async {
+        match attempt.precision {
+            FastWeight::PRECISION => participant.serve_attempt::<FastWeight>().await,
+            _ => participant.serve_attempt::<WideWeight>().await,
+        }
+    };
+    let wait_for_outcome = async {
+        if communicator.rank() != control_tree.root {
+            let next_attempt: Option<Attempt> = communicator.broadcast(control_tree, None).await?;
+            return Ok(next_attempt.map_or(Outcome::Answer(Batch::empty(3)), Outcome::Retry));
+        }
+        let outcome = collect_reports(result_channel, input.model_tree.root, attempt).await?;
+        let next_attempt =
+            if let Outcome::Retry(next_attempt) = outcome { Some(next_attempt) } else { None };
+        communicator.broadcast(control_tree, Some(next_attempt)).await?;
+        Ok(outcome)
+    };
+    tokio::select! {
+        biased;
+        Err(error) = serve_attempt => Err(error),
+        outcome = wait_for_outcome => outcome,
+    }
+}
+
+async fn collect_reports(
+    result_channel: &Communicator,
+    root: NodeId,
+    attempt: Attempt,
+) -> Result<Outcome> {
+    let reporters = match result_channel.receive::<Announcement>(root).await? {
+        Ok(reporters) => reporters,
+        Err(refusal) if attempt.is_conservative => return Err(refusal),
+        Err(_) => return Ok(Outcome::Retry(Attempt { is_conservative: true, ..attempt })),
+    };
+    let mut reports = Vec::new();
+    for reporter in reporters.iter() {
+        reports.push(result_channel.receive_bytes(reporter).await);
+    }
+    let batch = run_compute(move || sort_reports(&reports)).await?;
+    if batch.columns[2].count_nulls() == 0 {
+        return Ok(Outcome::Answer(batch));
+    }
+    if attempt.precision >= MAX_PRECISION {
+        let message = format!(
+            "rounding a marginal correctly requires more than the limit of {MAX_PRECISION} mantissa bits"
+        );
+        return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+    }
+    Ok(Outcome::Retry(Attempt { precision: attempt.precision * PRECISION_GROWTH, ..attempt }))
+}
+
+fn sort_reports(reports: &[bytes::Bytes]) -> Result<Batch> {
+    let batches: Vec<Batch> =
+        reports.iter().map(|report| decode_batch(report)).collect::<Result<_>>()?;
+    if batches.iter().any(|batch| batch.columns.len() != 3) {
+        return Err(Error::corrupted("a report of marginals does not have three columns"));
+    }
+    let batch = Batch::concatenate(3, &batches);
+    let mut order: Vec<u32> = (0..batch.row_count as u32).collect();
+    order.sort_unstable_by(|&left, &right| {
+        let compare_column = |index: usize| {
+            batch.columns[index].compare_at(left as usize, &batch.columns[index], right as usize)
+        };
+        compare_column(0).then_with(|| compare_column(1))
+    });
+    Ok(batch.take(&order))
+}

@@ -1,0 +1,93 @@
+//! A function from the joint states of some variables to weights.
+
+use crate::weight::Weight;
+
+/// A table is dense if it has at most this many cells for each nonzero weight.
+const MAX_CELLS_PER_ENTRY: usize = 4;
+/// A table with at most this many cells is dense whatever its weights.
+const SMALL_CELL_COUNT: usize = 64;
+
+/// A variable of a table. Both variables and states are indexes into a
+/// [`Variables`](crate::model::Variables).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Axis {
+    pub variable: u32,
+    pub state_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Table<W> {
+    pub axes: Vec<Axis>,
+    /// For a sparse table, the distinct joint state of each weight, concatenated. A dense table has
+    /// a weight for every joint state, with the last axis varying fastest.
+    pub sparse_states: Option<Vec<u32>>,
+    pub weights: Vec<W>,
+}
+
+/// The number of joint states, or `usize::MAX` on overflow.
+pub fn count_cells(axes: &[Axis]) -> usize {
+    axes.iter().fold(1, |count, axis| count.saturating_mul(axis.state_count as usize))
+}
+
+impl<W: Weight> Table<W> {
+    /// Builds a table from its sparse form, and makes it dense if that wastes little.
+    pub fn from_entries(axes: Vec<Axis>, states: Vec<u32>, weights: Vec<W>) -> Self {
+        let cell_count = count_cells(&axes);
+        if cell_count > SMALL_CELL_COUNT.max(MAX_CELLS_PER_ENTRY * weights.len()) {
+            return Self { axes, sparse_states: Some(states), weights };
+        }
+        let mut cells = vec![W::default(); cell_count];
+        for (entry, weight) in weights.into_iter().enumerate() {
+            let digits = axes.iter().zip(&states[entry * axes.len()..]);
+            cells[digits.fold(0, |cell, (axis, &state)| {
+                cell * axis.state_count as usize + state as usize
+            })] = weight;
+        }
+        Self { axes, sparse_states: None, weights: cells }
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.sparse_states.is_some()
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.weights.iter().all(W::is_zero)
+    }
+
+    /// Visits each nonzero weight with its joint state.
+    pub fn visit_entries<'a>(&'a self, mut visit: impl FnMut(&[u32], &'a W)) {
+        let mut dense_states = vec![0; self.axes.len()];
+        for (entry, weight) in self.weights.iter().enumerate() {
+            match &self.sparse_states {
+                _ if weight.is_zero() => {}
+                Some(states) => {
+                    visit(&states[entry * self.axes.len()..][..self.axes.len()], weight)
+                }
+                None => visit(&dense_states, weight),
+            }
+            advance_states(&mut dense_states, &self.axes);
+        }
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        let state_count = self.sparse_states.as_ref().map_or(0, Vec::len);
+        size_of::<Self>()
+            + size_of_val(&self.axes[..])
+            + 4 * state_count
+            + size_of_val(&self.weights[..])
+    }
+}
+
+/// Steps to the next joint state in dense order. Returns the index of the axis that was
+/// incremented, or `None` after wrapping around.
+#[inline]
+pub fn advance_states(states: &mut [u32], axes: &[Axis]) -> Option<usize> {
+    for (index, (state, axis)) in states.iter_mut().zip(axes).enumerate().rev() {
+        *state += 1;
+        if *state < axis.state_count {
+            return Some(index);
+        }
+        *state = 0;
+    }
+    None
+}

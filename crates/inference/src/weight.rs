@@ -1,0 +1,223 @@
+//! Nonnegative floating-point numbers that carry a bound on their error.
+//!
+//! Every operation truncates. With `p` mantissa bits and a truncation count `n`, the exact value of
+//! a weight `w` is between `w` and `w * (1 + n * 2^(2 - p))`. A probability is returned only if both
+//! ends of its interval round to one double, so it does not depend on the order of operations.
+
+use cutwise_types::{FloatFormat, decompose_float};
+use dashu_base::BitTest;
+use dashu_int::{IBig, UBig};
+
+pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
+    fn from_wide(weight: WideWeight) -> Self;
+    fn to_wide(&self) -> WideWeight;
+    /// A weight is zero only if its exact value is. The default is zero.
+    fn is_zero(&self) -> bool;
+    fn multiply(&self, other: &Self) -> Self;
+    fn add(&self, other: &Self) -> Self;
+}
+
+/// The value `mantissa * 2^exponent`, with the top bit of a nonzero `mantissa` set.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct FastWeight {
+    mantissa: u128,
+    exponent: i64,
+    truncation_count: u64,
+}
+
+impl FastWeight {
+    pub const PRECISION: usize = 128;
+}
+
+impl Weight for FastWeight {
+    fn from_wide(weight: WideWeight) -> Self {
+        let weight = WideWeight { precision: Self::PRECISION, ..weight }.truncate();
+        let mantissa = u128::try_from(&weight.mantissa).expect("the mantissa has at most 128 bits");
+        if mantissa == 0 {
+            return Self::default();
+        }
+        let shift = mantissa.leading_zeros();
+        Self {
+            mantissa: mantissa << shift,
+            exponent: weight.exponent - i64::from(shift),
+            truncation_count: weight.truncation_count,
+        }
+    }
+
+    fn to_wide(&self) -> WideWeight {
+        let Self { mantissa, exponent, truncation_count } = *self;
+        WideWeight {
+            mantissa: mantissa.into(),
+            exponent,
+            truncation_count,
+            precision: Self::PRECISION,
+        }
+        .truncate()
+    }
+
+    #[inline]
+    fn is_zero(&self) -> bool {
+        self.mantissa == 0
+    }
+
+    #[inline]
+    fn multiply(&self, other: &Self) -> Self {
+        let (low, high) = self.mantissa.carrying_mul(other.mantissa, 0);
+        if high == 0 {
+            return Self::default();
+        }
+        let is_normalized = high >> 127 == 1;
+        let (mantissa, discarded) =
+            if is_normalized { (high, low) } else { (high << 1 | low >> 127, low << 1) };
+        Self {
+            mantissa,
+            exponent: self.exponent + other.exponent + 127 + i64::from(is_normalized),
+            truncation_count: self.truncation_count
+                + other.truncation_count
+                + u64::from(discarded != 0),
+        }
+    }
+
+    #[inline]
+    fn add(&self, other: &Self) -> Self {
+        if self.is_zero() || other.is_zero() {
+            return if self.is_zero() { *other } else { *self };
+        }
+        let (large, small) =
+            if self.exponent >= other.exponent { (self, other) } else { (other, self) };
+        let shift = (large.exponent - small.exponent).min(128) as u32;
+        let (sum, has_carry) = large.mantissa.overflowing_add(small.mantissa.unbounded_shr(shift));
+        let is_truncated = small.mantissa.trailing_zeros() < shift || has_carry && sum & 1 == 1;
+        Self {
+            mantissa: if has_carry { 1 << 127 | sum >> 1 } else { sum },
+            exponent: large.exponent + i64::from(has_carry),
+            truncation_count: large.truncation_count.max(small.truncation_count)
+                + u64::from(is_truncated),
+        }
+    }
+}
+
+/// The value `mantissa * 2^exponent`, with any number of mantissa bits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct WideWeight {
+    pub mantissa: UBig,
+    pub exponent: i64,
+    pub truncation_count: u64,
+    /// The number of bits to which results are truncated.
+    pub precision: usize,
+}
+
+impl WideWeight {
+    /// `value` is finite and not negative.
+    pub fn from_double(value: f64, precision: usize) -> Self {
+        let (mantissa, exponent) = decompose_float(value);
+        Self {
+            mantissa: mantissa.unsigned_abs().into(),
+            exponent: exponent.into(),
+            truncation_count: 0,
+            precision,
+        }
+    }
+
+    /// The exponent of the least power of two above the value.
+    pub fn get_top_exponent(&self) -> i64 {
+        self.exponent + self.mantissa.bit_len() as i64
+    }
+
+    /// Also removes trailing zero bits, so that exact values stay short.
+    fn truncate(mut self) -> Self {
+        let Some(zero_count) = self.mantissa.trailing_zeros() else { return Self::default() };
+        let shift = self.mantissa.bit_len().saturating_sub(self.precision).max(zero_count);
+        self.mantissa >>= shift;
+        self.exponent += shift as i64;
+        self.truncation_count += u64::from(shift > zero_count);
+        self
+    }
+}
+
+impl Weight for WideWeight {
+    fn from_wide(weight: Self) -> Self {
+        weight.truncate()
+    }
+
+    fn to_wide(&self) -> Self {
+        self.clone()
+    }
+
+    fn is_zero(&self) -> bool {
+        self.mantissa.is_zero()
+    }
+
+    fn multiply(&self, other: &Self) -> Self {
+        let product = Self {
+            mantissa: &self.mantissa * &other.mantissa,
+            exponent: self.exponent + other.exponent,
+            truncation_count: self.truncation_count + other.truncation_count,
+            precision: self.precision,
+        };
+        product.truncate()
+    }
+
+    fn add(&self, other: &Self) -> Self {
+        if self.is_zero() || other.is_zero() {
+            return if self.is_zero() { other } else { self }.clone();
+        }
+        let truncation_count = self.truncation_count.max(other.truncation_count);
+        let gap = self.get_top_exponent() - other.get_top_exponent();
+        if gap.unsigned_abs() > self.precision as u64 {
+            let large = if gap > 0 { self } else { other };
+            return Self { truncation_count: truncation_count + 1, ..large.clone() };
+        }
+        let exponent = self.exponent.min(other.exponent);
+        let align = |weight: &Self| &weight.mantissa << (weight.exponent - exponent) as usize;
+        Self {
+            mantissa: align(self) + align(other),
+            exponent,
+            truncation_count,
+            precision: self.precision,
+        }
+        .truncate()
+    }
+}
+
+/// Returns the correctly rounded `weight / total`, or `None` if the error bounds leave it undecided.
+pub fn round_probability(weight: &WideWeight, total: &WideWeight) -> Option<f64> {
+    let one = UBig::ONE << (total.precision - 2);
+    let round_ratio = |weight_error: u64, total_error: u64| {
+        let numerator = IBig::from(&weight.mantissa * (&one + weight_error));
+        let denominator = IBig::from(&total.mantissa * (&one + total_error));
+        FloatFormat::DOUBLE.round_ratio(&numerator, &denominator, weight.exponent - total.exponent)
+    };
+    let lower = round_ratio(0, total.truncation_count);
+    (lower == round_ratio(weight.truncation_count, 0)).then_some(lower)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn fast_arithmetic_equals_wide_arithmetic_at_the_same_precision() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..500 {
+            let draw_double = |_| rng.random::<f64>() * 2f64.powi(rng.random_range(-80..80));
+            let doubles = (0..4).map(draw_double).chain([0.0, 1.0, 5e-324, f64::MAX]);
+            let mut weights: Vec<WideWeight> = doubles
+                .map(|value| WideWeight::from_double(value, FastWeight::PRECISION))
+                .collect();
+            for _ in 0..20 {
+                let [left, right] =
+                    [(); 2].map(|()| weights[rng.random_range(0..weights.len())].clone());
+                let [fast_left, fast_right] =
+                    [left.clone(), right.clone()].map(FastWeight::from_wide);
+                let expected = [left.add(&right), left.multiply(&right)];
+                let actual = [fast_left.add(&fast_right), fast_left.multiply(&fast_right)];
+                assert_eq!(actual, expected.clone().map(FastWeight::from_wide));
+                weights.extend(expected);
+            }
+        }
+    }
+}

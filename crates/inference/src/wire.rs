@@ -1,0 +1,242 @@
+//! The encoded forms of tables and residuals.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_encoding::{decode_batch, encode_batch};
+use cutwise_runtime::encode_message;
+use cutwise_types::{Batch, Error, NodeId, Result, Value};
+use dashu_base::BitTest;
+use dashu_int::UBig;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::model::{IndexedTables, Model, Variable, Variables};
+use crate::table::{Axis, Table, count_cells};
+use crate::weight::{Weight, WideWeight};
+
+/// A 128-bit hash of the content that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version([u8; 16]);
+
+impl Version {
+    pub fn from_content(content: &impl Serialize) -> Self {
+        Self(xxh3_128(&encode_message(content)).to_le_bytes())
+    }
+}
+
+/// A table, scaled by a power of two. No marginal depends on the scale of a table.
+#[derive(Serialize, Deserialize)]
+pub struct WireTable {
+    variables: Vec<u32>,
+    sparse_states: Option<Vec<u32>>,
+    max_truncation_count: u64,
+    /// Each mantissa, and how many bits below that of the largest weight its top bit is.
+    weights: Vec<(Box<[u8]>, u64)>,
+}
+
+pub type WireTables = Vec<(u32, WireTable)>;
+
+impl WireTable {
+    pub fn encode<W: Weight>(table: &Table<W>) -> Self {
+        let weights: Vec<WideWeight> = table.weights.iter().map(W::to_wide).collect();
+        let nonzero_weights = weights.iter().filter(|weight| !weight.is_zero());
+        let max_exponent = nonzero_weights.map(WideWeight::get_top_exponent).max().unwrap_or(0);
+        let encode_weight = |weight: &WideWeight| {
+            let depth =
+                if weight.is_zero() { 0 } else { max_exponent.abs_diff(weight.get_top_exponent()) };
+            (weight.mantissa.to_le_bytes(), depth)
+        };
+        Self {
+            variables: table.axes.iter().map(|axis| axis.variable).collect(),
+            sparse_states: table.sparse_states.clone(),
+            max_truncation_count: weights
+                .iter()
+                .map(|weight| weight.truncation_count)
+                .max()
+                .unwrap_or(0),
+            weights: weights.iter().map(encode_weight).collect(),
+        }
+    }
+
+    fn decode<W: Weight>(self, variables: &Variables, precision: usize) -> Result<Arc<Table<W>>> {
+        let decode_axis = |&index: &u32| {
+            ((index as usize) < variables.list.len()).then(|| variables.get_axis(index))
+        };
+        let axes = self.variables.iter().map(decode_axis).collect::<Option<Vec<Axis>>>();
+        let axes = axes
+            .filter(|axes| self.has_shape(axes))
+            .ok_or_else(|| create_decoding_error("table"))?;
+        let decode_weight = |(bytes, depth): &(Box<[u8]>, u64)| {
+            let mantissa = UBig::from_le_bytes(bytes);
+            let exponent = -((depth + mantissa.bit_len() as u64) as i64);
+            W::from_wide(WideWeight {
+                mantissa,
+                exponent,
+                truncation_count: self.max_truncation_count,
+                precision,
+            })
+        };
+        let weights = self.weights.iter().map(decode_weight).collect();
+        Ok(Arc::new(Table { axes, sparse_states: self.sparse_states, weights }))
+    }
+
+    fn has_shape(&self, axes: &[Axis]) -> bool {
+        /// Far above any exponent or count that a model can reach, and far below overflow.
+        const MAX_MAGNITUDE: u64 = 1 << 48;
+        let has_valid_states = match &self.sparse_states {
+            None => self.weights.len() == count_cells(axes),
+            Some(states) => {
+                states.len() == self.weights.len() * axes.len()
+                    && states
+                        .iter()
+                        .zip(axes.iter().cycle())
+                        .all(|(&state, axis)| state < axis.state_count)
+            }
+        };
+        has_valid_states
+            && self.max_truncation_count < MAX_MAGNITUDE
+            && self.weights.iter().all(|&(_, depth)| depth < MAX_MAGNITUDE)
+    }
+}
+
+pub fn encode_tables<W: Weight>(tables: &IndexedTables<W>) -> WireTables {
+    tables.iter().map(|(factor, table)| (*factor, WireTable::encode(table))).collect()
+}
+
+/// Decodes tables that refer to the factors and variables of `model`.
+pub fn decode_tables<W: Weight>(
+    tables: WireTables,
+    model: &Model<W>,
+    precision: usize,
+) -> Result<IndexedTables<W>> {
+    check_factor_indexes(tables.iter().map(|(factor, _)| factor), model)?;
+    tables
+        .into_iter()
+        .map(|(factor, table)| Ok((factor, table.decode(&model.variables, precision)?)))
+        .collect()
+}
+
+pub fn check_factor_indexes<'a, W>(
+    factors: impl IntoIterator<Item = &'a u32>,
+    model: &Model<W>,
+) -> Result<()> {
+    if factors.into_iter().any(|&factor| factor as usize >= model.factors.len()) {
+        return Err(create_decoding_error("factor index"));
+    }
+    Ok(())
+}
+
+/// Brings the parent's copy of a child's residual up to date.
+#[derive(Serialize, Deserialize)]
+pub enum ResidualUpdate {
+    Unchanged,
+    /// The variables are those of version `base`, and only `factors` differ from it.
+    Patched {
+        base: Version,
+        factors: WireTables,
+    },
+    Complete {
+        variables: Bytes,
+        factors: Vec<WireTable>,
+    },
+}
+
+impl ResidualUpdate {
+    /// `previous` is the residual that was last sent to the same parent.
+    pub fn encode<W: Weight>(
+        version: Version,
+        residual: &Model<W>,
+        previous: Option<(Version, &Model<W>)>,
+    ) -> Self {
+        match previous {
+            Some((base, _)) if base == version => Self::Unchanged,
+            Some((base, previous))
+                if previous.variables.list == residual.variables.list
+                    && previous.factors.len() == residual.factors.len() =>
+            {
+                let changed = (0..)
+                    .zip(&residual.factors)
+                    .filter(|&(index, factor)| previous.factors[index as usize] != *factor);
+                Self::Patched {
+                    base,
+                    factors: changed
+                        .map(|(index, factor)| (index, WireTable::encode(factor)))
+                        .collect(),
+                }
+            }
+            _ => Self::encode_complete(residual),
+        }
+    }
+
+    pub fn encode_complete<W: Weight>(residual: &Model<W>) -> Self {
+        let rows: Vec<[Value; 3]> = residual.variables.list.iter().map(encode_variable).collect();
+        Self::Complete {
+            variables: encode_batch(&Batch::from_rows(3, &rows)).into(),
+            factors: residual.factors.iter().map(|factor| WireTable::encode(factor)).collect(),
+        }
+    }
+
+    /// The version that the parent must have to apply this update of `version`.
+    pub fn get_required_version(&self, version: Version) -> Option<Version> {
+        match self {
+            Self::Unchanged => Some(version),
+            Self::Patched { base, .. } => Some(*base),
+            Self::Complete { .. } => None,
+        }
+    }
+
+    /// `base` has the required version.
+    pub fn apply<W: Weight>(
+        self,
+        base: Option<Arc<Model<W>>>,
+        precision: usize,
+    ) -> Result<Arc<Model<W>>> {
+        match (self, base) {
+            (Self::Unchanged, Some(base)) => Ok(base),
+            (Self::Patched { factors: changed, .. }, Some(base)) => {
+                let mut factors = base.factors.clone();
+                for (index, factor) in decode_tables(changed, &base, precision)? {
+                    factors[index as usize] = factor;
+                }
+                Ok(Arc::new(Model {
+                    variables: base.variables.list.iter().cloned().collect(),
+                    factors,
+                }))
+            }
+            (Self::Complete { variables, factors }, _) => {
+                let rows = decode_batch(&variables)?.to_rows();
+                let variables =
+                    rows.iter().map(|row| decode_variable(row)).collect::<Option<Variables>>();
+                let variables = variables.ok_or_else(|| create_decoding_error("variable"))?;
+                let factors =
+                    factors.into_iter().map(|factor| factor.decode(&variables, precision));
+                Ok(Arc::new(Model { factors: factors.collect::<Result<_>>()?, variables }))
+            }
+            _ => Err(create_decoding_error("residual update")),
+        }
+    }
+}
+
+fn encode_variable(variable: &Variable) -> [Value; 3] {
+    [
+        Value::Text(variable.name.clone()),
+        Value::Array(variable.states.iter().map(|&state| Value::Integer(state.into())).collect()),
+        variable.meeting_rank.map_or(Value::Null, |rank| Value::Integer(rank.0.into())),
+    ]
+}
+
+fn decode_variable(row: &[Value]) -> Option<Variable> {
+    let [Value::Text(name), Value::Array(states), Value::Integer(rank)] = row else { return None };
+    let states =
+        states.iter().map(|state| state.as_integer()?.try_into().ok()).collect::<Option<_>>()?;
+    Some(Variable {
+        name: name.clone(),
+        states,
+        meeting_rank: Some(NodeId((*rank).try_into().ok()?)),
+    })
+}
+
+fn create_decoding_error(part: &str) -> Error {
+    Error::corrupted(format!("a marginals message has a malformed {part}"))
+}

@@ -1,0 +1,10 @@
+//! Runs `marginals` on ranks that are joined by an in-memory network.
+
+mod cluster;
+mod errors;
+mod exactness;
+mod models;
+mod oracle;
+mod reuse;
+mod scale;
+mod uai;
