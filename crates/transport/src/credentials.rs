@@ -34,7 +34,10 @@ fn describe_file_error<E: Display>(path: &Path) -> impl Fn(E) -> Error {
 }
 
 /// Returns the TLS algorithms of every connection.
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
+)]
 pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }

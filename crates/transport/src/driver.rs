@@ -177,15 +177,13 @@ impl Driver {
             router.handle_tick(now);
             self.tick.as_mut().reset(now + TICK_INTERVAL);
         }
-        if router.flood_deadline.is_some_and(|deadline| deadline <= now) {
-            router.flood_advertisements(now);
-        }
+        router.flood_advertisements(false, now);
     }
 
     /// Returns the earliest deadline of the router and of the links that can be written.
     fn poll_outputs(&mut self, context: &mut Context<'_>, router: &mut Router) -> Option<Instant> {
         let now = Instant::now();
-        let mut deadline = router.flood_deadline;
+        let mut deadline = router.get_flood_deadline();
         for (&neighbour, session) in &mut self.sessions {
             let Some(link) = router.links.get_mut(&neighbour) else { continue };
             match session.poll_output(context, link, now) {

@@ -5,11 +5,14 @@
 //! clock is compared. Neighbours exchange their whole databases when a session starts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::link_state::{LinkState, NodeStatus};
 
@@ -29,6 +32,49 @@ pub(crate) enum Urgency {
     RateLimited,
     /// Something went down.
     Immediate,
+}
+
+/// The least time between two floods of [`Urgency::RateLimited`] advertisements on a link.
+const FLOOD_INTERVAL: Duration = Duration::from_millis(30);
+
+/// Limits the floods on one link without adding a delay at every hop.
+///
+/// A flood that comes too soon is not sent when the interval ends. It waits longer, to join the
+/// next flood that passes through, so floods merge into a few that cross the mesh without stopping.
+pub(crate) struct FloodLimiter {
+    last_flood_time: Instant,
+    deadline: Option<Instant>,
+    /// Keeps nodes that start together from reaching their deadlines together.
+    jitter_state: u64,
+}
+
+impl FloodLimiter {
+    pub fn new(node: NodeId, now: Instant) -> Self {
+        Self { last_flood_time: now, deadline: None, jitter_state: node.0.into() }
+    }
+
+    pub fn request_flood(&mut self, now: Instant) {
+        if self.last_flood_time + FLOOD_INTERVAL <= now {
+            self.deadline = Some(now);
+        } else if self.deadline.is_none() {
+            self.jitter_state = xxh3_64(&self.jitter_state.to_le_bytes());
+            let jitter = self.jitter_state as f64 / u64::MAX as f64;
+            self.deadline = Some(self.last_flood_time + FLOOD_INTERVAL.mul_f64(3.0 + 3.0 * jitter));
+        }
+    }
+
+    /// Returns whether to flood now.
+    pub fn poll_flood(&mut self, now: Instant) -> bool {
+        let is_due = self.deadline.take_if(|deadline| *deadline <= now).is_some();
+        if is_due {
+            self.last_flood_time = now;
+        }
+        is_due
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
 }
 
 pub(crate) struct LinkStateDatabase {

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::Class;
 use crate::failure_detector::TICK_INTERVAL;
+use crate::flooding::FloodLimiter;
 use crate::frame::{FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
 use crate::link_state::MAX_LOAD_LEVEL;
 use crate::scheduler::{Entry, Scheduler};
@@ -60,6 +61,7 @@ pub(crate) struct Link {
     encoder: FrameEncoder,
     /// The nodes whose latest advertisement has not been sent to the neighbour.
     pub unsent_advertisements: NodeSet,
+    pub flood_limiter: FloodLimiter,
     pub load_level: u8,
     silent_tick_count: u32,
     statistics: LinkStatistics,
@@ -70,13 +72,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(neighbour: NodeId, parameters: LinkParameters, now: Instant) -> Self {
+    pub fn new(node: NodeId, neighbour: NodeId, parameters: LinkParameters, now: Instant) -> Self {
         Self {
             parameters,
             scheduler: Scheduler::default(),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
             encoder: FrameEncoder::default(),
             unsent_advertisements: NodeSet::new(),
+            flood_limiter: FloodLimiter::new(node, now),
             load_level: 0,
             silent_tick_count: 0,
             statistics: LinkStatistics {

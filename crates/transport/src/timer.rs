@@ -68,7 +68,8 @@ mod system {
             let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
             let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
             // SAFETY: the `AsyncFd` owns the `OwnedFd`, which is never replaced or closed early.
-            let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+            let descriptor =
+                unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
             Ok(Self { descriptor, deadline: None })
         }
 

@@ -47,9 +47,6 @@ pub(crate) struct Router {
     next_message_id: u32,
     /// The source and identifier of the last message of which a forwarded frame was dropped.
     last_dropped_message: Option<(NodeId, u32)>,
-    last_flood_time: Instant,
-    /// When the rate-limited advertisements must be sent, if there are any.
-    pub flood_deadline: Option<Instant>,
     tick_count: u64,
 }
 
@@ -67,8 +64,7 @@ impl Router {
             is_unreadable: config.is_unreadable,
             next_message_id: config.derive_first_identifier() as u32,
             last_dropped_message: None,
-            last_flood_time: now,
-            flood_deadline: None,
+
             tick_count: 0,
         };
         router.set_topology(config.topology.clone(), now);

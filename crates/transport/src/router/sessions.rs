@@ -1,7 +1,6 @@
 //! Sessions, heartbeats and the flooding of link state.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
@@ -16,8 +15,6 @@ use crate::link::Link;
 use crate::link_state::{NodeStatus, list_neighbours};
 use crate::{Class, MeshEvent};
 
-/// The least time between two floods of [`Urgency::RateLimited`] advertisements.
-const FLOOD_INTERVAL: Duration = Duration::from_millis(100);
 /// The encoded size of a typical advertisement with loads.
 const LOAD_REPORT_BYTES: usize = 16;
 const TICKS_PER_EXPIRY: u64 = 20;
@@ -71,7 +68,8 @@ impl Router {
         self.links.retain(|&neighbour, _| neighbours.contains(neighbour));
         for (neighbour, parameters) in list_neighbours(&topology, self.node) {
             let link = self.links.entry(neighbour);
-            link.or_insert_with(|| Link::new(neighbour, parameters, now)).parameters = parameters;
+            link.or_insert_with(|| Link::new(self.node, neighbour, parameters, now)).parameters =
+                parameters;
         }
         self.set_shaping(self.is_shaped);
         self.database.set_topology(topology);
@@ -179,7 +177,11 @@ impl Router {
         match urgency {
             Urgency::NextTick => {}
             Urgency::RateLimited => {
-                self.flood_deadline = Some(now.max(self.last_flood_time + FLOOD_INTERVAL))
+                for link in
+                    self.links.values_mut().filter(|link| !link.unsent_advertisements.is_empty())
+                {
+                    link.flood_limiter.request_flood(now);
+                }
             }
             Urgency::Immediate => {
                 let (state, links) = (self.database.get_state(), &self.links);
@@ -188,17 +190,26 @@ impl Router {
                         || state.get_reachable_nodes().contains(call.destination)
                 });
                 // Queued now, it precedes on every link the control messages that react to it.
-                self.flood_advertisements(now);
+                self.flood_advertisements(true, now);
             }
         }
     }
 
-    /// Sends every unsent advertisement.
-    pub fn flood_advertisements(&mut self, now: Instant) {
-        (self.last_flood_time, self.flood_deadline) = (now, None);
-        for neighbour in self.list_live_neighbours().iter() {
+    /// Sends the unsent advertisements on each link whose flood is due, or on all if `is_urgent`.
+    pub fn flood_advertisements(&mut self, is_urgent: bool, now: Instant) {
+        let mut neighbours = NodeSet::new();
+        for (&neighbour, link) in &mut self.links {
+            if link.flood_limiter.poll_flood(now) || is_urgent {
+                neighbours.insert(neighbour);
+            }
+        }
+        for neighbour in neighbours.iter() {
             self.send_advertisements(neighbour, usize::MAX, now);
         }
+    }
+
+    pub fn get_flood_deadline(&self) -> Option<Instant> {
+        self.links.values().filter_map(|link| link.flood_limiter.get_deadline()).min()
     }
 
     fn send_advertisements(&mut self, neighbour: NodeId, max_count: usize, now: Instant) {

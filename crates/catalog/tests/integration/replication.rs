@@ -1,0 +1,265 @@
+//! Runs clusters on in-memory links and disks with a paused clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cutwise_catalog::{Catalog, CatalogConfig};
+use cutwise_disk::MemoryDisk;
+use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Cluster {
+    genesis: CatalogSnapshot,
+    network: MemoryNetwork,
+    disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
+    running: BTreeMap<NodeId, (Catalog, DropGuard)>,
+    run_count: u64,
+}
+
+impl Cluster {
+    async fn start(kind: TopologyKind, node_count: usize) -> Self {
+        cutwise_runtime::run_inline_on_this_thread();
+        let (genesis, network) = (create_genesis(kind, node_count), MemoryNetwork::new());
+        let mut cluster = Self {
+            genesis,
+            network,
+            disks: BTreeMap::new(),
+            running: BTreeMap::new(),
+            run_count: 0,
+        };
+        for node in cluster.genesis.topology.list_nodes().iter() {
+            cluster.start_node(node).await;
+        }
+        cluster
+    }
+
+    async fn start_node(&mut self, node: NodeId) {
+        self.run_count += 1;
+        let (shutdown, seed, genesis) =
+            (CancellationToken::new(), self.run_count, self.genesis.clone());
+        let (topology, connector) = (genesis.topology.clone(), self.network.create_connector(node));
+        let config = MeshConfig {
+            node,
+            topology,
+            connector,
+            emulates_latency: true,
+            is_unreadable: false,
+            seed,
+        };
+        let mesh = Mesh::start(config, shutdown.clone());
+        let disk = self.disks.entry(node).or_default().clone();
+        let catalog = Catalog::start(CatalogConfig { genesis, mesh, disk, seed }, shutdown.clone());
+        self.running.insert(node, (catalog.await.unwrap(), shutdown.drop_guard()));
+    }
+
+    fn get_catalog(&self, node: NodeId) -> &Catalog {
+        &self.running[&node].0
+    }
+
+    async fn propose(&self, change: CatalogChange) -> cutwise_types::Result<Arc<CatalogSnapshot>> {
+        self.running.values().next_back().unwrap().0.propose(change).await
+    }
+
+    /// Checks that every running node reaches the same snapshot, and returns it.
+    async fn check_agreement(&self) -> Arc<CatalogSnapshot> {
+        sleep(15 * SECOND).await;
+        let mut snapshots = self.running.values().map(|(catalog, _)| catalog.get_snapshot());
+        let first = snapshots.next().unwrap();
+        snapshots.for_each(|snapshot| assert_eq!(snapshot, first));
+        first
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refresh_sees_a_change_acknowledged_at_the_other_end_of_a_line() {
+    let cluster = Cluster::start(TopologyKind::Line, 40).await;
+    cluster.propose(create_table("t")).await.unwrap();
+    assert!(cluster.get_catalog(NodeId(0)).refresh().await.unwrap().get_table("t").is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_several_conflicting_changes_succeeds() {
+    let cluster = Cluster::start(TopologyKind::Grid, 9).await;
+    let proposals = cluster.running.values().map(|(catalog, _)| catalog.propose(create_table("t")));
+    let results = futures::future::join_all(proposals).await;
+    let states: Vec<_> =
+        results.into_iter().filter_map(|result| Some(result.err()?.state)).collect();
+    assert_eq!(states, [SqlState::DUPLICATE_TABLE; 8]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_refuses_changes_and_catches_up_later() {
+    let cluster = Cluster::start(TopologyKind::Grid, 9).await;
+    cluster.propose(create_table("first")).await.unwrap();
+    cluster.network.isolate_node(NodeId(0));
+    sleep(3 * SECOND).await;
+    let isolated = cluster.get_catalog(NodeId(0));
+    assert_eq!(
+        isolated.propose(create_table("refused")).await.unwrap_err().state,
+        SqlState::UNAVAILABLE
+    );
+    assert_eq!(isolated.refresh().await.unwrap_err().state, SqlState::UNAVAILABLE);
+    cluster.propose(create_table("second")).await.unwrap();
+    cluster.network.heal_all();
+    assert_eq!(Vec::from_iter(cluster.check_agreement().await.tables.keys()), ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_an_empty_disk_is_current_once_it_is_synchronized() {
+    for (node_count, change_count) in [(2, 1), (9, 3), (9, 100)] {
+        let mut cluster = Cluster::start(TopologyKind::Grid, node_count).await;
+        for index in 0..change_count {
+            cluster.propose(create_table(&format!("t{index}"))).await.unwrap();
+        }
+        for node in cluster.genesis.topology.list_nodes().iter() {
+            let expected = cluster.check_agreement().await;
+            cluster.running.remove(&node);
+            cluster.disks.remove(&node);
+            cluster.start_node(node).await;
+            cluster.get_catalog(node).wait_until_synchronized().await;
+            assert_eq!(cluster.get_catalog(node).get_snapshot(), expected);
+            let next = cluster.propose(create_table(&format!("n{}", node.0))).await.unwrap();
+            assert_eq!(next.version, expected.version + 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_whole_cluster_restarts_with_one_node_gone() {
+    for node_count in [3, 4, 5] {
+        for lost_node in (0..node_count).map(NodeId) {
+            let mut cluster = Cluster::start(TopologyKind::Ring, node_count.into()).await;
+            cluster.propose(create_table("before")).await.unwrap();
+            cluster.running.clear();
+            for node in (0..node_count).map(NodeId).filter(|&node| node != lost_node) {
+                cluster.start_node(node).await;
+            }
+            assert_eq!(cluster.check_agreement().await.tables.len(), 1);
+            assert_eq!(cluster.propose(create_table("after")).await.unwrap().tables.len(), 2);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_with_an_old_disk_forms_no_majority_with_stale_voters() {
+    let mut cluster = Cluster::start(TopologyKind::Clique, 5).await;
+    cluster.check_agreement().await;
+    let old_image = cluster.disks[&NodeId(2)].take_image();
+    cluster.running.retain(|node, _| node.0 >= 2);
+    cluster.propose(create_table("t")).await.unwrap();
+
+    cluster.running.clear();
+    cluster.disks[&NodeId(2)].restore_image(old_image);
+    for node in [0, 1, 2].map(NodeId) {
+        cluster.start_node(node).await;
+    }
+    sleep(60 * SECOND).await;
+    assert_eq!(cluster.propose(create_table("t")).await.unwrap_err().state, SqlState::UNAVAILABLE);
+    cluster.start_node(NodeId(3)).await;
+    assert_eq!(
+        cluster.propose(create_table("t")).await.unwrap_err().state,
+        SqlState::DUPLICATE_TABLE
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_initial_voter_can_be_retired_in_turn() {
+    let mut cluster = Cluster::start(TopologyKind::Clique, 10).await;
+    for node in cluster.genesis.voters.clone().iter() {
+        cluster.running.remove(&node);
+        cluster.propose(CatalogChange::SetRetired { node, is_retired: true }).await.unwrap();
+        cluster.check_agreement().await;
+    }
+    let snapshot = cluster.propose(create_table("t")).await.unwrap();
+    assert!(snapshot.voters.intersection(&cluster.genesis.voters).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_replaces_its_own_genesis_with_the_catalog() {
+    let mut cluster = Cluster::start(TopologyKind::Line, 3).await;
+    cluster.propose(create_table("t")).await.unwrap();
+    cluster.genesis = create_genesis(TopologyKind::Line, 4);
+    cluster.start_node(NodeId(3)).await;
+    sleep(20 * SECOND).await;
+    let topology = cluster.genesis.topology.clone();
+    let change = CatalogChange::SetTopology { expected_topology_version: 1, topology };
+    cluster.get_catalog(NodeId(0)).propose(change).await.unwrap();
+    assert_eq!(cluster.check_agreement().await.get_candidates(NodeId(3)), [NodeId(2)]);
+    assert_eq!(cluster.propose(create_table("u")).await.unwrap().tables.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_resume_after_their_disks_were_full() {
+    let cluster = Cluster::start(TopologyKind::Ring, 5).await;
+    cluster.check_agreement().await;
+    cluster.disks.values().for_each(|disk| disk.set_full(true));
+    assert_eq!(
+        cluster.propose(create_table("t")).await.unwrap_err().state,
+        SqlState::OUTCOME_UNKNOWN
+    );
+    cluster.disks.values().for_each(|disk| disk.set_full(false));
+    assert!(cluster.propose(create_table("u")).await.unwrap().get_table("u").is_some());
+}
+
+/// Proposes changes while nodes crash, lose their disks and are isolated. Checks that every
+/// acknowledged table keeps its identifier, and returns the simulated time of the run.
+async fn run_fault_schedule(seed: u64) -> Duration {
+    let (mut random, start_time) = (ChaCha8Rng::seed_from_u64(seed), Instant::now());
+    let mut cluster = Cluster::start(TopologyKind::Ring, 7).await;
+    let (mut proposals, mut images) = (Vec::new(), BTreeMap::new());
+    for step in 0..12 {
+        let catalog = cluster.get_catalog(NodeId(random.random_range(0..7))).clone();
+        proposals.push(tokio::spawn(async move {
+            catalog.propose(create_table(&format!("t{step}"))).await
+        }));
+        sleep(Duration::from_millis(random.random_range(0..60))).await;
+        let node = NodeId(random.random_range(0..7));
+        if random.random() {
+            cluster.network.isolate_node(node);
+            sleep(random.random_range(0..8) * SECOND).await;
+        }
+        if random.random_bool(0.7) {
+            cluster.running.remove(&node);
+            let disk = &cluster.disks[&node];
+            let old_image = images.insert(node, disk.take_image());
+            disk.restore_image(old_image.unwrap_or_else(|| MemoryDisk::new().take_image()));
+            cluster.start_node(node).await;
+        }
+        cluster.network.heal_all();
+        sleep(random.random_range(2..8) * SECOND).await;
+    }
+    let last = cluster.check_agreement().await;
+    let results = futures::future::try_join_all(proposals).await.unwrap();
+    for (name, table) in results.iter().flatten().flat_map(|snapshot| &snapshot.tables) {
+        assert_eq!(last.get_table(name), Some(table), "seed {seed}");
+    }
+    let next = cluster.propose(create_table("last")).await;
+    assert_eq!(next.map(|snapshot| snapshot.version), Ok(last.version + 1), "seed {seed}");
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_changes_survive_random_faults() {
+    let seed_count =
+        std::env::var("CUTWISE_CATALOG_SEEDS").map_or(30, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        run_fault_schedule(seed).await;
+    }
+}
+
+#[test]
+fn a_seed_determines_the_run() {
+    let run = |seed| {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        runtime.unwrap().block_on(run_fault_schedule(seed))
+    };
+    (0..3).for_each(|seed| assert_eq!(run(seed), run(seed)));
+}

@@ -1,0 +1,107 @@
+use std::path::Path;
+
+use cutwise_transport::credentials::{create_cluster_credentials, get_node_directory};
+use cutwise_transport::{Class, Connector, NodeCredentials, TcpConnector};
+use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
+
+use crate::*;
+
+/// The line s000 - s001 - s002, of which only s002 runs.
+struct Fixture {
+    directory: TempDir,
+    topology: Arc<Topology>,
+    server: Mesh,
+}
+
+async fn bind_connector(directory: &Path, name: &str, node: u16) -> TcpConnector {
+    let credentials = NodeCredentials::load(&get_node_directory(directory, name)).unwrap();
+    TcpConnector::bind(NodeId(node), "127.0.0.1:0", &credentials).await.unwrap()
+}
+
+fn start_mesh(node: u16, topology: &Arc<Topology>, connector: TcpConnector) -> Mesh {
+    let config = MeshConfig {
+        node: NodeId(node),
+        topology: topology.clone(),
+        connector: Arc::new(connector),
+        emulates_latency: true,
+        is_unreadable: false,
+        seed: 0,
+    };
+    Mesh::start(config, CancellationToken::new())
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        // The second call must issue the certificate of s002 from the existing authority.
+        create_cluster_credentials(directory.path(), &Topology::from_pairs(2, &[(0, 1)]).unwrap())
+            .unwrap();
+        let mut topology = Topology::from_pairs(3, &[(0, 1), (1, 2)]).unwrap();
+        create_cluster_credentials(directory.path(), &topology).unwrap();
+        let connector = bind_connector(directory.path(), "s002", 2).await;
+        topology.set_address(NodeId(2), connector.get_local_address().to_string());
+        let topology = Arc::new(topology);
+        Self { directory, server: start_mesh(2, &topology, connector), topology }
+    }
+
+    /// Returns whether the server greets a caller with the credentials of `name`.
+    async fn is_accepted(&self, directory: &Path, name: &str) -> bool {
+        let connector = bind_connector(directory, name, 1).await;
+        connector.set_topology(&self.topology);
+        let mut connection = connector.connect(NodeId(2)).await.unwrap();
+        connection.stream.read_u8().await.is_ok()
+    }
+}
+
+#[tokio::test]
+async fn neighbours_exchange_messages_over_tls() {
+    let fixture = Fixture::start().await;
+    let connector = bind_connector(fixture.directory.path(), "s001", 1).await;
+    let client = start_mesh(1, &fixture.topology, connector);
+    assert_eq!(
+        client.subscribe_events().recv().await,
+        Some(MeshEvent::LinkUp { neighbour: NodeId(2) })
+    );
+    let mut messages = fixture.server.subscribe(SERVICE);
+    for (is_shaped, length) in [(true, 20_000), (false, 20 << 20)] {
+        client.set_shaping(is_shaped);
+        client.send(NodeId(2), SERVICE, Class::Write, create_payload(length)).unwrap();
+        assert!(messages.recv().await.unwrap().payload == create_payload(length));
+    }
+}
+
+#[tokio::test]
+async fn a_valid_node_that_is_no_neighbour_is_rejected() {
+    let fixture = Fixture::start().await;
+    assert!(fixture.is_accepted(fixture.directory.path(), "s001").await);
+    assert!(!fixture.is_accepted(fixture.directory.path(), "s000").await);
+}
+
+#[tokio::test]
+async fn a_certificate_from_another_authority_is_rejected() {
+    let (fixture, foreign) = (Fixture::start().await, tempfile::tempdir().unwrap());
+    create_cluster_credentials(foreign.path(), &fixture.topology).unwrap();
+    // The caller trusts the server, so only the server's check can fail.
+    let trusted_path = get_node_directory(foreign.path(), "s001").join("ca.pem");
+    std::fs::copy(fixture.directory.path().join("ca.pem"), trusted_path).unwrap();
+    assert!(!fixture.is_accepted(foreign.path(), "s001").await);
+}
+
+#[tokio::test]
+async fn a_dialer_rejects_another_node_at_the_address() {
+    let fixture = Fixture::start().await;
+    let mut topology = (*fixture.topology).clone();
+    topology.set_address(NodeId(1), fixture.topology.get_address(NodeId(2)).unwrap().to_owned());
+    let connector = bind_connector(fixture.directory.path(), "s000", 0).await;
+    connector.set_topology(&Arc::new(topology));
+    let error = connector.connect(NodeId(1)).await.err().unwrap();
+    assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
+}
+
+#[test]
+fn missing_credentials_name_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let error = NodeCredentials::load(directory.path()).err().unwrap();
+    assert!(error.message.contains("ca.pem"), "{error}");
+}
