@@ -10,8 +10,8 @@ use crate::{Graph, Route, Tree};
 /// A hop forwards this many bytes at a time.
 const FRAME_BYTES: f64 = 1000.0;
 
-/// The sum of the weights of a route with several trees, before rounding.
-const TOTAL_WEIGHT: f64 = 120.0;
+/// The sum of the weights of a route with several trees.
+pub(crate) const TOTAL_WEIGHT: f64 = 120.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Direction {

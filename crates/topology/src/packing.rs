@@ -5,7 +5,9 @@
 //! candidate pays for its depth, so the message size limits the depth. `journal/tree-packing.md`
 //! has the gain of each.
 
-use crate::cost::{CostModel, LoadedTree};
+use cutwise_types::NodeId;
+
+use crate::cost::{CostModel, LoadedTree, TOTAL_WEIGHT};
 use crate::ears::build_disjoint_pair;
 use crate::paths::list_flows;
 use crate::search::{compute_jitter, grow_tree};
@@ -22,6 +24,9 @@ const SHARE_ITERATION_COUNT: usize = 3;
 const OCCUPANCY_WEIGHT: f64 = 1.0;
 /// The relative gain for which a tree is worth its bytes in the plan and its messages.
 const MIN_GAIN_PER_TREE: f64 = 0.04;
+/// A transfer is long if its bytes, not its delay, take this share of its time on one path.
+const LONG_TRANSFER_SHARE: f64 = 0.9;
+const MAX_SPREAD_SLOWDOWN: f64 = 1.08;
 /// Prices are capped so that their sums stay finite in single precision.
 const MAX_PRICE_SECONDS: f64 = 1e30;
 
@@ -31,15 +36,11 @@ impl Graph {
     pub fn pack_trees(&self, demand: &Demand, seed: u64) -> Option<(Route, RouteCost)> {
         let model = CostModel::new(self, demand);
         let mut best = Packing::new(&model, vec![grow_shallow_tree(&model, seed)?], vec![1.0]);
-        if is_worth_packing(&model, &best.cost) {
-            if demand.count_remote_terminals() == 1 {
-                let terminal = demand.terminals.iter().find(|&node| node != demand.root)?;
-                for (paths, rates) in list_flows(&model, terminal, MAX_PATH_COUNT) {
-                    best.keep_better(Packing::new(&model, paths, rates));
-                }
-            } else {
-                improve_by_repricing(&model, seed, &mut best)?;
-            }
+        if demand.count_remote_terminals() == 1 {
+            let terminal = demand.terminals.iter().find(|&node| node != demand.root)?;
+            improve_by_flows(&model, terminal, &mut best);
+        } else if is_worth_packing(&model, &best.cost) {
+            improve_by_repricing(&model, seed, &mut best)?;
         }
         Some((model.build_route(&best.trees, &best.shares), best.cost))
     }
@@ -81,6 +82,16 @@ impl Packing {
             }
             (shares, cost) = (next_shares, next_cost);
         }
+        if trees.len() > 1 {
+            // A route's weights are integers. Rounding down never overloads a slow tree.
+            shares.iter_mut().for_each(|share| *share = (*share * TOTAL_WEIGHT + 1e-3).floor());
+            let remainder = TOTAL_WEIGHT - shares.iter().sum::<f64>();
+            if let Some(largest) = shares.iter_mut().max_by(|left, right| left.total_cmp(right)) {
+                *largest += remainder;
+            }
+            shares.iter_mut().for_each(|share| *share /= TOTAL_WEIGHT);
+            cost = model.compute_cost(&trees, &shares);
+        }
         Self { trees, shares, cost }
     }
 
@@ -118,6 +129,28 @@ fn equalize_finish_times(model: &CostModel, trees: &[LoadedTree], shares: &[f64]
         finish_time = (1.0 + used.map(|(delay, rate)| delay * rate).sum::<f64>()) / total_rate;
     }
     delays_and_rates.iter().map(|(delay, rate)| rate * (finish_time - delay).max(0.0)).collect()
+}
+
+/// A long transfer also leaves half of each link free where that costs little, because other
+/// coordinators may be choosing the same links in the same instant.
+fn improve_by_flows(model: &CostModel, terminal: NodeId, best: &mut Packing) {
+    let is_long = best.cost.busiest_link_seconds > LONG_TRANSFER_SHARE * best.cost.seconds;
+    if is_worth_packing(model, &best.cost) {
+        for (paths, rates) in list_flows(model, terminal, MAX_PATH_COUNT, 1.0) {
+            best.keep_better(Packing::new(model, paths, rates));
+        }
+    }
+    if is_long && let Some((paths, rates)) = list_flows(model, terminal, MAX_PATH_COUNT, 0.5).pop()
+    {
+        let spread = Packing::new(model, paths, rates);
+        let keeps_rate = spread.cost.busiest_link_seconds <= 1.005 * best.cost.busiest_link_seconds;
+        if !spread.trees.is_empty()
+            && keeps_rate
+            && spread.cost.seconds <= MAX_SPREAD_SLOWDOWN * best.cost.seconds
+        {
+            *best = spread;
+        }
+    }
 }
 
 /// Adds one tree at a time, and after each grows every tree again at prices that reflect the other

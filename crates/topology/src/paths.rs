@@ -7,29 +7,39 @@ use cutwise_types::NodeId;
 use crate::cost::{CostModel, LoadedTree};
 use crate::cut::FLOW_TOLERANCE;
 
+/// The cost factor of the flow that exceeds an edge's preferred share of its capacity.
+const EXCESS_COST_FACTOR: i64 = 20;
+
 /// Returns the paths of each flow of least total delay, in order of increasing rate, with each
 /// path's rate. The last flow is a maximum flow unless that needs over `max_path_count` paths.
+///
+/// A `preferred_share` below 1 spreads the flow over more links wherever the cuts allow.
 pub(crate) fn list_flows(
     model: &CostModel,
     terminal: NodeId,
     max_path_count: usize,
+    preferred_share: f64,
 ) -> Vec<(Vec<LoadedTree>, Vec<f64>)> {
     let capacities: Vec<_> = model.seconds_per_byte.iter().map(|seconds| seconds.recip()).collect();
     let mut residuals = capacities.clone();
     let mut flows = Vec::new();
     while flows.len() < max_path_count {
-        // An edge first cancels the flow in its opposite direction, which refunds that delay.
-        let get_cancelled = |index: usize| residuals[index] - capacities[index];
-        let get_cost = |index: usize| {
-            let delay = compute_link_cost(model, index);
-            let cost = if get_cancelled(index) > FLOW_TOLERANCE { -delay } else { delay };
-            (residuals[index] > FLOW_TOLERANCE).then_some(cost)
+        // An edge's cost is convex in its net flow. Negative flow, which is flow in the opposite
+        // direction, is cancelled first, and that refunds its cost.
+        let find_segment = |index: usize| {
+            let reverse_index = model.graph.get_edges()[index].reverse_index as usize;
+            let flow = capacities[index] - residuals[index];
+            let segments = [
+                (-preferred_share * capacities[reverse_index] - flow, -EXCESS_COST_FACTOR),
+                (-flow, -1),
+                (preferred_share * capacities[index] - flow, 1),
+                (residuals[index], EXCESS_COST_FACTOR),
+            ];
+            segments.into_iter().find(|&(limit, _)| limit > FLOW_TOLERANCE)
         };
+        let get_cost = |index| Some(find_segment(index)?.1 * compute_link_cost(model, index));
         let Some(path) = find_cheapest_path(model, terminal, get_cost) else { break };
-        let get_limit = |&index: &usize| match get_cancelled(index) {
-            cancelled if cancelled > FLOW_TOLERANCE => cancelled,
-            _ => residuals[index],
-        };
+        let get_limit = |&index: &usize| find_segment(index).map_or(0.0, |(limit, _)| limit);
         let rate = path.iter().map(get_limit).fold(f64::INFINITY, f64::min);
         model.graph.augment_flow(&path, rate, &mut residuals);
         let rates =
@@ -73,7 +83,10 @@ fn find_cheapest_path(
     let mut labels = vec![(i64::MAX, None); graph.get_index_count()];
     labels[root.index()].0 = 0;
     let mut queue = VecDeque::from([(root, 0)]);
+    // Without negative cycles this bound is never reached. Rounding must not cause an endless loop.
+    let mut remaining_step_count = labels.len() * edges.len();
     while let Some((node, distance)) = queue.pop_front() {
+        remaining_step_count = remaining_step_count.checked_sub(1)?;
         if distance > labels[node.index()].0 {
             continue;
         }

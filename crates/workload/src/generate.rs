@@ -33,7 +33,8 @@ pub struct BundleSummary {
     pub query_count: usize,
 }
 
-/// Writes the bundle into `directory`, and replaces the files of an earlier one.
+/// Writes the bundle into `directory`. Fails if that has data files, which may belong to another
+/// topology or seed.
 pub fn generate_bundle(
     topology: Topology,
     options: &BundleOptions,
@@ -42,6 +43,12 @@ pub fn generate_bundle(
     ensure!(
         topology.get_node_count() == topology.get_index_count(),
         "cannot generate a bundle for a topology with removed nodes"
+    );
+    let data_directory = directory.join("data");
+    ensure!(
+        !options.includes_data || !data_directory.exists(),
+        "{} already exists; remove it or choose another output directory",
+        data_directory.display()
     );
     let layout = Layout::new(topology, options.scale, options.seed)?;
     let nodes = select_nodes(&layout, &options.node_names)?;
@@ -58,7 +65,7 @@ pub fn generate_bundle(
     }
 
     let write_node = |&node: &NodeId| {
-        write_fragments(&layout, node, &directory.join("data").join(layout.topology.get_name(node)))
+        write_fragments(&layout, node, &data_directory.join(layout.topology.get_name(node)))
     };
     let data_nodes = if options.includes_data { nodes.as_slice() } else { &[] };
     let row_count = data_nodes.par_iter().with_max_len(1).map(write_node).sum::<Result<u64>>()?;

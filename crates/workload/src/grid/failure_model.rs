@@ -57,9 +57,9 @@ pub(super) fn generate_factors(layout: &Layout, node: NodeId) -> Vec<Factor> {
         variables: pair.into(),
         weights: vec![
             1.0,
-            rng.random_range(0.8..1.0),
-            rng.random_range(0.8..1.0),
-            rng.random_range(1.5..3.0),
+            rng.random_range(0.9..1.0),
+            rng.random_range(0.9..1.0),
+            rng.random_range(1.2..1.7),
         ],
     }));
     factors

@@ -82,7 +82,7 @@ impl FaultFilter {
 }
 
 fn detect_linked_faults<'a>(data: &'a Dataset, literals: &mut Literals) -> Instance<'a> {
-    let filter = FaultFilter::draw(literals, 6..=48);
+    let filter = FaultFilter::draw(literals, 12..=96);
     let sql = format!("SELECT EXISTS (SELECT 1 {}) AS found", filter.format_path(""));
     (sql, Evaluation::from_tables(move |_| vec![row![filter.select_paths(data).next().is_some()]]))
 }

@@ -1,0 +1,111 @@
+use cutwise_topology::{Demand, Direction, Graph, Outages, TopologyKind, Tree};
+use cutwise_types::{NodeId, NodeSet};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use crate::{create_merge, create_set, draw_topology, generate_graph};
+
+/// Four nodes intersect aligned vectors of N entries, and a link carries one entry a round.
+#[test]
+fn set_intersection_meets_the_known_round_counts() {
+    let entry_count = 600.0;
+    for (kind, expected_rounds) in [
+        (TopologyKind::Line, entry_count + 2.0),
+        (TopologyKind::Ring, entry_count / 2.0 + 2.0),
+        (TopologyKind::Clique, entry_count / 3.0 + 1.0),
+    ] {
+        let graph = generate_graph(kind, 4, 0);
+        for seed in 0..20 {
+            let demand = create_merge(NodeId(3), graph.get_nodes(), entry_count * 1250.0);
+            let rounds =
+                graph.pack_trees(&demand, seed).unwrap().1.seconds / graph.get_round_seconds();
+            assert!(
+                (1.0..1.03).contains(&(rounds / expected_rounds)),
+                "{kind:?}, seed {seed}: {rounds}"
+            );
+        }
+    }
+}
+
+#[test]
+fn small_message_takes_one_shortest_path_tree() {
+    let graph = generate_graph(TopologyKind::Mesh, 200, 1);
+    let (route, cost) =
+        graph.pack_trees(&create_merge(NodeId(5), graph.get_nodes(), 500.0), 0).unwrap();
+    assert_eq!(
+        (route.trees.len(), cost.depth),
+        (1, graph.get_eccentricity(NodeId(5), graph.get_nodes()))
+    );
+}
+
+#[test]
+fn large_transfer_fills_its_minimum_cut() {
+    let graph = generate_graph(TopologyKind::TwoMeshes, 200, 1);
+    for sender in 100..200 {
+        let (root, terminals) = (NodeId(sender - 100), create_set([sender]));
+        let (_, cost) = graph.pack_trees(&create_merge(root, &terminals, 1e8), 0).unwrap();
+        let ratio = cost.seconds * graph.get_cut_capacity(root, &terminals) / 1e8;
+        assert!((1.0..1.01).contains(&ratio), "sender {sender}: {ratio}");
+    }
+}
+
+#[test]
+fn load_moves_traffic_only_in_its_own_direction() {
+    let mut graph = generate_graph(TopologyKind::Ring, 4, 0);
+    graph.set_load(NodeId(1), NodeId(0), 1.0);
+    let terminals = create_set([2]);
+    let compute_share = |direction, source, target| {
+        let demand = Demand { direction, ..create_merge(NodeId(0), &terminals, 1e6) };
+        let edge_bytes =
+            graph.predict_edge_bytes(&demand, &graph.pack_trees(&demand, 0).unwrap().0).unwrap();
+        edge_bytes[graph.find_edge_index(NodeId(source), NodeId(target)).unwrap()] / 1e6
+    };
+    assert!(compute_share(Direction::ToRoot, 1, 0) < 0.2);
+    assert_eq!(compute_share(Direction::FromRoot, 0, 1), 0.5);
+    let tree = graph.build_shallow_tree(NodeId(0), &terminals, 0).unwrap();
+    assert_eq!(tree.get_parent(NodeId(2)), Some(NodeId(3)));
+}
+
+/// Draws topologies with uneven links, loads and a failed-over home, and demands of any size.
+#[test]
+fn every_packed_tree_spans_the_terminals_and_respects_the_cut() {
+    for seed in 0..1500 {
+        let (topology, mut rng) = draw_topology(seed, 30);
+        let replica_hosts = Vec::from_iter(
+            rng.random_bool(0.3).then(|| (NodeId(0), topology.get_neighbours(NodeId(0))[0])),
+        );
+        let mut graph =
+            Graph::with_outages(&topology, &Outages { replica_hosts, ..Outages::default() });
+        for link in topology.get_links() {
+            graph.set_load(link.source, link.target, rng.random());
+        }
+        let root = graph.get_nodes().iter().choose(&mut rng).unwrap();
+        let density = rng.random();
+        let terminals: NodeSet =
+            graph.list_reachable(root).iter().filter(|_| rng.random_bool(density)).collect();
+        let terminal_bytes = [0.0, 10.0, 1e4, 1e6, 1e12, 1e60][rng.random_range(0..6)];
+        let total_bytes = terminal_bytes * [1.0, 3.0, 100.0][rng.random_range(0..3)];
+        let demand = Demand { total_bytes, ..create_merge(root, &terminals, terminal_bytes) };
+
+        let (route, cost) =
+            graph.pack_trees(&demand, seed).unwrap_or_else(|| panic!("seed {seed}"));
+        assert!(!route.trees.is_empty(), "seed {seed}");
+        for (tree, weight) in &route.trees {
+            assert!(
+                *weight > 0 && tree.root == root && terminals.is_subset(&tree.list_members()),
+                "seed {seed}"
+            );
+            assert_eq!(
+                &Tree::decode(&tree.encode(&topology).unwrap(), &topology).unwrap(),
+                tree,
+                "seed {seed}"
+            );
+        }
+        let min_seconds = terminal_bytes / graph.get_cut_capacity(root, &terminals);
+        assert!(cost.seconds.is_finite() && cost.seconds >= min_seconds * 0.99, "seed {seed}");
+        assert!(
+            graph.predict_cost(&demand, &route).unwrap().seconds <= cost.seconds * 1.1,
+            "seed {seed}"
+        );
+    }
+}
