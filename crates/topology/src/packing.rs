@@ -83,13 +83,7 @@ impl Packing {
             (shares, cost) = (next_shares, next_cost);
         }
         if trees.len() > 1 {
-            // A route's weights are integers. Rounding down never overloads a slow tree.
-            shares.iter_mut().for_each(|share| *share = (*share * TOTAL_WEIGHT + 1e-3).floor());
-            let remainder = TOTAL_WEIGHT - shares.iter().sum::<f64>();
-            if let Some(largest) = shares.iter_mut().max_by(|left, right| left.total_cmp(right)) {
-                *largest += remainder;
-            }
-            shares.iter_mut().for_each(|share| *share /= TOTAL_WEIGHT);
+            shares = round_shares(&shares);
             cost = model.compute_cost(&trees, &shares);
         }
         Self { trees, shares, cost }
@@ -105,6 +99,18 @@ impl Packing {
         let tree_count = self.shares.iter().filter(|&&share| share > 0.0).count();
         weigh_cost(&self.cost) * (1.0 + MIN_GAIN_PER_TREE * tree_count as f64)
     }
+}
+
+/// Rounds to the integer weights of a route, with the least relative excess on any tree.
+fn round_shares(shares: &[f64]) -> Vec<f64> {
+    let mut weights: Vec<_> = shares.iter().map(|share| (share * TOTAL_WEIGHT).floor()).collect();
+    for _ in weights.iter().sum::<f64>() as usize..TOTAL_WEIGHT as usize {
+        let get_excess = |&index: &usize| ((weights[index] + 1.0) / shares[index]).to_bits();
+        if let Some(index) = (0..shares.len()).min_by_key(get_excess) {
+            weights[index] += 1.0;
+        }
+    }
+    weights.iter().map(|weight| weight / TOTAL_WEIGHT).collect()
 }
 
 fn weigh_cost(cost: &RouteCost) -> f64 {
