@@ -67,10 +67,9 @@ pub(crate) fn assign_missing_candidates(
     candidates: &mut Vec<Vec<NodeId>>,
 ) {
     candidates.resize(topology.get_index_count(), Vec::new());
-    // How often each node is a first candidate, which holds a full copy, and a second candidate.
-    let mut loads = vec![[0usize; MAX_CANDIDATE_COUNT]; candidates.len()];
-    let add_loads = |loads: &mut [[usize; MAX_CANDIDATE_COUNT]], list: &[NodeId]| {
-        list.iter().enumerate().for_each(|(rank, node)| loads[node.index()][rank] += 1);
+    let mut loads = vec![0usize; candidates.len()];
+    let add_loads = |loads: &mut [usize], list: &[NodeId]| {
+        list.iter().for_each(|node| loads[node.index()] += 1);
     };
     for (index, list) in candidates.iter_mut().enumerate() {
         if !topology.contains(NodeId(index as u16)) {

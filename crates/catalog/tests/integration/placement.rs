@@ -32,11 +32,11 @@ fn candidates_stay_connected_without_their_home_where_possible() {
 }
 
 #[test]
-fn full_replicas_are_balanced_and_voters_are_well_connected() {
+fn replicas_are_balanced_and_voters_are_well_connected() {
     let snapshot = create_genesis(TopologyKind::Mesh, 640);
     let mut replica_counts = vec![0; 640];
-    snapshot.candidates.iter().for_each(|list| replica_counts[list[0].index()] += 1);
-    assert!(replica_counts.iter().all(|&count| count <= 3), "{replica_counts:?}");
+    snapshot.candidates.iter().flatten().for_each(|node| replica_counts[node.index()] += 1);
+    assert!(replica_counts.iter().all(|&count| count <= 4), "{replica_counts:?}");
     assert_eq!(snapshot.voters.len(), 5);
     assert!(snapshot.voters.iter().all(|voter| snapshot.topology.get_neighbours(voter).len() >= 3));
 }
