@@ -41,6 +41,14 @@ impl RetryState {
         let healthy_homes =
             link_state.get_reachable_nodes().difference(link_state.get_unreadable_nodes());
         let affected_homes = homes.difference(&healthy_homes.difference(&self.suspect_homes));
+        // Without all its candidates a home is readable only if it is sealed. A probe finds that out
+        // without fencing, so a partition does not slow writes.
+        self.suspect_homes.extend(affected_homes.iter().filter(|&home| {
+            !catalog
+                .get_candidates(home)
+                .iter()
+                .all(|&candidate| link_state.get_reachable_nodes().contains(candidate))
+        }));
         let choices = affected_homes.iter().map(|home| {
             self.choose_host(
                 node,
@@ -124,10 +132,12 @@ fn list_possible_hosts(
     link_state: &LinkState,
     home: NodeId,
 ) -> Vec<NodeId> {
-    let readable_home =
-        Some(home).filter(|&home| !link_state.get_unreadable_nodes().contains(home));
     // The coordinator's rank delivers the answer, so it cannot run elsewhere.
-    let candidates = if home == coordinator { &[] } else { catalog.get_candidates(home) };
-    let hosts = readable_home.into_iter().chain(candidates.iter().copied());
-    hosts.filter(|&host| link_state.get_reachable_nodes().contains(host)).collect()
+    let mut hosts =
+        if home == coordinator { Vec::new() } else { catalog.get_candidates(home).to_vec() };
+    // A home that is rebuilding may already have the tables of this query.
+    let is_rebuilding = link_state.get_unreadable_nodes().contains(home);
+    hosts.insert(if is_rebuilding { hosts.len() } else { 0 }, home);
+    hosts.retain(|&host| link_state.get_reachable_nodes().contains(host));
+    hosts
 }
