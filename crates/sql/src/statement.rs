@@ -91,6 +91,8 @@ pub enum Statement {
     DiscardAll,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
+    /// An index without `UNIQUE`, on valid columns. It cannot change any result.
+    CreateIndex,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -270,6 +270,15 @@ impl Binder<'_> {
         }
     }
 
+    pub(super) fn bind_create_index(&mut self, create: &ast::CreateIndex) -> Result<Statement> {
+        reject_features(&[(create.unique, "a unique index")])?;
+        let table = self.find_table(&create.table_name)?;
+        self.enter_row_level(self.build_row_scope(&table, &table.name, 0), "an index", |binder| {
+            create.columns.iter().try_for_each(|key| binder.bind_expr(&key.column.expr).map(drop))
+        })?;
+        Ok(Statement::CreateIndex)
+    }
+
     pub(super) fn bind_create_view(&mut self, create: &ast::CreateView) -> Result<Statement> {
         reject_features(&[
             (create.materialized, "a materialized view"),

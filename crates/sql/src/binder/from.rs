@@ -11,7 +11,7 @@ use super::scope::{Clause, Relation, Scope};
 use super::table_function::TableCall;
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::decorrelate::build_dependent_join;
-use crate::predicate::{build_coalesce, references_any, simplify_predicate};
+use crate::predicate::{build_coalesce, simplify_predicate};
 use crate::properties::{get_column_set, plan_references};
 
 impl Binder<'_> {
@@ -169,16 +169,9 @@ impl Binder<'_> {
             let product = self.join_plans(kind, left, right, Vec::new())?;
             return self.apply_predicate(product, condition);
         }
-        let right_columns = get_column_set(&right);
-        let needs_right = self.get_level().subqueries.iter().any(|subquery| {
-            plan_references(&subquery.plan, &right_columns)
-                || subquery.conditions.iter().any(|expr| references_any(expr, &right_columns))
-        });
-        if needs_right {
-            right = self.attach_subqueries(right, [&condition])?;
-        } else {
-            left = self.attach_subqueries(left, [&condition])?;
-        }
+        let left_subqueries = self.list_independent_subqueries(get_column_set(&right));
+        left = self.attach_subqueries(left, &left_subqueries)?;
+        right = self.attach_subqueries(right, [&condition])?;
         self.join_plans(kind, left, right, condition.split_conjuncts())
     }
 }

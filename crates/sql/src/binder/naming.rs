@@ -59,7 +59,9 @@ fn find_own_name(expr: &ast::Expr) -> Option<String> {
 
 fn find_fallback_name(expr: &ast::Expr) -> Option<&'static str> {
     match expr {
-        ast::Expr::Nested(expr) => find_fallback_name(expr),
+        ast::Expr::Nested(expr) | ast::Expr::CompoundFieldAccess { root: expr, .. } => {
+            find_fallback_name(expr)
+        }
         ast::Expr::Cast { data_type, .. }
         | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             get_catalog_name(&bind_data_type(data_type).ok()?)

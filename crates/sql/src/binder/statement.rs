@@ -43,6 +43,7 @@ impl Binder<'_> {
                 self.bind_truncate(truncate).map(Statement::Truncate)
             }
             ast::Statement::CreateTable(create) => self.bind_create_table(create),
+            ast::Statement::CreateIndex(create) => self.bind_create_index(create),
             ast::Statement::AlterTable(alter) => self.bind_alter_table(alter),
             ast::Statement::CreateView(create) => self.bind_create_view(create),
             &ast::Statement::Drop {

@@ -1,7 +1,7 @@
 //! Subqueries in expressions. Each becomes a join that adds columns to the enclosing query's rows.
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan};
-use cutwise_expression::{Expr, Function};
+use cutwise_expression::{Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
@@ -12,7 +12,7 @@ use crate::predicate::{
     ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, negate_if,
     references_any, simplify_predicate,
 };
-use crate::properties::{find_non_null_columns, get_column_set, is_correlated, is_never_null};
+use crate::properties::{find_non_null_columns, is_correlated, is_never_null, plan_references};
 
 pub struct Subquery {
     pub kind: JoinKind,
@@ -21,11 +21,15 @@ pub struct Subquery {
 }
 
 impl Subquery {
-    fn get_output_columns(&self) -> ColumnSet {
+    fn get_output_fields(&self) -> Vec<Field> {
         match self.kind {
-            JoinKind::Mark(id) => ColumnSet::from([id]),
-            _ => get_column_set(&self.plan),
+            JoinKind::Mark(id) => vec![Field::new(id, DataType::Boolean)],
+            _ => self.plan.get_fields(),
         }
+    }
+
+    fn get_output_columns(&self) -> ColumnSet {
+        self.get_output_fields().iter().map(|field| field.id).collect()
     }
 }
 
@@ -54,6 +58,21 @@ impl Binder<'_> {
             )?)?;
         }
         Ok(plan)
+    }
+
+    /// Returns a column of each pending subquery that does not depend on `columns`.
+    pub(super) fn list_independent_subqueries(&mut self, mut columns: ColumnSet) -> Vec<Expr> {
+        let mut independent = Vec::new();
+        for subquery in &self.get_level().subqueries {
+            if plan_references(&subquery.plan, &columns)
+                || subquery.conditions.iter().any(|expr| references_any(expr, &columns))
+            {
+                columns.extend(subquery.get_output_columns());
+            } else {
+                independent.extend(subquery.get_output_fields().pop().map(Expr::Column));
+            }
+        }
+        independent
     }
 
     /// Applies the conjuncts without subqueries first, which shrinks the subqueries' domains.

@@ -63,12 +63,15 @@ impl Binder<'_> {
             *column_name = fold_identifier(&alias.name);
         }
         names.push("ordinality".into());
+        let input = Box::new(self.attach_subqueries(Plan::unit(), &arrays)?);
+        let input_width = input.get_fields().len();
         let plan = Plan::Unnest {
-            input: Box::new(self.attach_subqueries(Plan::unit(), &arrays)?),
+            input,
             arrays: self.factory.assign_ids(arrays),
             ordinality: has_ordinality.then(|| self.factory.columns.allocate_id()),
         };
-        Ok(Relation::new(plan, Some(name), names))
+        let fields = plan.get_fields().split_off(input_width);
+        Ok(Relation::new(plan.select_fields(fields), Some(name), names))
     }
 
     fn bind_marginals(&mut self, arguments: &[&ast::Expr]) -> Result<Relation> {

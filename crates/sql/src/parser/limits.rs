@@ -34,7 +34,6 @@ pub fn check_tree_depth(tokens: &[TokenWithSpan]) -> Result<()> {
     let mut group = Group::default();
     for token in tokens {
         match &token.token {
-            Token::Whitespace(_) => continue,
             Token::SemiColon if parents.is_empty() => group = Group::default(),
             Token::Comma => group.tokens_since_comma = 0,
             Token::LParen | Token::LBracket => parents.push(std::mem::take(&mut group)),

@@ -3,6 +3,7 @@
 mod command;
 mod copy;
 mod limits;
+mod subquery_marker;
 
 use std::sync::Arc;
 
@@ -109,10 +110,12 @@ fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) 
         return Err(create_limit_error("bytes", MAX_STATEMENT_BYTES));
     }
     let dialect = PostgreSqlDialect {};
-    let tokens = Tokenizer::new(&dialect, text.trim_start_matches('\u{feff}'))
+    let mut tokens = Tokenizer::new(&dialect, text.trim_start_matches('\u{feff}'))
         .tokenize_with_location()
         .map_err(|error| ParseError::from(ParserError::from(error)).0)?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     limits::check_tree_depth(&tokens)?;
+    let tokens = subquery_marker::mark_subqueries(tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
     parse(&mut parser.with_tokens_with_locations(tokens)).map_err(|error| error.0)
 }

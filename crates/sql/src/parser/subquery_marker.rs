@@ -1,0 +1,58 @@
+//! Lets sqlparser read a subquery that starts with a parenthesis, as in
+//! `x IN ((SELECT 1) UNION (SELECT 2))`. In an expression it recognizes a subquery only by its first
+//! keyword, so an unused CTE is inserted before such a subquery.
+
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+fn get_keyword(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+/// `tokens` has no whitespace.
+pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut indexes = find_parenthesized_operands(&tokens);
+    if indexes.is_empty() {
+        return tokens;
+    }
+    indexes.sort_unstable();
+    let marker = [
+        Token::make_keyword("WITH"),
+        Token::make_word("unused subquery marker", Some('"')),
+        Token::make_keyword("AS"),
+        Token::LParen,
+        Token::make_keyword("SELECT"),
+        Token::make_keyword("NULL"),
+        Token::RParen,
+    ];
+    let mut marked = Vec::new();
+    for (index, token) in tokens.into_iter().enumerate() {
+        if indexes.binary_search(&index).is_ok() {
+            marked.extend(marker.iter().map(|added| TokenWithSpan::new(added.clone(), token.span)));
+        }
+        marked.push(token);
+    }
+    marked
+}
+
+/// Returns the index of each parenthesized query that is the first operand of a subquery.
+fn find_parenthesized_operands(tokens: &[TokenWithSpan]) -> Vec<usize> {
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
+    let (mut open_indexes, mut operands) = (Vec::new(), Vec::new());
+    for (index, pair) in tokens.windows(2).enumerate() {
+        if pair[0] == Token::LParen {
+            open_indexes.push(index);
+        } else if pair[0] == Token::RParen
+            && let Some(start @ 2..) = open_indexes.pop()
+            && let UNION | EXCEPT | INTERSECT | ORDER | LIMIT | OFFSET | FETCH = get_keyword(&pair[1].token)
+            && tokens[start - 1] == Token::LParen
+            && let Some(first) = tokens[start..].iter().find(|token| **token != Token::LParen)
+            && let SELECT | VALUES | WITH = get_keyword(&first.token)
+            // An aggregate's argument may be followed by `ORDER BY` too.
+            && !tokens[start - 2].to_string().to_ascii_lowercase().ends_with("_agg")
+        {
+            operands.push(start);
+        }
+    }
+    operands
+}
