@@ -1,1 +1,30 @@
-//! A node's components and its SQL sessions.
+//! A node's components and its SQL sessions. The crate knows no client protocol.
+
+mod bind_context;
+mod commit;
+mod ddl;
+mod dml;
+mod genesis;
+mod node;
+mod query;
+mod result;
+mod retention;
+mod roles;
+mod session;
+mod settings;
+mod system_tables;
+mod test_cluster;
+mod transaction;
+mod upsert;
+mod write_set;
+
+pub use genesis::create_genesis;
+pub use node::{Node, NodeConfig, WallClock};
+pub use result::{Outcome, ResultSet, StatementResult};
+pub use roles::create_verifier;
+pub use session::{CancelHandle, Command, Session};
+pub use test_cluster::TestCluster;
+pub use transaction::TransactionStatus;
+
+/// The name of a cluster's only database.
+pub const DATABASE_NAME: &str = "cutwise";

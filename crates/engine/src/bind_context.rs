@@ -1,0 +1,88 @@
+//! What the binder sees of a session.
+
+use std::sync::Arc;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_expression::Expr;
+use cutwise_sql::{BindContext, CatalogRelation};
+use cutwise_types::{NodeId, NodeSet, Result};
+
+use crate::Node;
+use crate::settings::{SCOPE, Settings};
+use crate::system_tables::{read_system_table, resolve_catalog_function};
+
+/// Owns its data, so that binding can run on another thread.
+#[derive(Clone)]
+pub struct SessionContext {
+    /// `None` while the initial schema is bound, before any node runs.
+    pub node: Option<Node>,
+    pub catalog: Arc<CatalogSnapshot>,
+    pub user: Arc<str>,
+    pub settings: Settings,
+    pub transaction_time: i64,
+    pub is_describing_view: bool,
+}
+
+impl SessionContext {
+    pub fn without_session(catalog: Arc<CatalogSnapshot>) -> Self {
+        Self {
+            node: None,
+            catalog,
+            user: "".into(),
+            settings: Settings::default(),
+            transaction_time: 0,
+            is_describing_view: false,
+        }
+    }
+
+    fn get_user_relation(&self, name: &str) -> Option<CatalogRelation> {
+        let table = self.catalog.get_table(name).cloned().map(CatalogRelation::Table);
+        table.or_else(|| {
+            Some(CatalogRelation::View(self.catalog.views.get(name)?.query_sql.clone()))
+        })
+    }
+}
+
+impl BindContext for SessionContext {
+    fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>> {
+        Ok(match schema {
+            None => {
+                self.get_user_relation(name).or_else(|| read_system_table(self, "pg_catalog", name))
+            }
+            Some("public") => self.get_user_relation(name),
+            Some(schema) => read_system_table(self, schema, name),
+        })
+    }
+
+    fn get_nodes(&self) -> NodeSet {
+        self.catalog.topology.list_nodes()
+    }
+
+    fn get_node_name(&self, node: NodeId) -> &str {
+        self.catalog.topology.get_name(node)
+    }
+
+    fn get_current_node(&self) -> NodeId {
+        self.node.as_ref().map_or(NodeId(0), Node::get_id)
+    }
+
+    fn get_current_user(&self) -> &str {
+        &self.user
+    }
+
+    fn is_local_scope(&self) -> bool {
+        self.settings.has_value(SCOPE, "local")
+    }
+
+    fn get_transaction_time(&self) -> i64 {
+        self.transaction_time
+    }
+
+    fn resolve_catalog_function(&self, name: &str, arguments: &[Expr]) -> Option<Result<Expr>> {
+        resolve_catalog_function(self, name, arguments)
+    }
+
+    fn get_setting(&self, name: &str) -> Option<String> {
+        self.settings.get_value(name).ok().map(str::to_owned)
+    }
+}

@@ -1,0 +1,153 @@
+//! Commits a write set: its catalog changes as one proposal, then its rows as one log entry.
+
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_storage::WriteGuard;
+use cutwise_types::{Error, Result, SqlState, TableSchema};
+
+use crate::Session;
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+
+/// More rows replicate outside the log, where they do not delay small writes.
+const MAX_LOGGED_BYTES: usize = 64 << 10;
+const MAX_QUOTED_CHARACTERS: usize = 200;
+
+/// How far a commit got, which determines what its error means.
+#[derive(Default)]
+struct Progress {
+    /// Whether a change has left this session and may be applied.
+    is_in_flight: bool,
+    is_catalog_committed: bool,
+}
+
+impl Session {
+    /// Ends the transaction, whether or not the commit succeeds.
+    pub(crate) async fn commit_transaction(&mut self) -> Result<()> {
+        let mut result = Ok(());
+        if !self.transaction.writes.is_empty() {
+            let mut progress = Progress::default();
+            let interruption = self.wait_for_interruption();
+            result = tokio::select! {
+                biased;
+                result = Box::pin(self.commit_writes(&mut progress)) => result,
+                error = interruption => Err(error),
+            };
+            result = result.map_err(|error| self.classify_commit_error(error, &progress));
+        }
+        let transaction = std::mem::take(&mut self.transaction);
+        if let (Ok(()), Some(settings)) = (&result, transaction.settings.after_commit) {
+            self.committed_settings = settings;
+        }
+        result
+    }
+
+    async fn commit_writes(&mut self, progress: &mut Progress) -> Result<()> {
+        let changes = std::mem::take(&mut self.transaction.writes.catalog_changes);
+        if !changes.is_empty() {
+            progress.is_in_flight = true;
+            self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
+            *progress = Progress { is_in_flight: false, is_catalog_committed: true };
+        }
+        if self.transaction.writes.tables.is_empty() {
+            return Ok(());
+        }
+        self.wait_for_own_fragment().await;
+        let guard = self.prepare_log_entry().await?;
+        progress.is_in_flight = true;
+        guard.append().await?.wait_for_acknowledgement().await
+    }
+
+    /// Replicates the large insertions, and only then takes the write lock.
+    async fn prepare_log_entry(&mut self) -> Result<WriteGuard> {
+        let catalog = self.node.catalog.get_snapshot();
+        for mut writes in std::mem::take(&mut self.transaction.writes.tables).into_values() {
+            let table = find_committed_table(&catalog, &writes.schema)?;
+            let is_large = writes.inserted_bytes > MAX_LOGGED_BYTES;
+            Arc::make_mut(&mut writes).schema = table.clone();
+            self.transaction.writes.tables.insert(table.id, writes);
+            if is_large {
+                self.spill_rows(&table).await?;
+            }
+        }
+        let mut staged_rows = Vec::new();
+        for (table, load) in std::mem::take(&mut self.transaction.bulk_loads) {
+            if self.transaction.writes.tables.contains_key(&table) {
+                staged_rows.push(load.finish().await?);
+            }
+        }
+        let mut guard = match self.transaction.write_guard.take() {
+            Some(guard) => guard,
+            None => self.node.store.begin_write().await?,
+        };
+        staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
+        for writes in self.transaction.writes.tables.values_mut().map(Arc::make_mut) {
+            guard.delete_rows(&writes.schema, writes.list_deleted_rows());
+            let rows = writes.take_inserted_rows()?;
+            guard.insert_rows(&writes.schema, rows);
+        }
+        Ok(guard)
+    }
+
+    /// Moves the buffered rows of `table` to its bulk load.
+    pub(crate) async fn spill_rows(&mut self, table: &Arc<TableSchema>) -> Result<()> {
+        let rows = self
+            .modify_writes(table, |writes| {
+                writes.is_spilled = true;
+                writes.take_inserted_rows()
+            })
+            .await?;
+        let load = match self.transaction.bulk_loads.entry(table.id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(self.node.store.begin_bulk_load(table.clone()).await?)
+            }
+        };
+        load.add_batch(rows).await
+    }
+
+    fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
+        let is_unknown = error.state == SqlState::OUTCOME_UNKNOWN
+            || (error.state == SqlState::CANCELLED && progress.is_in_flight);
+        let outcome = match (progress.is_catalog_committed, is_unknown) {
+            (true, true) => "committed its schema changes, and the outcome of its rows is unknown",
+            (true, false) => "committed its schema changes but not its rows",
+            (false, true) => "has an unknown outcome",
+            // `ON CONFLICT` did not see the key, so a concurrent transaction inserted it.
+            (false, false)
+                if error.state == SqlState::UNIQUE_VIOLATION && self.transaction.has_upsert =>
+            {
+                return Error { state: SqlState::SERIALIZATION_FAILURE, ..error };
+            }
+            (false, false) => return error,
+        };
+        let statement: String = self.statement_text.chars().take(MAX_QUOTED_CHARACTERS).collect();
+        Error::new(
+            SqlState::OUTCOME_UNKNOWN,
+            format!("the statement \"{statement}\" {outcome}: {error}"),
+        )
+    }
+}
+
+/// Returns the committed definition of a table that the transaction wrote to.
+fn find_committed_table(
+    catalog: &CatalogSnapshot,
+    written: &TableSchema,
+) -> Result<Arc<TableSchema>> {
+    let table = if written.id < FIRST_PROVISIONAL_TABLE_ID {
+        catalog.get_table_by_id(written.id)
+    } else {
+        catalog.get_table(&written.name).filter(|table| {
+            table.columns.starts_with(&written.columns)
+                && table.pinned_nodes == written.pinned_nodes
+        })
+    };
+    table.cloned().ok_or_else(|| {
+        let message = format!(
+            "table \"{}\" was dropped or replaced by a concurrent transaction",
+            written.name
+        );
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
+    })
+}

@@ -1,0 +1,92 @@
+//! Schema and role changes. A transaction applies them to its own copy of the catalog, and
+//! proposes them together when it commits.
+
+use std::sync::Arc;
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, Role, View};
+use cutwise_runtime::run_compute;
+use cutwise_sql::Statement;
+use cutwise_types::{Error, Result, TableId};
+
+use crate::roles::{resolve_read_only, resolve_verifier};
+use crate::{Session, StatementResult};
+
+/// Tables that an open transaction created have identifiers from here on, until it commits.
+pub const FIRST_PROVISIONAL_TABLE_ID: TableId = TableId(1 << 31);
+
+impl Session {
+    pub(crate) async fn execute_ddl(&mut self, statement: Statement) -> Result<StatementResult> {
+        let catalog = match self.transaction.writes.catalog.clone() {
+            Some(catalog) => catalog,
+            None => {
+                let committed = Arc::unwrap_or_clone(self.node.catalog.refresh().await?);
+                Arc::new(CatalogSnapshot { next_table_id: FIRST_PROVISIONAL_TABLE_ID, ..committed })
+            }
+        };
+        let salt_seed = self.node.config.seed ^ catalog.version;
+        let (change, tag) = run_compute(move || build_catalog_change(statement, salt_seed)).await?;
+        let changed =
+            CatalogSnapshot { version: catalog.version, ..catalog.apply_change(&change)? };
+        let writes = &mut self.transaction.writes;
+        writes.tables.retain(|&id, _| {
+            changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
+        });
+        writes.catalog = Some(Arc::new(changed));
+        writes.catalog_changes.push(change);
+        Ok(StatementResult::from_tag(tag))
+    }
+}
+
+/// Returns the change and the command tag.
+pub fn build_catalog_change(
+    statement: Statement,
+    salt_seed: u64,
+) -> Result<(CatalogChange, &'static str)> {
+    Ok(match statement {
+        Statement::CreateTable { schema, if_not_exists } => {
+            (CatalogChange::CreateTable { schema, if_not_exists }, "CREATE TABLE")
+        }
+        Statement::DropTable { names, if_exists, is_cascade: cascade } => (
+            build_batch(names, |name| CatalogChange::DropTable { name, if_exists, cascade }),
+            "DROP TABLE",
+        ),
+        Statement::AddColumn { table, column, if_not_exists } => (
+            CatalogChange::AddColumn { table_name: table.name.clone(), column, if_not_exists },
+            "ALTER TABLE",
+        ),
+        Statement::SetRetention { table, retention } => (
+            CatalogChange::SetRetention { table_name: table.name.clone(), retention },
+            "ALTER TABLE",
+        ),
+        Statement::CreateView { name, sql, dependencies, or_replace } => {
+            let view = View { name, column_names: Vec::new(), query_sql: sql, dependencies };
+            (CatalogChange::CreateView { view, or_replace }, "CREATE VIEW")
+        }
+        Statement::DropView { names, if_exists, is_cascade: cascade } => (
+            build_batch(names, |name| CatalogChange::DropView { name, if_exists, cascade }),
+            "DROP VIEW",
+        ),
+        Statement::CreateRole { name, options } => {
+            let verifier = resolve_verifier(&name, &options, salt_seed)
+                .ok_or_else(|| Error::unsupported("a role without a PASSWORD"))?;
+            let is_read_only = resolve_read_only(&options)?.unwrap_or(true);
+            (CatalogChange::CreateRole(Role { name, verifier, is_read_only }), "CREATE ROLE")
+        }
+        Statement::AlterRole { name, options } => {
+            let verifier = resolve_verifier(&name, &options, salt_seed);
+            let is_read_only = resolve_read_only(&options)?;
+            (CatalogChange::AlterRole { name, verifier, is_read_only }, "ALTER ROLE")
+        }
+        Statement::DropRole { names, if_exists } => {
+            (build_batch(names, |name| CatalogChange::DropRole { name, if_exists }), "DROP ROLE")
+        }
+        _ => return Err(Error::internal("the statement does not change the catalog")),
+    })
+}
+
+fn build_batch(
+    names: Vec<String>,
+    build_change: impl Fn(String) -> CatalogChange,
+) -> CatalogChange {
+    CatalogChange::Batch(names.into_iter().map(build_change).collect())
+}

@@ -1,0 +1,188 @@
+//! `INSERT`, `UPDATE`, `DELETE` and `COPY FROM`. They add to the transaction's write set.
+
+use std::sync::Arc;
+
+use cutwise_expression::{ColumnId, Expr, evaluate};
+use cutwise_runtime::run_compute;
+use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
+use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
+
+use crate::transaction::TransactionStatus;
+use crate::upsert::upsert_rows;
+use crate::write_set::TableWrites;
+use crate::{ResultSet, Session, StatementResult};
+
+/// The buffered rows of a `COPY` at which they move to a bulk load.
+const SPILL_BYTES: usize = 16 << 20;
+
+impl Session {
+    pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
+        let rows = self.evaluate_plan(insert.source).await?;
+        let rows = self.insert_rows(&insert.table, rows, insert.on_conflict).await?;
+        build_result("INSERT 0", rows, insert.returning).await
+    }
+
+    pub(crate) async fn execute_update(&mut self, update: Modification) -> Result<StatementResult> {
+        let rows = self.delete_matching_rows(&update).await?;
+        let rows = self.insert_rows(&update.table, rows, None).await?;
+        build_result("UPDATE", rows, update.returning).await
+    }
+
+    pub(crate) async fn execute_delete(&mut self, delete: Modification) -> Result<StatementResult> {
+        let rows = self.delete_matching_rows(&delete).await?;
+        build_result("DELETE", rows, delete.returning).await
+    }
+
+    pub(crate) async fn execute_truncate(
+        &mut self,
+        deletes: Vec<Modification>,
+    ) -> Result<StatementResult> {
+        for delete in &deletes {
+            self.delete_matching_rows(delete).await?;
+        }
+        Ok(StatementResult::from_tag("TRUNCATE TABLE"))
+    }
+
+    /// Adds rows to the `COPY` that [`Outcome::CopyIn`](crate::Outcome::CopyIn) began. `batch` has
+    /// the columns `copy.column_indexes`.
+    pub async fn copy_rows(&mut self, copy: &CopyIn, batch: Batch) -> Result<()> {
+        let build_column =
+            |(index, default)| match copy.column_indexes.iter().position(|&given| given == index) {
+                Some(position) => batch.columns[position].clone(),
+                None => Arc::new(Column::repeat(default, batch.row_count)),
+            };
+        let rows = Batch::new(
+            copy.default_row.iter().enumerate().map(build_column).collect(),
+            batch.row_count,
+        );
+        let interruption = self.wait_for_interruption();
+        let buffering = async {
+            self.insert_rows(&copy.table, rows, None).await?;
+            let transaction = &self.transaction;
+            let writes = &transaction.writes.tables[&copy.table.id];
+            // A savepoint could not undo a spill, and DDL could still change the table.
+            let can_spill =
+                transaction.savepoints.is_empty() && transaction.writes.catalog.is_none();
+            if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
+                self.spill_rows(&copy.table).await?;
+            }
+            Ok(())
+        };
+        let result = tokio::select! {
+            biased;
+            error = interruption => Err(error),
+            result = buffering => result,
+        };
+        result.inspect_err(|_| self.fail_transaction())
+    }
+
+    /// Returns the columns that follow the row id in the plan's output.
+    async fn delete_matching_rows(&mut self, modification: &Modification) -> Result<Batch> {
+        let mut rows = self.evaluate_plan(modification.plan.clone()).await?;
+        let row_ids = rows.columns.remove(0);
+        self.modify_writes(&modification.table, move |writes| {
+            writes
+                .delete_rows(row_ids.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64)));
+            Ok(())
+        })
+        .await?;
+        Ok(rows)
+    }
+
+    /// Returns the rows that were written.
+    async fn insert_rows(
+        &mut self,
+        table: &Arc<TableSchema>,
+        rows: Batch,
+        on_conflict: Option<OnConflict>,
+    ) -> Result<Batch> {
+        check_not_null(table, &rows)?;
+        // The store checks primary keys at commit. A longer transaction also checks them here, so
+        // that the offending statement fails.
+        let checks_early = self.transaction.status != TransactionStatus::Idle
+            || self.transaction.writes.catalog.is_some();
+        let writes = self.get_table_writes(table);
+        if table.primary_key.is_empty()
+            || (on_conflict.is_none() && (!checks_early || writes.is_spilled))
+        {
+            writes.insert_rows(rows.clone());
+            self.reserve_write_memory()?;
+            return Ok(rows);
+        }
+        let committed =
+            self.read_committed_fragments(&[table.id]).await?.remove(&table.id).unwrap_or_default();
+        self.transaction.has_upsert |=
+            on_conflict.is_some() && self.transaction.write_guard.is_none();
+        self.modify_writes(table, move |writes| {
+            upsert_rows(writes, &committed, rows, on_conflict.as_ref())
+        })
+        .await
+    }
+
+    fn get_table_writes(&mut self, table: &Arc<TableSchema>) -> &mut TableWrites {
+        let entry = self.transaction.writes.tables.entry(table.id);
+        let writes =
+            Arc::make_mut(entry.or_insert_with(|| Arc::new(TableWrites::new(table.clone()))));
+        writes.schema = table.clone();
+        writes
+    }
+
+    /// Runs `modify` on another thread. After an error or a cancellation the table's writes are
+    /// gone, and so the transaction must fail.
+    pub(crate) async fn modify_writes<T: Send + 'static>(
+        &mut self,
+        table: &Arc<TableSchema>,
+        modify: impl FnOnce(&mut TableWrites) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut writes =
+            std::mem::replace(self.get_table_writes(table), TableWrites::new(table.clone()));
+        let (output, writes) = run_compute(move || Ok((modify(&mut writes)?, writes))).await?;
+        *self.get_table_writes(table) = writes;
+        self.reserve_write_memory()?;
+        Ok(output)
+    }
+
+    fn reserve_write_memory(&mut self) -> Result<()> {
+        let transaction = &mut self.transaction;
+        let reservation = transaction
+            .reservation
+            .get_or_insert_with(|| self.node.resources.memory.create_reservation());
+        reservation.resize(transaction.writes.estimate_bytes())
+    }
+}
+
+pub fn check_not_null(table: &TableSchema, rows: &Batch) -> Result<()> {
+    let mut columns = table.columns.iter().zip(&rows.columns);
+    match columns.find(|(schema, column)| !schema.is_nullable && column.count_nulls() > 0) {
+        None => Ok(()),
+        Some((column, _)) => Err(Error::new(
+            SqlState::NOT_NULL_VIOLATION,
+            format!(
+                "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+                column.name, table.name
+            ),
+        )),
+    }
+}
+
+/// Evaluates `exprs`, in which `ColumnId(i)` is column `i` of `rows`.
+pub fn project_rows(exprs: &[Expr], rows: &Batch) -> Result<Batch> {
+    let column_ids: Vec<_> = (0..rows.columns.len() as u32).map(ColumnId).collect();
+    let columns = exprs.iter().map(|expr| evaluate(expr, &column_ids, rows));
+    Ok(Batch::new(columns.collect::<Result<_>>()?, rows.row_count))
+}
+
+async fn build_result(
+    command: &str,
+    rows: Batch,
+    returning: Option<Returning>,
+) -> Result<StatementResult> {
+    let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
+    if let Some(Returning { exprs, columns }) = returning {
+        result.rows = Some(ResultSet {
+            columns,
+            batch: run_compute(move || project_rows(&exprs, &rows)).await?,
+        });
+    }
+    Ok(result)
+}

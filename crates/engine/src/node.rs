@@ -1,0 +1,182 @@
+//! Starts and connects the components of one node.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
+use cutwise_execution::{Executor, ExecutorConfig};
+use cutwise_operators::NodeResources;
+use cutwise_storage::{Disk, Store, StoreConfiguration};
+use cutwise_transport::{Connector, Mesh, MeshConfig};
+use cutwise_types::{NodeId, NodeSet, Result};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::Session;
+use crate::retention::expire_rows_periodically;
+use crate::roles::create_decoy_verifier;
+
+/// Returns the microseconds since 1970-01-01 UTC. Only `now()` and row expiry read it.
+pub type WallClock = Arc<dyn Fn() -> i64 + Send + Sync>;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    pub node: NodeId,
+    /// The first version of the catalog, which is equal on all nodes.
+    pub genesis: Arc<CatalogSnapshot>,
+    /// Must differ between runs of a node.
+    pub seed: u64,
+    /// Bounds the memory of queries, uncommitted writes and caches.
+    pub memory_limit_bytes: usize,
+    /// The most queries that this node coordinates at once.
+    pub max_query_count: usize,
+    /// Adds each link's `latency_ms`, for links that have no delay of their own.
+    pub emulates_latency: bool,
+    pub wall_clock: WallClock,
+}
+
+impl NodeConfig {
+    pub const DEFAULT_MEMORY_LIMIT_BYTES: usize = 2 << 30;
+    pub const DEFAULT_MAX_QUERY_COUNT: usize = 48;
+
+    pub fn new(node: NodeId, genesis: Arc<CatalogSnapshot>, seed: u64) -> Self {
+        Self {
+            node,
+            genesis,
+            seed,
+            memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
+            max_query_count: Self::DEFAULT_MAX_QUERY_COUNT,
+            emulates_latency: false,
+            wall_clock: Arc::new(|| {
+                SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+            }),
+        }
+    }
+}
+
+/// A running node. Clones share it.
+#[derive(Clone)]
+pub struct Node {
+    pub config: Arc<NodeConfig>,
+    pub mesh: Mesh,
+    pub catalog: Catalog,
+    pub store: Store,
+    pub executor: Executor,
+    pub resources: NodeResources,
+    /// Cancelling it stops every task of the node at once, as a crash does.
+    pub shutdown: CancellationToken,
+    pub(crate) query_permits: Arc<Semaphore>,
+}
+
+impl Node {
+    /// Loads the node's state from `disk`. Does not wait for other nodes.
+    pub async fn start(
+        config: NodeConfig,
+        connector: Arc<dyn Connector>,
+        disk: Arc<dyn Disk>,
+        shutdown: CancellationToken,
+    ) -> Result<Self> {
+        let mesh_config = MeshConfig {
+            node: config.node,
+            topology: config.genesis.topology.clone(),
+            connector,
+            emulates_latency: config.emulates_latency,
+            is_unreadable: true,
+            seed: config.seed,
+        };
+        let mesh = Mesh::start(mesh_config, shutdown.clone());
+        let catalog_config = CatalogConfig {
+            genesis: CatalogSnapshot::clone(&config.genesis),
+            mesh: mesh.clone(),
+            disk: disk.clone(),
+            seed: config.seed,
+        };
+        let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;
+        let store_configuration = build_store_configuration(&catalog.get_snapshot());
+        let store = Store::start(disk, mesh.clone(), store_configuration, shutdown.clone()).await?;
+        let cache_bytes = config.memory_limit_bytes / 4;
+        let resources = NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
+        let executor_config = ExecutorConfig {
+            mesh: mesh.clone(),
+            catalog: catalog.clone(),
+            store: store.clone(),
+            resources: resources.clone(),
+            seed: config.seed,
+        };
+        let executor = Executor::start(executor_config, shutdown.clone());
+        let query_permits = Arc::new(Semaphore::new(config.max_query_count));
+        let node = Self {
+            config: Arc::new(config),
+            mesh,
+            catalog,
+            store,
+            executor,
+            resources,
+            shutdown,
+            query_permits,
+        };
+        node.spawn_task(node.clone().follow_catalog());
+        node.spawn_task(expire_rows_periodically(node.clone()));
+        Ok(node)
+    }
+
+    pub fn get_id(&self) -> NodeId {
+        self.config.node
+    }
+
+    pub fn get_name(&self) -> String {
+        self.mesh.get_topology().get_name(self.get_id()).to_owned()
+    }
+
+    /// Waits until this node reaches all of `nodes` and knows that their fragments are readable.
+    pub async fn wait_until_readable(&self, nodes: &NodeSet) {
+        let mut link_states = self.mesh.watch_link_state();
+        let _ = link_states
+            .wait_for(|state| {
+                nodes.is_subset(
+                    &state.get_reachable_nodes().difference(state.get_unreadable_nodes()),
+                )
+            })
+            .await;
+    }
+
+    /// Opens a session for `user`, whom the caller has authenticated.
+    pub fn open_session(&self, user: &str) -> Session {
+        Session::new(self.clone(), Some(user))
+    }
+
+    /// An unknown `user` gets a verifier that no password matches.
+    pub fn get_verifier(&self, user: &str) -> ScramVerifier {
+        match self.catalog.get_snapshot().roles.get(user) {
+            Some(role) => role.verifier.clone(),
+            None => create_decoy_verifier(user, self.config.seed),
+        }
+    }
+
+    /// Runs `task` until the node shuts down.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn follow_catalog(self) {
+        let mut snapshots = self.catalog.watch_snapshot();
+        loop {
+            let snapshot = snapshots.borrow_and_update().clone();
+            self.store.set_configuration(build_store_configuration(&snapshot));
+            if snapshots.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfiguration {
+    StoreConfiguration {
+        version: catalog.version,
+        candidates: catalog.candidates.clone(),
+        seals: Default::default(),
+        is_synchronized: true,
+        tables: catalog.tables.values().map(|table| table.id).collect(),
+        next_table_id: catalog.next_table_id,
+    }
+}

@@ -1,0 +1,197 @@
+//! Runs plans: in the mesh, or on this node alone if they read no other fragment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cutwise_algebra::Plan;
+use cutwise_execution::{QueryOptions, QueryRequest, SnapshotOverlay};
+use cutwise_operators::{LocalContext, execute_local};
+use cutwise_runtime::run_compute;
+use cutwise_segment::TableSnapshot;
+use cutwise_sql::Query;
+use cutwise_types::{Batch, Error, Result, SqlState, TableId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::settings::{MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
+use crate::{ResultSet, Session, StatementResult};
+
+/// Stands for no limit, and still leaves room for arithmetic on instants.
+const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
+
+impl Session {
+    pub(crate) async fn run_query(&mut self, query: Query) -> Result<ResultSet> {
+        // Even a query of this node's fragment goes through the executor, which reads a replica
+        // while the fragment is catching up.
+        let reads_committed_table =
+            query.plan.list_scans().iter().any(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID);
+        let batch = if reads_committed_table && self.transaction.writes.catalog.is_none() {
+            self.evaluate_in_mesh(query.plan).await?
+        } else {
+            self.evaluate_plan(query.plan).await?
+        };
+        Ok(ResultSet { columns: query.columns, batch })
+    }
+
+    pub(crate) async fn explain_query(
+        &mut self,
+        query: Query,
+        is_analyze: bool,
+    ) -> Result<StatementResult> {
+        let _permit = self.admit_query()?;
+        let request = self.build_request(query.plan)?;
+        let lines = self.node.executor.explain_query(request, is_analyze).await?;
+        let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
+        Ok(StatementResult { tag: "EXPLAIN".into(), rows: Some(rows) })
+    }
+
+    pub(crate) async fn analyze_tables(&mut self) -> Result<StatementResult> {
+        let _permit = self.admit_query()?;
+        self.node.executor.prepare_metadata().await?;
+        Ok(StatementResult::from_tag("ANALYZE"))
+    }
+
+    pub(crate) async fn evaluate_plan(&mut self, plan: Plan) -> Result<Batch> {
+        if let Plan::Values { fields, rows } = &plan {
+            return Ok(Batch::from_rows(fields.len(), rows));
+        }
+        let node = self.node.get_id();
+        let is_local = plan.list_scans().iter().all(|scan| {
+            scan.homes.iter().all(|home| home == node) || scan.table >= FIRST_PROVISIONAL_TABLE_ID
+        });
+        if is_local && !plan.contains_operator(&|operator| matches!(operator, Plan::Marginals(_))) {
+            self.evaluate_locally(plan).await
+        } else {
+            self.evaluate_in_mesh(plan).await
+        }
+    }
+
+    async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
+        // A query that waits for other nodes must not block this node's writers.
+        self.transaction.write_guard = None;
+        let _permit = self.admit_query()?;
+        let request = self.build_request(plan)?;
+        let output = self.node.executor.run_query(request).await?;
+        self.notices.extend(output.notices);
+        Ok(output.batch)
+    }
+
+    async fn evaluate_locally(&mut self, plan: Plan) -> Result<Batch> {
+        let tables: Vec<TableId> = plan.list_scans().iter().map(|scan| scan.table).collect();
+        let committed = self.read_committed_fragments(&tables).await?;
+        let context = self.build_local_context(&tables, &committed)?;
+        let _cancellation = CancelOnDrop(context.is_cancelled.clone());
+        run_compute(move || Ok(execute_local(&plan, &context)?.batch)).await
+    }
+
+    /// Returns this node's fragments of those of `tables` that are committed.
+    pub(crate) async fn read_committed_fragments(
+        &mut self,
+        tables: &[TableId],
+    ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+        let tables: Vec<_> =
+            tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
+        let mut snapshots = BTreeMap::new();
+        if let Some(guard) = &mut self.transaction.write_guard {
+            for table in tables {
+                snapshots.insert(table, guard.get_snapshot(table).await?);
+            }
+        } else if !tables.is_empty() {
+            self.wait_for_own_fragment().await;
+            snapshots = self.node.store.pin(self.node.get_id(), &tables, None).await?.snapshots;
+        }
+        Ok(snapshots)
+    }
+
+    /// Gives a restarted node time to catch up. After the timeout, the store refuses by itself.
+    pub(crate) async fn wait_for_own_fragment(&mut self) {
+        let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let mut is_readable = self.node.store.watch_readable();
+        let _ =
+            tokio::time::timeout(timeout, is_readable.wait_for(|&is_readable| is_readable)).await;
+    }
+
+    fn build_local_context(
+        &self,
+        tables: &[TableId],
+        committed: &BTreeMap<TableId, TableSnapshot>,
+    ) -> Result<LocalContext> {
+        let mut context = LocalContext::new(
+            self.node.get_id(),
+            self.node.get_name(),
+            self.node.resources.clone(),
+        );
+        for &table in tables {
+            let snapshot = committed.get(&table).cloned().unwrap_or_default();
+            context.tables.insert(
+                table,
+                Arc::new(self.transaction.writes.overlay_snapshot(table, snapshot)?),
+            );
+        }
+        Ok(context)
+    }
+
+    fn build_request(&self, plan: Plan) -> Result<QueryRequest> {
+        let writes = &self.transaction.writes;
+        let plan =
+            if writes.catalog.is_some() { self.inline_provisional_tables(plan)? } else { plan };
+        let reads_own_writes =
+            plan.list_scans().iter().any(|scan| writes.tables.contains_key(&scan.table));
+        let overlay = reads_own_writes.then(|| {
+            let writes = writes.clone();
+            Arc::new(move |table, snapshot| writes.overlay_snapshot(table, snapshot))
+                as SnapshotOverlay
+        });
+        let settings = self.get_settings();
+        let options = QueryOptions {
+            unavailable_timeout: settings.get_duration(UNAVAILABLE_TIMEOUT),
+            max_query_time: settings.get_time_limit(MAX_QUERY_TIME).unwrap_or(UNLIMITED_TIME),
+            planner: settings.build_planner_options(),
+        };
+        Ok(QueryRequest {
+            plan,
+            catalog: self.bound_catalog.clone(),
+            sql: self.statement_text.to_string(),
+            options,
+            overlay,
+        })
+    }
+
+    /// Replaces the scans of tables that no other node knows yet with their rows.
+    fn inline_provisional_tables(&self, plan: Plan) -> Result<Plan> {
+        match &plan {
+            Plan::Scan(scan) if scan.table >= FIRST_PROVISIONAL_TABLE_ID => {
+                let relation = execute_local(
+                    &plan,
+                    &self.build_local_context(&[scan.table], &BTreeMap::new())?,
+                )?;
+                Ok(Plan::Values { fields: relation.fields, rows: relation.batch.to_rows() })
+            }
+            Plan::Marginals(marginals) if marginals.factors.table >= FIRST_PROVISIONAL_TABLE_ID => {
+                Err(Error::unsupported("marginals over a table that is not committed yet"))
+            }
+            _ => plan.try_map_children(|child| self.inline_provisional_tables(child)),
+        }
+    }
+
+    fn admit_query(&self) -> Result<OwnedSemaphorePermit> {
+        self.node.query_permits.clone().try_acquire_owned().map_err(|_| {
+            let (name, limit) = (self.node.get_name(), self.node.config.max_query_count);
+            Error::new(
+                SqlState::OVERLOADED,
+                format!("node {name} is overloaded: all of its {limit} query slots are in use"),
+            )
+        })
+    }
+}
+
+/// Stops an operator on another thread when the statement's future is dropped.
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}

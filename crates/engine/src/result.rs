@@ -1,0 +1,72 @@
+//! What a statement returns.
+
+use cutwise_sql::{CopyIn, CopyOptions, OutputColumn};
+use cutwise_types::{Batch, DataType, Value, format_value};
+
+/// The result of a statement, or the step that the client protocol must take next.
+#[derive(Debug)]
+pub enum Outcome {
+    Complete(StatementResult),
+    /// The rows follow through [`Session::copy_rows`](crate::Session::copy_rows).
+    CopyIn(CopyIn),
+    CopyOut {
+        rows: ResultSet,
+        options: CopyOptions,
+    },
+    /// The prepared statement `name` is to be closed, or all of them if it is `None`.
+    Deallocate {
+        name: Option<String>,
+        result: StatementResult,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct StatementResult {
+    /// PostgreSQL's command tag, such as `INSERT 0 3`.
+    pub tag: String,
+    pub rows: Option<ResultSet>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ResultSet {
+    pub columns: Vec<OutputColumn>,
+    pub batch: Batch,
+}
+
+impl StatementResult {
+    pub fn from_tag(tag: impl Into<String>) -> Self {
+        Self { tag: tag.into(), rows: None }
+    }
+
+    /// Returns the rows as `psql --no-align` prints them, with `NULL` for a null value.
+    pub fn format_rows(&self) -> Vec<String> {
+        let format_row = |row: Vec<Option<String>>| {
+            row.iter().map(|text| text.as_deref().unwrap_or("NULL")).collect::<Vec<_>>().join("|")
+        };
+        self.rows.iter().flat_map(ResultSet::to_text_rows).map(format_row).collect()
+    }
+}
+
+impl ResultSet {
+    pub(crate) fn from_text_rows<const N: usize>(
+        names: [&str; N],
+        rows: impl IntoIterator<Item = [String; N]>,
+    ) -> Self {
+        let rows: Vec<_> = rows.into_iter().map(|row| row.map(Value::from)).collect();
+        Self {
+            columns: names
+                .map(|name| OutputColumn { name: name.into(), data_type: DataType::Text })
+                .into(),
+            batch: Batch::from_rows(N, &rows),
+        }
+    }
+
+    /// Returns each value in PostgreSQL's text format.
+    pub fn to_text_rows(&self) -> Vec<Vec<Option<String>>> {
+        let format_field = |(value, column): (&Value, &OutputColumn)| {
+            (!value.is_null()).then(|| format_value(value, &column.data_type))
+        };
+        let rows = self.batch.to_rows();
+        rows.iter().map(|row| row.iter().zip(&self.columns).map(format_field).collect()).collect()
+    }
+}

@@ -1,0 +1,76 @@
+//! Password verifiers and the options of `CREATE ROLE` and `ALTER ROLE`.
+
+use std::num::NonZeroU32;
+
+use cutwise_catalog::ScramVerifier;
+use cutwise_sql::RoleOptions;
+use cutwise_types::{Error, Result, SqlState};
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use ring::{hmac, pbkdf2};
+
+/// PostgreSQL's default, and the least that RFC 7677 recommends.
+const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+const SALT_BYTES: usize = 16;
+
+/// Derives the SCRAM-SHA-256 keys of `password`, with a salt from `user` and the random `seed`.
+pub fn create_verifier(user: &str, password: &str, seed: u64) -> ScramVerifier {
+    // Like PostgreSQL, use a password as it is if SASLprep rejects it.
+    let password = stringprep::saslprep(password).unwrap_or(password.into());
+    let verifier = create_decoy_verifier(user, seed);
+    let mut salted_password = [0; SHA256_OUTPUT_LEN];
+    pbkdf2::derive(
+        pbkdf2::PBKDF2_HMAC_SHA256,
+        ITERATION_COUNT,
+        &verifier.salt,
+        password.as_bytes(),
+        &mut salted_password,
+    );
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &salted_password);
+    ScramVerifier {
+        stored_key: digest(&SHA256, hmac::sign(&key, b"Client Key").as_ref()).as_ref().to_vec(),
+        server_key: hmac::sign(&key, b"Server Key").as_ref().to_vec(),
+        ..verifier
+    }
+}
+
+/// Returns a verifier that no password matches. Its salt is stable, as that of a real role is.
+pub(crate) fn create_decoy_verifier(user: &str, seed: u64) -> ScramVerifier {
+    let hash = digest(&SHA256, &[&seed.to_le_bytes(), user.as_bytes()].concat());
+    ScramVerifier {
+        iteration_count: ITERATION_COUNT.get(),
+        salt: hash.as_ref()[..SALT_BYTES].to_vec(),
+        stored_key: vec![0; SHA256_OUTPUT_LEN],
+        server_key: vec![0; SHA256_OUTPUT_LEN],
+    }
+}
+
+/// Returns the verifier that `options` set, if any.
+pub(crate) fn resolve_verifier(
+    user: &str,
+    options: &RoleOptions,
+    seed: u64,
+) -> Option<ScramVerifier> {
+    Some(match options.password.as_ref()? {
+        Some(password) if !password.is_empty() => create_verifier(user, password, seed),
+        _ => create_decoy_verifier(user, seed),
+    })
+}
+
+/// Returns whether `options` make a role read-only, or `None` if they do not say.
+pub(crate) fn resolve_read_only(options: &RoleOptions) -> Result<Option<bool>> {
+    let mut is_read_only = None;
+    for name in options.attributes.iter().chain(&options.parent_roles) {
+        match name.as_str() {
+            "login" => {}
+            "readonly" | "pg_read_all_data" => is_read_only = is_read_only.or(Some(true)),
+            "readwrite" | "pg_write_all_data" => is_read_only = Some(false),
+            _ => {
+                let message = format!(
+                    "the role option \"{name}\" is not supported; use READONLY or READWRITE"
+                );
+                return Err(Error::new(SqlState::UNSUPPORTED, message));
+            }
+        }
+    }
+    Ok(is_read_only)
+}

@@ -1,0 +1,387 @@
+//! Parses, binds and dispatches the statements of one client.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_runtime::run_compute;
+use cutwise_sql::{Description, Parameter, ParsedStatement, Statement};
+use cutwise_types::{DataType, Error, Result, SqlState, truncate_text};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::bind_context::SessionContext;
+use crate::settings::{
+    CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings, TIME_ZONE,
+};
+use crate::system_tables::rewrite_client_query;
+use crate::transaction::{Transaction, TransactionStatus};
+use crate::{Node, Outcome, StatementResult};
+
+/// Parsing shorter text costs less than the switch to another thread.
+const MAX_INLINE_PARSE_BYTES: usize = 4096;
+const MAX_LOGGED_CHARACTERS: usize = 4096;
+const MAX_ATTEMPT_COUNT: usize = 5;
+/// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
+const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A parsed statement. It is bound again at each execution, with that execution's parameters.
+#[derive(Clone)]
+pub struct Command {
+    statement: Arc<ParsedStatement>,
+    /// See [`summarize_request`].
+    text: Arc<str>,
+}
+
+/// Cancels a session's running statement from another task.
+#[derive(Clone, Default)]
+pub struct CancelHandle(Arc<Mutex<CancellationToken>>);
+
+impl CancelHandle {
+    pub fn cancel_statement(&self) {
+        self.0.lock().cancel();
+    }
+}
+
+/// Dropping a session rolls back its transaction.
+pub struct Session {
+    pub(crate) node: Node,
+    /// `None` for the node's own maintenance.
+    user: Option<Arc<str>>,
+    pub(crate) initial_settings: Settings,
+    pub(crate) committed_settings: Settings,
+    pub(crate) transaction: Transaction,
+    pub(crate) notices: Vec<String>,
+    pub(crate) statement_text: Arc<str>,
+    /// The catalog that the current statement was bound against.
+    pub(crate) bound_catalog: Arc<CatalogSnapshot>,
+    statement_deadline: Option<Instant>,
+    cancel_handle: CancelHandle,
+    reported_settings: BTreeMap<&'static str, String>,
+}
+
+impl Session {
+    pub(crate) fn new(node: Node, user: Option<&str>) -> Self {
+        Self {
+            bound_catalog: node.catalog.get_snapshot(),
+            node,
+            user: user.map(Arc::from),
+            initial_settings: Settings::default(),
+            committed_settings: Settings::default(),
+            transaction: Transaction::default(),
+            notices: Vec::new(),
+            statement_text: "".into(),
+            statement_deadline: None,
+            cancel_handle: CancelHandle::default(),
+            reported_settings: BTreeMap::new(),
+        }
+    }
+
+    /// Runs the statements in `text` as one simple query, and returns the last one's result.
+    pub async fn run_sql(&mut self, text: &str) -> Result<StatementResult> {
+        let commands = self.parse_commands(text.to_owned()).await?;
+        let mut last_result = StatementResult::from_tag("");
+        for (index, command) in commands.iter().enumerate() {
+            last_result =
+                match self.execute_command(command, &[], index + 1 == commands.len()).await? {
+                    Outcome::Complete(result) | Outcome::Deallocate { result, .. } => result,
+                    Outcome::CopyIn(_) | Outcome::CopyOut { .. } => {
+                        self.fail_transaction();
+                        return Err(Error::unsupported("COPY without a client connection"));
+                    }
+                };
+        }
+        Ok(last_result)
+    }
+
+    pub async fn parse_commands(&mut self, text: String) -> Result<Vec<Command>> {
+        let is_short = text.len() <= MAX_INLINE_PARSE_BYTES;
+        let parse = move || {
+            let text = rewrite_client_query(text);
+            let statements = cutwise_sql::parse(&text)?.into_iter().map(Arc::new);
+            let text = summarize_request(&text);
+            Ok(statements.map(|statement| Command { statement, text: text.clone() }).collect())
+        };
+        let commands = if is_short { parse() } else { run_compute(parse).await };
+        commands.inspect_err(|_| self.fail_transaction())
+    }
+
+    pub async fn describe_command(
+        &mut self,
+        command: &Command,
+        declared_types: Vec<Option<DataType>>,
+    ) -> Result<Description> {
+        self.run_binder(command, move |statement, context| {
+            cutwise_sql::describe(statement, context, &declared_types)
+        })
+        .await
+        .inspect_err(|_| self.fail_transaction())
+    }
+
+    /// Runs `command`. If it `is_last` in an implicit transaction, also commits that.
+    pub async fn execute_command(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_last: bool,
+    ) -> Result<Outcome> {
+        self.statement_text = command.text.clone();
+        self.statement_deadline = self
+            .get_settings()
+            .get_time_limit(STATEMENT_TIMEOUT)
+            .map(|limit| Instant::now() + limit);
+        *self.cancel_handle.0.lock() = self.node.shutdown.child_token();
+
+        let transaction = &self.transaction;
+        let is_retryable = is_last
+            && transaction.status == TransactionStatus::Idle
+            && transaction.writes.is_empty();
+        let settings = transaction.settings.clone();
+        let mut attempt_count = 1;
+        loop {
+            match self.run_attempt(command, parameters, is_last, attempt_count > 1).await {
+                Err(error)
+                    if is_retryable
+                        && attempt_count < MAX_ATTEMPT_COUNT
+                        && error.state == SqlState::SERIALIZATION_FAILURE =>
+                {
+                    self.transaction =
+                        Transaction { settings: settings.clone(), ..Transaction::default() };
+                    attempt_count += 1;
+                }
+                outcome => return outcome.inspect_err(|_| self.fail_transaction()),
+            }
+        }
+    }
+
+    /// The first attempt of a write is optimistic. A retry holds the fragment's write lock.
+    async fn run_attempt(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_last: bool,
+        is_retry: bool,
+    ) -> Result<Outcome> {
+        let interruption = self.wait_for_interruption();
+        let execution = async {
+            let parameters = parameters.to_vec();
+            let statement = self
+                .run_binder(command, move |statement, context| {
+                    cutwise_sql::bind(statement, context, &parameters)
+                })
+                .await?;
+            self.execute_statement(statement, is_retry).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = Box::pin(execution) => outcome?,
+            error = interruption => return Err(error),
+        };
+        if command.statement.ends_transaction()
+            || (is_last && !matches!(outcome, Outcome::CopyIn(_)))
+        {
+            self.commit_implicit_transaction().await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Has no effect outside `self.transaction`, so it may be dropped at any point.
+    async fn execute_statement(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
+        Ok(Outcome::Complete(match statement {
+            Statement::Query(query) => {
+                let rows = self.run_query(query).await?;
+                StatementResult {
+                    tag: format!("SELECT {}", rows.batch.row_count),
+                    rows: Some(rows),
+                }
+            }
+            Statement::Explain { query, is_analyze } => {
+                self.explain_query(query, is_analyze).await?
+            }
+            Statement::CopyOut { query, options } => {
+                return Ok(Outcome::CopyOut { rows: self.run_query(query).await?, options });
+            }
+            Statement::Analyze => self.analyze_tables().await?,
+            Statement::Begin(modes) => self.begin_block(modes)?,
+            Statement::Commit => self.end_block(true),
+            Statement::Rollback => self.end_block(false),
+            Statement::Savepoint(name) => self.create_savepoint(name)?,
+            Statement::ReleaseSavepoint(name) => self.release_savepoint(&name)?,
+            Statement::RollbackToSavepoint(name) => self.restore_savepoint(&name)?,
+            Statement::SetTransaction { modes, is_session } => {
+                self.set_transaction_modes(modes, is_session)?
+            }
+            Statement::Set { name, value, is_local } => {
+                self.change_setting(&name, value.as_deref(), is_local)?
+            }
+            Statement::Reset(name) => self.reset_settings(name.as_deref())?,
+            Statement::Show(name) => self.show_settings(name.as_deref())?,
+            Statement::Deallocate(name) => {
+                return Ok(Outcome::Deallocate {
+                    name,
+                    result: StatementResult::from_tag("DEALLOCATE"),
+                });
+            }
+            Statement::DiscardAll => {
+                self.reset_settings(None)?;
+                return Ok(Outcome::Deallocate {
+                    name: None,
+                    result: StatementResult::from_tag("DISCARD ALL"),
+                });
+            }
+            write => return self.execute_write(write, is_retry).await,
+        }))
+    }
+
+    async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
+        self.check_write_access()?;
+        if is_retry {
+            self.transaction.write_guard = Some(self.node.store.begin_write().await?);
+        }
+        Ok(Outcome::Complete(match statement {
+            Statement::CopyIn(copy) => return Ok(Outcome::CopyIn(copy)),
+            Statement::Insert(insert) => self.execute_insert(insert).await?,
+            Statement::Update(update) => self.execute_update(update).await?,
+            Statement::Delete(delete) => self.execute_delete(delete).await?,
+            Statement::Truncate(deletes) => self.execute_truncate(deletes).await?,
+            ddl => self.execute_ddl(ddl).await?,
+        }))
+    }
+
+    fn check_write_access(&self) -> Result<()> {
+        if let Some(user) = self.user.as_deref()
+            && self.node.catalog.get_snapshot().roles.get(user).is_none_or(|role| role.is_read_only)
+        {
+            let message = format!("permission denied: role \"{user}\" is read-only");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
+        if self.get_settings().has_value(READ_ONLY, "on") {
+            return Err(Error::new(
+                SqlState::READ_ONLY_TRANSACTION,
+                "cannot write in a read-only transaction",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have
+    /// acknowledged DDL that has not been flooded to this one yet.
+    async fn run_binder<T: Send + 'static>(
+        &mut self,
+        command: &Command,
+        bind: impl Fn(&ParsedStatement, &SessionContext) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        if self.transaction.status == TransactionStatus::Failed
+            && !command.statement.ends_transaction()
+        {
+            let message =
+                "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        }
+        let bind = Arc::new(bind);
+        loop {
+            let (bind, statement, context) =
+                (bind.clone(), command.statement.clone(), self.create_context());
+            self.bound_catalog = context.catalog.clone();
+            let error = match run_compute(move || bind(&statement, &context)).await {
+                Err(error)
+                    if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN]
+                        .contains(&error.state) =>
+                {
+                    error
+                }
+                result => return result,
+            };
+            let _ =
+                tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh()).await;
+            if self.get_catalog().version == self.bound_catalog.version {
+                return Err(error);
+            }
+        }
+    }
+
+    fn create_context(&mut self) -> SessionContext {
+        SessionContext {
+            node: Some(self.node.clone()),
+            catalog: self.get_catalog(),
+            user: self.user.clone().unwrap_or_default(),
+            is_describing_view: false,
+            settings: self.get_settings().clone(),
+            transaction_time: *self
+                .transaction
+                .start_time
+                .get_or_insert_with(&*self.node.config.wall_clock),
+        }
+    }
+
+    /// Returns the catalog with the transaction's own changes.
+    pub(crate) fn get_catalog(&self) -> Arc<CatalogSnapshot> {
+        self.transaction.writes.catalog.clone().unwrap_or_else(|| self.node.catalog.get_snapshot())
+    }
+
+    /// Completes when the current statement is cancelled or times out, or the node stops.
+    pub(crate) fn wait_for_interruption(&self) -> impl Future<Output = Error> + use<> {
+        let (token, deadline) = (self.cancel_handle.0.lock().clone(), self.statement_deadline);
+        let shutdown = self.node.shutdown.clone();
+        async move {
+            match deadline {
+                Some(deadline) => drop(tokio::time::timeout_at(deadline, token.cancelled()).await),
+                None => token.cancelled().await,
+            }
+            let cause = match (shutdown.is_cancelled(), token.is_cancelled()) {
+                (true, _) => "node shutdown",
+                (false, true) => "user request",
+                (false, false) => "statement timeout",
+            };
+            Error::new(SqlState::CANCELLED, format!("canceling statement due to {cause}"))
+        }
+    }
+
+    pub fn get_cancel_handle(&self) -> CancelHandle {
+        self.cancel_handle.clone()
+    }
+
+    pub fn take_notices(&mut self) -> Vec<String> {
+        if matches!(self.get_settings().get_value(CLIENT_MIN_MESSAGES), Ok("warning" | "error")) {
+            self.notices.clear();
+        }
+        std::mem::take(&mut self.notices)
+    }
+
+    /// Sets the values that `RESET` restores.
+    pub fn apply_startup_settings(&mut self, settings: &[(String, String)]) -> Result<()> {
+        for (name, value) in settings {
+            match self.initial_settings.set_value(name, value) {
+                // The JDBC driver always sends its machine's time zone, and follows the reported one.
+                Err(error) if name.eq_ignore_ascii_case(TIME_ZONE) => {
+                    self.notices.push(error.message)
+                }
+                result => result?,
+            }
+        }
+        self.committed_settings = self.initial_settings.clone();
+        Ok(())
+    }
+
+    /// Returns the reported settings that changed since the last call.
+    pub fn take_changed_settings(&mut self) -> Vec<(String, String)> {
+        let settings = self.get_settings().clone();
+        let mut changes = Vec::new();
+        for name in REPORTED_NAMES {
+            let value = settings.get_value(name).unwrap_or_default();
+            if self.reported_settings.get(name).is_none_or(|reported| reported != value) {
+                self.reported_settings.insert(name, value.to_owned());
+                changes.push((name.to_owned(), value.to_owned()));
+            }
+        }
+        changes
+    }
+}
+
+/// Returns the start of a request for the query log and for errors. It ends before any password.
+fn summarize_request(text: &str) -> Arc<str> {
+    let text = truncate_text(text, MAX_LOGGED_CHARACTERS);
+    text[..text.to_ascii_lowercase().find("password").unwrap_or(text.len())].into()
+}

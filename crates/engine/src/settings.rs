@@ -1,0 +1,250 @@
+//! The run-time parameters of a session.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_planner::PlannerOptions;
+use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+
+pub const SCOPE: &str = "cutwise.scope";
+pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
+pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
+const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
+pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+pub const READ_ONLY: &str = "transaction_read_only";
+pub const TIME_ZONE: &str = "TimeZone";
+pub const CLIENT_MIN_MESSAGES: &str = "client_min_messages";
+
+/// The settings whose values clients are sent without asking.
+pub const REPORTED_NAMES: [&str; 10] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    DEFAULT_READ_ONLY,
+    "integer_datetimes",
+    "IntervalStyle",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    TIME_ZONE,
+];
+
+const MILLISECONDS_PER_UNIT: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+#[derive(Clone, Copy)]
+enum Domain {
+    Text,
+    Boolean,
+    Duration,
+    OptionalInteger,
+    Choice(&'static [&'static str]),
+    /// Only the default is implemented. These are its other spellings.
+    Fixed(&'static [&'static str]),
+}
+
+#[derive(Clone, Copy)]
+pub struct Definition {
+    pub name: &'static str,
+    default: &'static str,
+    domain: Domain,
+    pub description: &'static str,
+}
+
+const fn define(
+    name: &'static str,
+    default: &'static str,
+    domain: Domain,
+    description: &'static str,
+) -> Definition {
+    Definition { name, default, domain, description }
+}
+
+#[rustfmt::skip]
+const DEFINITIONS: &[Definition] = &[
+    define(SCOPE, "global", Domain::Choice(&["global", "local"]), "Whether statements see all fragments or only this node's."),
+    define(UNAVAILABLE_TIMEOUT, "10s", Domain::Duration, "How long a statement waits for an unreachable fragment."),
+    define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
+    define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
+    define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
+    define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
+    define(READ_ONLY, "off", Domain::Boolean, "Whether the current transaction is read-only."),
+    define(CLIENT_MIN_MESSAGES, "notice", Domain::Choice(&["debug", "log", "notice", "warning", "error"]), "Levels above notice suppress notices."),
+    define("application_name", "", Domain::Text, "The client's name."),
+    define("extra_float_digits", "1", Domain::Choice(&["1", "2", "3"]), "Floats always print in their shortest exact form."),
+    define(TIME_ZONE, "UTC", Domain::Fixed(&["Etc/UTC", "GMT", "Etc/GMT", "Zulu", "0", "+00:00"]), "The time zone of TIMESTAMPTZ input and output."),
+    define("DateStyle", "ISO, MDY", Domain::Fixed(&["ISO", "ISO,MDY", "MDY"]), "The format of dates."),
+    define("IntervalStyle", "postgres", Domain::Fixed(&[]), "The format of intervals."),
+    define("client_encoding", "UTF8", Domain::Fixed(&["UTF-8", "'utf-8'", "UNICODE", "SQL_ASCII"]), "The client's character encoding."),
+    define("server_encoding", "UTF8", Domain::Fixed(&[]), "The character encoding of stored text."),
+    define("lc_collate", "C", Domain::Fixed(&[]), "The order of text."),
+    define("server_version", concat!("15.0 (cutwise ", env!("CARGO_PKG_VERSION"), ")"), Domain::Fixed(&[]), "The PostgreSQL version whose dialect is followed."),
+    define("server_version_num", "150000", Domain::Fixed(&[]), "The same version as an integer."),
+    define("integer_datetimes", "on", Domain::Fixed(&[]), "Timestamps are integers."),
+    define("standard_conforming_strings", "on", Domain::Fixed(&["true"]), "A backslash in a string literal is an ordinary character."),
+    define("max_identifier_length", "63", Domain::Fixed(&[]), "The longest identifier that clients should generate."),
+    define("search_path", "public", Domain::Fixed(&["$user, public", "\"$user\", public"]), "The only schema of user tables."),
+    define("transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
+    define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),
+    define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),
+    define("lock_timeout", "0", Domain::Fixed(&[]), "Transactions hold no locks between statements."),
+    define("idle_in_transaction_session_timeout", "0", Domain::Fixed(&[]), "Idle transactions block nothing."),
+];
+
+type SwitchAccessor = fn(&mut PlannerOptions) -> &mut bool;
+
+/// The name, default and field of each switch. [`PlannerOptions`] documents them.
+const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
+    ("cutwise.decomposition_search", "on", |options| &mut options.decomposition_search),
+    ("cutwise.eager_aggregation", "on", |options| &mut options.eager_aggregation),
+    ("cutwise.placement_search", "on", |options| &mut options.placement_search),
+    ("cutwise.holder_index", "on", |options| &mut options.holder_index),
+    ("cutwise.in_network_merging", "on", |options| &mut options.in_network_merging),
+    ("cutwise.semijoin_reduction", "on", |options| &mut options.semijoin_reduction),
+    ("cutwise.lookup", "on", |options| &mut options.lookup),
+    ("cutwise.threshold_top_k", "on", |options| &mut options.threshold_top_k),
+    ("cutwise.tree_packing", "on", |options| &mut options.tree_packing),
+    ("cutwise.exhaustive_search", "off", |options| &mut options.exhaustive_search),
+];
+
+pub fn list_definitions() -> impl Iterator<Item = Definition> {
+    let description = "A planner switch, for measurements. It never changes an answer.";
+    let switches = PLANNER_SWITCHES
+        .iter()
+        .map(move |&(name, default, _)| define(name, default, Domain::Boolean, description));
+    DEFINITIONS.iter().copied().chain(switches)
+}
+
+pub fn find_definition(name: &str) -> Result<Definition> {
+    list_definitions().find(|definition| definition.name.eq_ignore_ascii_case(name)).ok_or_else(
+        || {
+            Error::new(
+                SqlState::UNDEFINED_OBJECT,
+                format!("unrecognized configuration parameter \"{name}\""),
+            )
+        },
+    )
+}
+
+impl Definition {
+    /// Returns the canonical spelling of `value`.
+    fn normalize_value(&self, value: &str) -> Result<String> {
+        let find_spelling = |spellings: &[&'static str]| {
+            spellings.iter().copied().find(|spelling| spelling.eq_ignore_ascii_case(value))
+        };
+        let (normalized, expected) = match self.domain {
+            Domain::Text => return Ok(value.to_owned()),
+            Domain::Fixed(aliases)
+                if find_spelling(aliases).or(find_spelling(&[self.default])).is_some() =>
+            {
+                return Ok(self.default.to_owned());
+            }
+            Domain::Fixed(_) => {
+                let message = format!(
+                    "{} = '{value}' is not supported; it is always '{}'",
+                    self.name, self.default
+                );
+                return Err(Error::new(SqlState::UNSUPPORTED, message));
+            }
+            Domain::Choice(choices) => (
+                find_spelling(choices).map(str::to_owned),
+                format!("one of {}", choices.join(", ")),
+            ),
+            Domain::Boolean => {
+                let parsed = parse_value(value, &DataType::Boolean).ok();
+                (
+                    parsed.map(|parsed| format_boolean(parsed == Value::Boolean(true)).to_owned()),
+                    "on or off".into(),
+                )
+            }
+            Domain::OptionalInteger => (
+                (value.is_empty() || value.parse::<u64>().is_ok()).then(|| value.to_owned()),
+                "an unsigned integer".into(),
+            ),
+            Domain::Duration => (
+                parse_milliseconds(value).map(format_milliseconds),
+                "a duration such as 500ms, 10s or 2min".into(),
+            ),
+        };
+        normalized.ok_or_else(|| {
+            Error::invalid_parameter(format!(
+                "invalid value for parameter \"{}\": \"{value}\"; expected {expected}",
+                self.name
+            ))
+        })
+    }
+}
+
+/// Cloning is cheap.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// Invariant: each value is the result of `normalize_value`.
+    overrides: Arc<BTreeMap<&'static str, String>>,
+}
+
+impl Settings {
+    pub fn get_value(&self, name: &str) -> Result<&str> {
+        let definition = find_definition(name)?;
+        match self.overrides.get(definition.name) {
+            Some(value) => Ok(value),
+            None if definition.name == READ_ONLY => self.get_value(DEFAULT_READ_ONLY),
+            None => Ok(definition.default),
+        }
+    }
+
+    pub fn set_value(&mut self, name: &str, value: &str) -> Result<()> {
+        let definition = find_definition(name)?;
+        let value = definition.normalize_value(value)?;
+        Arc::make_mut(&mut self.overrides).insert(definition.name, value);
+        Ok(())
+    }
+
+    pub fn has_value(&self, name: &str, expected: &str) -> bool {
+        self.get_value(name) == Ok(expected)
+    }
+
+    pub fn get_duration(&self, name: &str) -> Duration {
+        let milliseconds = self.get_value(name).ok().and_then(parse_milliseconds);
+        Duration::from_millis(milliseconds.expect("the setting is a duration"))
+    }
+
+    pub fn build_planner_options(&self) -> PlannerOptions {
+        let perturbation_seed =
+            self.get_value(PERTURBATION_SEED).ok().and_then(|seed| seed.parse().ok());
+        let mut options = PlannerOptions { perturbation_seed, ..PlannerOptions::default() };
+        for (name, _, get_field) in PLANNER_SWITCHES {
+            *get_field(&mut options) = self.has_value(name, "on");
+        }
+        options
+    }
+
+    /// Returns `None` for 0, which disables a limit.
+    pub fn get_time_limit(&self, name: &str) -> Option<Duration> {
+        Some(self.get_duration(name)).filter(|limit| !limit.is_zero())
+    }
+}
+
+pub fn format_boolean(value: bool) -> &'static str {
+    if value { "on" } else { "off" }
+}
+
+/// A number without a unit is in milliseconds.
+fn parse_milliseconds(text: &str) -> Option<u64> {
+    let text = text.trim();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let unit = if unit.is_empty() { "ms" } else { unit };
+    let (_, factor) = MILLISECONDS_PER_UNIT.into_iter().find(|&(name, _)| name == unit)?;
+    let milliseconds = (number.trim().parse::<f64>().ok()? * factor as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}
+
+fn format_milliseconds(milliseconds: u64) -> String {
+    let unit =
+        MILLISECONDS_PER_UNIT.into_iter().find(|&(_, factor)| milliseconds.is_multiple_of(factor));
+    match unit {
+        Some((name, factor)) if milliseconds > 0 => format!("{}{name}", milliseconds / factor),
+        _ => "0".to_owned(),
+    }
+}

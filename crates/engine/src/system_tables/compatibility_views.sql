@@ -1,0 +1,101 @@
+-- The parts of PostgreSQL's catalog that its clients read. Object identifiers are BIGINTs.
+
+CREATE VIEW pg_catalog.pg_namespace AS
+SELECT *, 10 AS nspowner
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public')) AS namespaces (oid, nspname);
+
+CREATE VIEW pg_catalog.pg_database AS
+SELECT 1 AS oid, 'cutwise' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
+    'C' AS datctype, NULL::text AS daticulocale, 'c' AS datlocprovider, NULL::text[] AS datacl,
+    true AS datallowconn, false AS datistemplate;
+
+CREATE VIEW pg_catalog.pg_roles AS
+SELECT role_name AS rolname, false AS rolsuper, true AS rolinherit,
+    NOT is_read_only AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin,
+    -1 AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
+    false AS rolbypassrls
+FROM cutwise.roles;
+
+CREATE VIEW pg_catalog.pg_class AS
+SELECT oid, table_name AS relname, 2200 AS relnamespace, 10 AS relowner,
+    CASE WHEN view_definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
+    string_to_array(nullif(concat_ws('|', 'nodes=' || nodes,
+        'retention_column=' || retention_column, 'retention=' || retention), ''), '|') AS reloptions,
+    -- psql looks for keys and foreign keys only if these are true.
+    view_definition IS NULL AS relhasindex, view_definition IS NULL AS relhastriggers,
+    'p' AS relpersistence, 'd' AS relreplident, 0 AS relam, 0 AS relchecks, 0 AS reloftype,
+    0 AS reltablespace, 0 AS reltoastrelid, false AS relhasrules, false AS relrowsecurity,
+    false AS relforcerowsecurity, false AS relispartition
+FROM cutwise.tables;
+
+CREATE VIEW pg_catalog.pg_attribute AS
+SELECT table_oid AS attrelid, column_name AS attname, ordinal_position AS attnum,
+    type_oid AS atttypid, type_modifier AS atttypmod, type_length AS attlen,
+    NOT is_nullable AS attnotnull, column_default IS NOT NULL AS atthasdef,
+    false AS attisdropped, 0 AS attcollation, '' AS attidentity, '' AS attgenerated,
+    'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
+FROM cutwise.columns;
+
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT table_oid AS adrelid, ordinal_position AS adnum, column_default AS adbin
+FROM cutwise.columns
+WHERE column_default IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+SELECT oid, constraint_name AS conname, table_oid AS conrelid,
+    CASE WHEN referenced_oid IS NULL THEN 'p' ELSE 'f' END AS contype,
+    coalesce(referenced_oid, 0) AS confrelid, 2200 AS connamespace, 0 AS conparentid
+FROM cutwise.constraints;
+
+CREATE VIEW pg_catalog.pg_type AS
+SELECT *, 11 AS typnamespace, 'b' AS typtype, ',' AS typdelim, false AS typnotnull,
+    0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, 0 AS typrelid, NULL::text AS typdefault
+FROM (
+    SELECT oid, short_name AS typname, 0 AS typelem, array_oid AS typarray FROM cutwise.types
+    UNION ALL
+    SELECT array_oid, '_' || short_name, oid, 0 FROM cutwise.types
+) AS types;
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT 'public' AS schemaname, table_name AS tablename
+FROM cutwise.tables
+WHERE view_definition IS NULL;
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT 'public' AS schemaname, table_name AS viewname, view_definition AS definition
+FROM cutwise.tables
+WHERE view_definition IS NOT NULL;
+
+-- These kinds of objects do not exist.
+
+CREATE VIEW pg_catalog.pg_am AS
+SELECT 0 AS oid, '' AS amname WHERE false;
+
+CREATE VIEW pg_catalog.pg_collation AS
+SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
+
+CREATE VIEW pg_catalog.pg_description AS
+SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
+
+CREATE VIEW pg_catalog.pg_enum AS
+SELECT 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
+
+CREATE VIEW pg_catalog.pg_inherits AS
+SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno WHERE false;
+
+CREATE VIEW pg_catalog.pg_opclass AS
+SELECT 0 AS oid, '' AS opcname, false AS opcdefault WHERE false;
+
+CREATE VIEW pg_catalog.pg_tablespace AS
+SELECT 0 AS oid, '' AS spcname WHERE false;
+
+CREATE VIEW information_schema.tables AS
+SELECT 'cutwise' AS table_catalog, 'public' AS table_schema, table_name,
+    CASE WHEN view_definition IS NULL THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
+FROM cutwise.tables;
+
+CREATE VIEW information_schema.columns AS
+SELECT 'cutwise' AS table_catalog, 'public' AS table_schema, table_name, column_name,
+    ordinal_position, column_default, CASE WHEN is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
+    coalesce(types.data_type, 'ARRAY') AS data_type
+FROM cutwise.columns LEFT JOIN cutwise.types ON types.oid = type_oid;

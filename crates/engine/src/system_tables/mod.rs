@@ -1,0 +1,114 @@
+//! Read-only tables that describe the cluster, as the connected node sees it.
+//!
+//! The tables of the `cutwise` schema are built from memory and cause no traffic. Those of
+//! `pg_catalog` and `information_schema` are views of them.
+
+mod client_queries;
+mod functions;
+mod operations;
+mod schema;
+
+use cutwise_sql::{CatalogRelation, OutputColumn};
+use cutwise_types::{DataType, Value};
+
+pub use self::client_queries::rewrite_client_query;
+pub use self::functions::resolve_catalog_function;
+use crate::bind_context::SessionContext;
+
+const COMPATIBILITY_VIEWS: &str = include_str!("compatibility_views.sql");
+
+pub fn read_system_table(
+    context: &SessionContext,
+    schema: &str,
+    name: &str,
+) -> Option<CatalogRelation> {
+    if schema != "cutwise" {
+        let (_, definition) =
+            COMPATIBILITY_VIEWS.split_once(&format!("CREATE VIEW {schema}.{name} AS"))?;
+        return Some(CatalogRelation::View(definition.split_once(';')?.0.to_owned()));
+    }
+    let node = context.node.as_ref()?;
+    Some(match name {
+        "nodes" => operations::list_nodes(node),
+        "links" => operations::list_links(node),
+        "fragments" => operations::list_fragments(node),
+        "replicas" => operations::list_replicas(node),
+        "queries" => operations::list_queries(node),
+        "tables" => schema::list_tables(&context.catalog),
+        "columns" => schema::list_columns(context),
+        "constraints" => schema::list_constraints(&context.catalog),
+        "roles" => schema::list_roles(&context.catalog),
+        "types" => schema::list_types(),
+        _ => return None,
+    })
+}
+
+/// Builds a table that has one row for each item, column by column.
+struct TableBuilder<T> {
+    items: Vec<T>,
+    columns: Vec<OutputColumn>,
+    rows: Vec<Vec<Value>>,
+}
+
+impl<T> TableBuilder<T> {
+    fn new(items: impl IntoIterator<Item = T>) -> Self {
+        let items: Vec<T> = items.into_iter().collect();
+        Self { rows: vec![Vec::new(); items.len()], columns: Vec::new(), items }
+    }
+
+    fn add_column<V: SqlValue>(mut self, name: &str, get_value: impl Fn(&T) -> V) -> Self {
+        self.columns.push(OutputColumn { name: name.to_owned(), data_type: V::get_data_type() });
+        for (row, item) in self.rows.iter_mut().zip(&self.items) {
+            row.push(get_value(item).into_value());
+        }
+        self
+    }
+
+    fn build(self) -> CatalogRelation {
+        CatalogRelation::Virtual { columns: self.columns, rows: self.rows }
+    }
+}
+
+trait SqlValue {
+    fn get_data_type() -> DataType;
+
+    fn into_value(self) -> Value;
+}
+
+/// Microseconds since 1970-01-01 UTC.
+struct Timestamp(i64);
+
+macro_rules! implement_sql_value {
+    ($rust_type:ty, $data_type:expr, $convert:expr) => {
+        impl SqlValue for $rust_type {
+            fn get_data_type() -> DataType {
+                $data_type
+            }
+
+            fn into_value(self) -> Value {
+                $convert(self)
+            }
+        }
+    };
+}
+
+implement_sql_value!(bool, DataType::Boolean, Value::Boolean);
+implement_sql_value!(i64, DataType::BigInt, Value::Integer);
+implement_sql_value!(f64, DataType::Double, Value::Float);
+implement_sql_value!(String, DataType::Text, Value::from);
+implement_sql_value!(Vec<String>, DataType::Text.to_array(), |texts: Self| Value::Array(
+    texts.into_iter().map(Value::from).collect()
+));
+implement_sql_value!(Timestamp, DataType::TimestampTz, |Timestamp(microseconds)| Value::Integer(
+    microseconds
+));
+
+impl<V: SqlValue> SqlValue for Option<V> {
+    fn get_data_type() -> DataType {
+        V::get_data_type()
+    }
+
+    fn into_value(self) -> Value {
+        self.map_or(Value::Null, V::into_value)
+    }
+}

@@ -1,0 +1,102 @@
+//! The system tables of nodes, links, fragments, replicas and queries.
+
+use std::time::Duration;
+
+use cutwise_sql::CatalogRelation;
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+
+use super::{TableBuilder, Timestamp};
+use crate::Node;
+
+pub fn list_nodes(node: &Node) -> CatalogRelation {
+    let (catalog, state) = (node.catalog.get_snapshot(), node.mesh.get_link_state());
+    let topology = &catalog.topology;
+    let readable_nodes = state.get_reachable_nodes().difference(state.get_unreadable_nodes());
+    TableBuilder::new(topology.list_nodes().iter())
+        .add_column("node", |&node| topology.get_name(node).to_owned())
+        .add_column("address", |&node| topology.get_address(node).map(str::to_owned))
+        .add_column("is_reachable", |&node| state.get_reachable_nodes().contains(node))
+        .add_column("is_readable", |&node| readable_nodes.contains(node))
+        .add_column("hop_count", |&node| state.get_hop_count(node).map(i64::from))
+        .add_column("replica_candidates", |&node| {
+            join_names(topology, catalog.get_candidates(node).iter().copied())
+        })
+        .add_column("is_voter", |&node| catalog.voters.contains(node))
+        .add_column("is_retired", |&node| catalog.retired_nodes.contains(node))
+        .build()
+}
+
+pub fn list_links(node: &Node) -> CatalogRelation {
+    let state = node.mesh.get_link_state();
+    let topology = state.get_topology();
+    TableBuilder::new(topology.get_links())
+        .add_column("source", |link| topology.get_name(link.source).to_owned())
+        .add_column("target", |link| topology.get_name(link.target).to_owned())
+        .add_column("bandwidth_bps", |link| link.bandwidth_bps as i64)
+        .add_column("latency_ms", |link| convert_to_milliseconds(link.latency))
+        .add_column("is_up", |link| state.is_link_up(link.source, link.target))
+        .add_column("forward_load", |link| state.get_load(link.source, link.target))
+        .add_column("reverse_load", |link| state.get_load(link.target, link.source))
+        .build()
+}
+
+pub fn list_fragments(node: &Node) -> CatalogRelation {
+    let (catalog, copies) = (node.catalog.get_snapshot(), node.store.list_copies());
+    let fragments =
+        copies.iter().flat_map(|copy| copy.tables.iter().map(move |status| (copy, status)));
+    TableBuilder::new(
+        fragments.filter_map(|(copy, status)| {
+            Some((copy, status, catalog.get_table_by_id(status.table)?))
+        }),
+    )
+    .add_column("home", |(copy, ..)| catalog.topology.get_name(copy.home).to_owned())
+    .add_column("table_name", |(.., table)| table.name.clone())
+    .add_column("is_replica", |(copy, ..)| copy.home != node.get_id())
+    .add_column("is_reconciled", |(copy, ..)| copy.is_reconciled)
+    .add_column("row_count", |(_, status, _)| status.row_count as i64)
+    .add_column("missing_row_count", |(_, status, _)| status.missing_row_count as i64)
+    .add_column("stored_bytes", |(_, status, _)| status.stored_bytes as i64)
+    .build()
+}
+
+pub fn list_replicas(node: &Node) -> CatalogRelation {
+    let topology = node.mesh.get_topology();
+    TableBuilder::new(node.store.list_copies().into_iter().flat_map(|copy| copy.replicas))
+        .add_column("node", |replica| topology.get_name(replica.node).to_owned())
+        .add_column("is_connected", |replica| replica.is_connected)
+        .add_column("lag_entry_count", |replica| replica.lag_entry_count as i64)
+        .add_column("missing_row_count", |replica| replica.missing_row_count as i64)
+        .build()
+}
+
+pub fn list_queries(node: &Node) -> CatalogRelation {
+    let current_time = (node.config.wall_clock)();
+    TableBuilder::new(node.executor.list_queries())
+        .add_column("id", |query| query.id as i64)
+        .add_column("started_at", |query| {
+            Timestamp(current_time - query.start_time.elapsed().as_micros() as i64)
+        })
+        .add_column("is_running", |query| query.outcome.is_none())
+        .add_column("duration_ms", |query| {
+            convert_to_milliseconds(query.duration.unwrap_or_else(|| query.start_time.elapsed()))
+        })
+        .add_column("row_count", |query| Some(query.outcome.clone()?.ok()? as i64))
+        .add_column("rounds", |query| query.measurements.rounds)
+        .add_column("predicted_rounds", |query| Some(query.planned.as_ref()?.prediction.rounds))
+        .add_column("attempt_count", |query| i64::from(query.measurements.attempt_count))
+        .add_column("sqlstate", |query| {
+            Some(query.outcome.clone()?.err()?.state.as_str().to_owned())
+        })
+        .add_column("error", |query| Some(query.outcome.clone()?.err()?.message))
+        .add_column("query", |query| query.sql.clone())
+        .build()
+}
+
+pub fn join_names(topology: &Topology, nodes: impl Iterator<Item = NodeId>) -> String {
+    nodes.map(|node| topology.get_name(node)).collect::<Vec<_>>().join(",")
+}
+
+fn convert_to_milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}

@@ -1,0 +1,217 @@
+//! Transaction blocks, savepoints and the statements that change settings.
+//!
+//! A transaction buffers all of its changes, so rolling back only discards memory.
+
+use std::collections::BTreeMap;
+
+use cutwise_operators::Reservation;
+use cutwise_sql::{IsolationLevel, TransactionModes};
+use cutwise_storage::{BulkLoad, WriteGuard};
+use cutwise_types::{Error, Result, SqlState, TableId};
+
+use crate::settings::{
+    DEFAULT_READ_ONLY, READ_ONLY, Settings, find_definition, format_boolean, list_definitions,
+};
+use crate::write_set::WriteSet;
+use crate::{ResultSet, Session, StatementResult};
+
+const MAX_SAVEPOINT_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// Outside a transaction block. The statements of one request form an implicit transaction.
+    #[default]
+    Idle,
+    Active,
+    /// A statement of the block failed, so it can only roll back.
+    Failed,
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    pub status: TransactionStatus,
+    /// The value of `now()`, set by the first statement.
+    pub start_time: Option<i64>,
+    pub writes: WriteSet,
+    /// The memory of `writes`.
+    pub reservation: Option<Reservation>,
+    pub bulk_loads: BTreeMap<TableId, BulkLoad>,
+    /// Held by a single-statement transaction that is retried after a conflict.
+    pub write_guard: Option<WriteGuard>,
+    /// Whether `ON CONFLICT` relied on the absence of keys that another writer may insert.
+    pub has_upsert: bool,
+    pub settings: SettingChanges,
+    pub savepoints: Vec<Savepoint>,
+}
+
+/// `None` where the transaction changed nothing.
+#[derive(Clone, Default)]
+pub struct SettingChanges {
+    /// Includes `SET LOCAL`.
+    pub current: Option<Settings>,
+    pub after_commit: Option<Settings>,
+}
+
+pub struct Savepoint {
+    name: String,
+    writes: WriteSet,
+    settings: SettingChanges,
+}
+
+impl Session {
+    pub fn get_transaction_status(&self) -> TransactionStatus {
+        self.transaction.status
+    }
+
+    /// Records an error: rolls back an implicit transaction, or marks a block as failed.
+    pub fn fail_transaction(&mut self) {
+        match self.transaction.status {
+            TransactionStatus::Idle => self.transaction = Transaction::default(),
+            _ => self.transaction.status = TransactionStatus::Failed,
+        }
+    }
+
+    /// Commits, unless a transaction block is open.
+    pub async fn commit_implicit_transaction(&mut self) -> Result<()> {
+        match self.transaction.status {
+            TransactionStatus::Idle => self.commit_transaction().await,
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn begin_block(&mut self, modes: TransactionModes) -> Result<StatementResult> {
+        if self.transaction.status == TransactionStatus::Active {
+            self.notices.push("there is already a transaction in progress".into());
+        }
+        self.set_transaction_modes(modes, false)?;
+        self.transaction.status = TransactionStatus::Active;
+        Ok(StatementResult::from_tag("BEGIN"))
+    }
+
+    /// Leaves a transaction to commit in the implicit state.
+    pub(crate) fn end_block(&mut self, is_commit: bool) -> StatementResult {
+        let status = std::mem::take(&mut self.transaction.status);
+        if status == TransactionStatus::Idle {
+            self.notices.push("there is no transaction in progress".into());
+        }
+        if is_commit && status != TransactionStatus::Failed {
+            return StatementResult::from_tag("COMMIT");
+        }
+        self.transaction = Transaction::default();
+        StatementResult::from_tag("ROLLBACK")
+    }
+
+    pub(crate) fn create_savepoint(&mut self, name: String) -> Result<StatementResult> {
+        let Transaction { status, savepoints, writes, settings, .. } = &mut self.transaction;
+        if *status == TransactionStatus::Idle {
+            return Err(Error::new(
+                SqlState::NO_ACTIVE_TRANSACTION,
+                "SAVEPOINT can only be used in transaction blocks",
+            ));
+        }
+        if savepoints.len() == MAX_SAVEPOINT_COUNT {
+            let message =
+                format!("a transaction may have at most {MAX_SAVEPOINT_COUNT} open savepoints");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        savepoints.push(Savepoint { name, writes: writes.clone(), settings: settings.clone() });
+        Ok(StatementResult::from_tag("SAVEPOINT"))
+    }
+
+    pub(crate) fn release_savepoint(&mut self, name: &str) -> Result<StatementResult> {
+        let index = self.find_savepoint(name)?;
+        self.transaction.savepoints.truncate(index);
+        Ok(StatementResult::from_tag("RELEASE"))
+    }
+
+    pub(crate) fn restore_savepoint(&mut self, name: &str) -> Result<StatementResult> {
+        let index = self.find_savepoint(name)?;
+        let transaction = &mut self.transaction;
+        transaction.savepoints.truncate(index + 1);
+        transaction.writes = transaction.savepoints[index].writes.clone();
+        transaction.settings = transaction.savepoints[index].settings.clone();
+        transaction.status = TransactionStatus::Active;
+        Ok(StatementResult::from_tag("ROLLBACK"))
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(
+            || {
+                Error::new(
+                    SqlState::INVALID_SAVEPOINT,
+                    format!("savepoint \"{name}\" does not exist"),
+                )
+            },
+        )
+    }
+
+    pub(crate) fn set_transaction_modes(
+        &mut self,
+        modes: TransactionModes,
+        is_session: bool,
+    ) -> Result<StatementResult> {
+        match modes.isolation_level {
+            Some(IsolationLevel::RepeatableRead) => {
+                return Err(Error::unsupported("isolation level REPEATABLE READ"));
+            }
+            Some(IsolationLevel::Serializable) => {
+                return Err(Error::unsupported("isolation level SERIALIZABLE"));
+            }
+            Some(IsolationLevel::ReadCommitted) | None => {}
+        }
+        if let Some(is_read_only) = modes.is_read_only {
+            let name = if is_session { DEFAULT_READ_ONLY } else { READ_ONLY };
+            self.change_setting(name, Some(format_boolean(is_read_only)), false)?;
+        }
+        Ok(StatementResult::from_tag("SET"))
+    }
+
+    pub(crate) fn get_settings(&self) -> &Settings {
+        self.transaction.settings.current.as_ref().unwrap_or(&self.committed_settings)
+    }
+
+    /// A `value` of `None` restores the value that the session started with.
+    pub(crate) fn change_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+    ) -> Result<StatementResult> {
+        let value = value.unwrap_or(self.initial_settings.get_value(name)?);
+        let apply = |settings: &mut Option<Settings>| {
+            settings.get_or_insert_with(|| self.committed_settings.clone()).set_value(name, value)
+        };
+        apply(&mut self.transaction.settings.current)?;
+        if !is_local && name != READ_ONLY {
+            apply(&mut self.transaction.settings.after_commit)?;
+        }
+        Ok(StatementResult::from_tag("SET"))
+    }
+
+    pub(crate) fn reset_settings(&mut self, name: Option<&str>) -> Result<StatementResult> {
+        if let Some(name) = name {
+            self.change_setting(name, None, false)?;
+        } else {
+            let initial = Some(self.initial_settings.clone());
+            self.transaction.settings =
+                SettingChanges { current: initial.clone(), after_commit: initial };
+        }
+        Ok(StatementResult::from_tag("RESET"))
+    }
+
+    pub(crate) fn show_settings(&self, name: Option<&str>) -> Result<StatementResult> {
+        let get_value = |name| self.get_settings().get_value(name).unwrap_or_default().to_owned();
+        let rows = match name {
+            Some(name) => {
+                ResultSet::from_text_rows([find_definition(name)?.name], [[get_value(name)]])
+            }
+            None => ResultSet::from_text_rows(
+                ["name", "setting", "description"],
+                list_definitions().map(|setting| {
+                    [setting.name.into(), get_value(setting.name), setting.description.into()]
+                }),
+            ),
+        };
+        Ok(StatementResult { tag: "SHOW".into(), rows: Some(rows) })
+    }
+}

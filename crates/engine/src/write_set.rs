@@ -1,0 +1,206 @@
+//! The uncommitted changes of a transaction.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_segment::{Part, PartRows, TableSnapshot};
+use cutwise_storage::find_rows_by_key;
+use cutwise_types::{
+    Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_row,
+};
+
+/// Uncommitted rows have ids from here on, above those of any fragment.
+const FIRST_PROVISIONAL_ROW_ID: u64 = 1 << 62;
+
+#[derive(Clone, Default)]
+pub struct WriteSet {
+    pub catalog_changes: Vec<CatalogChange>,
+    /// The catalog with `catalog_changes` applied, if there are any. It keeps the version of the
+    /// committed catalog that it was derived from.
+    pub catalog: Option<Arc<CatalogSnapshot>>,
+    pub tables: BTreeMap<TableId, Arc<TableWrites>>,
+}
+
+impl WriteSet {
+    pub fn is_empty(&self) -> bool {
+        self.catalog_changes.is_empty() && self.tables.is_empty()
+    }
+
+    /// Returns `snapshot`, a fragment on this node, as the transaction sees it.
+    pub fn overlay_snapshot(
+        &self,
+        table: TableId,
+        snapshot: TableSnapshot,
+    ) -> Result<TableSnapshot> {
+        match self.tables.get(&table) {
+            Some(writes) => writes.overlay_snapshot(snapshot),
+            None => Ok(snapshot),
+        }
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.tables.values().map(|writes| writes.estimate_bytes()).sum()
+    }
+}
+
+#[derive(Clone)]
+pub struct TableWrites {
+    /// The newest definition that a statement used. Earlier rows may have fewer columns.
+    pub schema: Arc<TableSchema>,
+    /// Whether rows were moved to a bulk load, where they cannot be read.
+    pub is_spilled: bool,
+    pub inserted_bytes: usize,
+    inserted: TableSnapshot,
+    deleted_row_ids: BTreeSet<u64>,
+    /// The ids of the rows in the first `indexed_part_count` parts, by the hash of their key.
+    key_index: HashMap<u64, Vec<u64>>,
+    indexed_part_count: usize,
+}
+
+impl TableWrites {
+    pub fn new(schema: Arc<TableSchema>) -> Self {
+        Self {
+            schema,
+            is_spilled: false,
+            inserted_bytes: 0,
+            inserted: TableSnapshot::default(),
+            deleted_row_ids: BTreeSet::new(),
+            key_index: HashMap::new(),
+            indexed_part_count: 0,
+        }
+    }
+
+    pub fn insert_rows(&mut self, batch: Batch) {
+        if !batch.is_empty() {
+            self.inserted_bytes += batch.estimate_bytes();
+            let first_row_id = self.inserted.next_row_id().max(FIRST_PROVISIONAL_ROW_ID);
+            self.inserted.parts.push(Part {
+                first_row_id,
+                rows: PartRows::Memory(batch),
+                deleted: None,
+            });
+        }
+    }
+
+    pub fn delete_rows(&mut self, row_ids: impl IntoIterator<Item = u64>) {
+        self.deleted_row_ids.extend(row_ids);
+    }
+
+    /// Returns the ids of the committed rows to delete.
+    pub fn list_deleted_rows(&self) -> impl Iterator<Item = u64> {
+        self.deleted_row_ids.range(..FIRST_PROVISIONAL_ROW_ID).copied()
+    }
+
+    /// Removes and returns the inserted rows that were not deleted again.
+    pub fn take_inserted_rows(&mut self) -> Result<Batch> {
+        let mut inserted = std::mem::take(&mut self.inserted);
+        mark_deleted_rows(
+            &mut inserted,
+            &self.deleted_row_ids.split_off(&FIRST_PROVISIONAL_ROW_ID),
+        );
+        (self.inserted_bytes, self.key_index, self.indexed_part_count) = Default::default();
+        let columns: Vec<usize> = (0..self.schema.columns.len()).collect();
+        let batches =
+            inserted.parts.iter().map(|part| part.read_live(&columns, 0..part.row_count()));
+        Ok(Batch::concatenate(columns.len(), &batches.collect::<Result<Vec<_>>>()?))
+    }
+
+    pub fn overlay_snapshot(&self, mut snapshot: TableSnapshot) -> Result<TableSnapshot> {
+        self.check_readable()?;
+        snapshot.parts.extend_from_slice(&self.inserted.parts);
+        if mark_deleted_rows(&mut snapshot, &self.deleted_row_ids) < self.deleted_row_ids.len() {
+            let message = format!(
+                "could not serialize access to \"{}\" due to a concurrent update",
+                self.schema.name
+            );
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns, for each of `rows`, the id of the live row with its primary key, which is either
+    /// in `committed` or was inserted by this transaction.
+    pub fn find_conflicts(
+        &mut self,
+        committed: &TableSnapshot,
+        rows: &Batch,
+    ) -> Result<Vec<Option<u64>>> {
+        self.check_readable()?;
+        self.index_inserted_keys()?;
+        let key_columns = &self.schema.primary_key;
+        let keys = rows.select_columns(key_columns);
+        let is_live = |row_id: &u64| !self.deleted_row_ids.contains(row_id);
+        let mut row_ids = find_rows_by_key(committed, key_columns, &keys)?;
+        for (row, row_id) in row_ids.iter_mut().enumerate() {
+            *row_id = row_id.filter(is_live);
+            let key = keys.get_row(row);
+            for candidate in
+                self.key_index.get(&hash_row(&key)).into_iter().flatten().copied().filter(is_live)
+            {
+                if compare_rows(&read_row(&self.inserted, candidate, key_columns)?, &key).is_eq() {
+                    *row_id = Some(candidate);
+                }
+            }
+        }
+        Ok(row_ids)
+    }
+
+    /// Reads a row that [`Self::find_conflicts`] returned.
+    pub fn read_row(&self, committed: &TableSnapshot, row_id: u64) -> Result<Vec<Value>> {
+        let columns: Vec<usize> = (0..self.schema.columns.len()).collect();
+        read_row(
+            if row_id < FIRST_PROVISIONAL_ROW_ID { committed } else { &self.inserted },
+            row_id,
+            &columns,
+        )
+    }
+
+    fn index_inserted_keys(&mut self) -> Result<()> {
+        for part in &self.inserted.parts[self.indexed_part_count..] {
+            let keys = part.read(&self.schema.primary_key, 0..part.row_count())?;
+            for (row, row_id) in (0..keys.row_count).zip(part.first_row_id..) {
+                self.key_index.entry(hash_row(&keys.get_row(row))).or_default().push(row_id);
+            }
+        }
+        self.indexed_part_count = self.inserted.parts.len();
+        Ok(())
+    }
+
+    fn check_readable(&self) -> Result<()> {
+        if self.is_spilled {
+            return Err(Error::unsupported(format_args!(
+                "reading \"{}\" in the transaction that bulk-loads it",
+                self.schema.name
+            )));
+        }
+        Ok(())
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        const COLUMN_OVERHEAD_BYTES: usize = 128;
+        const KEY_ENTRY_BYTES: usize = 80;
+        self.inserted_bytes
+            + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
+            + 2 * size_of::<u64>() * self.deleted_row_ids.len()
+            + KEY_ENTRY_BYTES * self.key_index.len()
+    }
+}
+
+/// Returns how many of `row_ids` were live.
+fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &BTreeSet<u64>) -> usize {
+    let mut marked_count = 0;
+    for part in &mut snapshot.parts {
+        for row_id in row_ids.range(part.first_row_id..part.next_row_id()) {
+            let deleted = Arc::make_mut(part.deleted.get_or_insert_default());
+            marked_count += usize::from(deleted.insert((row_id - part.first_row_id) as u32));
+        }
+    }
+    marked_count
+}
+
+fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {
+    let part = &snapshot.parts[snapshot.parts.partition_point(|part| part.next_row_id() <= row_id)];
+    let offset = (row_id - part.first_row_id) as usize;
+    Ok(part.read(columns, offset..offset + 1)?.get_row(0))
+}
