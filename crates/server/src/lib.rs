@@ -1,1 +1,3 @@
 //! The PostgreSQL protocol and HTTP front ends.
+
+pub mod postgres;

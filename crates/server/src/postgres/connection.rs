@@ -1,0 +1,202 @@
+//! The message loop of an authenticated client, and the simple query protocol.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+
+use cutwise_engine::{Command, Outcome, ResultSet, Session, StatementResult, TransactionStatus};
+use cutwise_formats::{ValueFormat, encode_tuple};
+use cutwise_sql::Parameter;
+use cutwise_types::{Error, SqlState};
+use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
+use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::ParameterStatus;
+use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
+
+use super::cancel::Registration;
+use super::extended::{Portal, PreparedStatement};
+use super::wire::{
+    Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, get_format,
+};
+
+pub struct Connection {
+    pub reader: MessageReader,
+    pub writer: MessageWriter,
+    pub session: Session,
+    pub statements: HashMap<String, Arc<PreparedStatement>>,
+    pub portals: HashMap<String, Portal>,
+    /// After an error in the extended protocol, messages are discarded until `Sync`.
+    is_awaiting_sync: bool,
+    _guards: (Registration, OwnedSemaphorePermit),
+}
+
+impl Connection {
+    pub fn new(
+        reader: MessageReader,
+        writer: MessageWriter,
+        session: Session,
+        guards: (Registration, OwnedSemaphorePermit),
+    ) -> Self {
+        let (statements, portals) = Default::default();
+        Self {
+            reader,
+            writer,
+            session,
+            statements,
+            portals,
+            is_awaiting_sync: false,
+            _guards: guards,
+        }
+    }
+
+    /// Returns when the client leaves, or between two messages once `drain` is cancelled.
+    pub async fn serve_messages(mut self, drain: &CancellationToken) -> io::Result<()> {
+        self.send_ready_status().await?;
+        while let Some(message) = drain.run_until_cancelled(self.reader.read_message()).await {
+            self.is_awaiting_sync &= !matches!(message, Ok(Frontend::Sync(_)));
+            let ends_request = matches!(self.reader.last_type, b'Q' | b'S');
+            let result = match message {
+                Ok(Frontend::Terminate(_)) => return Ok(()),
+                Ok(_) | Err(Failure::Statement(_)) if self.is_awaiting_sync => continue,
+                Ok(message) => self.handle_message(message).await,
+                Err(failure) => Err(failure),
+            };
+            match result {
+                Ok(()) => {}
+                Err(Failure::Connection(error)) => return Err(error),
+                Err(Failure::Statement(error)) => {
+                    self.session.fail_transaction();
+                    self.is_awaiting_sync = !ends_request;
+                    self.writer.send_error("ERROR", &error).await?;
+                }
+            }
+            if ends_request {
+                self.send_ready_status().await?;
+            }
+            self.writer.flush_if_full().await?;
+            tokio::task::consume_budget().await;
+        }
+        let error = Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down");
+        self.writer.send_error("FATAL", &error).await
+    }
+
+    async fn handle_message(&mut self, message: Frontend) -> WireResult {
+        match message {
+            Frontend::Query(query) => self.handle_query(query.query).await,
+            Frontend::Parse(parse) => self.handle_parse(parse).await,
+            Frontend::Bind(bind) => self.handle_bind(bind),
+            Frontend::Describe(describe) => self.handle_describe(describe),
+            Frontend::Execute(execute) => self.handle_execute(execute).await,
+            Frontend::Close(close) => self.handle_close(close),
+            Frontend::Flush(_) => Ok(self.writer.flush().await?),
+            Frontend::Sync(_) => Ok(self.session.commit_implicit_transaction().await?),
+            // The remainder of a failed `COPY`.
+            Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => Ok(()),
+            _ => Err(create_protocol_error(format!(
+                "unexpected message type '{}'",
+                self.reader.last_type.escape_ascii()
+            ))),
+        }
+    }
+
+    async fn handle_query(&mut self, text: String) -> WireResult {
+        let commands = self.session.parse_commands(text).await?;
+        if commands.is_empty() {
+            self.session.commit_implicit_transaction().await?;
+            self.writer.queue_message(Backend::EmptyQueryResponse(EmptyQueryResponse::new()))?;
+        }
+        for (index, command) in commands.iter().enumerate() {
+            let result = self.run_command(command, &[], index + 1 == commands.len()).await?;
+            if let Some(rows) = &result.rows {
+                self.writer.queue_row_description(&rows.columns, &[])?;
+                self.send_rows(rows, 0..rows.batch.row_count, &[]).await?;
+            }
+            self.writer.queue_command_tag(result.tag)?;
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Runs `command`, including the data transfer of a `COPY`. `is_last` ends an implicit
+    /// transaction.
+    pub async fn run_command(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_last: bool,
+    ) -> WireResult<StatementResult> {
+        let outcome = self.execute_until_disconnect(command, parameters, is_last).await;
+        self.queue_notices()?;
+        match outcome? {
+            Outcome::Complete(result) => Ok(result),
+            Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
+            Outcome::CopyOut { rows, options } => self.send_copy(&rows, &options).await,
+            Outcome::Deallocate { name, result } => {
+                self.deallocate_statements(name).map(|()| result)
+            }
+        }
+    }
+
+    async fn execute_until_disconnect(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_last: bool,
+    ) -> Result<Outcome, Error> {
+        let cancel_handle = self.session.get_cancel_handle();
+        let mut execution = pin!(self.session.execute_command(command, parameters, is_last));
+        tokio::select! {
+            biased;
+            outcome = &mut execution => outcome,
+            () = self.reader.wait_for_disconnect() => {
+                cancel_handle.cancel_statement();
+                execution.await
+            }
+        }
+    }
+
+    pub async fn send_rows(
+        &mut self,
+        rows: &ResultSet,
+        range: Range<usize>,
+        formats: &[ValueFormat],
+    ) -> io::Result<()> {
+        let columns = rows.columns.iter().enumerate();
+        let fields: Vec<_> = columns
+            .map(|(index, column)| (column.data_type.clone(), get_format(formats, index)))
+            .collect();
+        let mut body = Vec::new();
+        for row in range {
+            body.clear();
+            encode_tuple(&rows.batch, row, &fields, &mut body);
+            self.writer.write_data(MESSAGE_TYPE_BYTE_DATA_ROW, &body).await?;
+        }
+        Ok(())
+    }
+
+    fn queue_notices(&mut self) -> io::Result<()> {
+        self.session.take_notices().iter().try_for_each(|notice| self.writer.queue_notice(notice))
+    }
+
+    async fn send_ready_status(&mut self) -> io::Result<()> {
+        self.queue_notices()?;
+        for (name, value) in self.session.take_changed_settings() {
+            self.writer
+                .queue_message(Backend::ParameterStatus(ParameterStatus::new(name, value)))?;
+        }
+        let status = match self.session.get_transaction_status() {
+            TransactionStatus::Idle => response::TransactionStatus::Idle,
+            TransactionStatus::Active => response::TransactionStatus::Transaction,
+            TransactionStatus::Failed => response::TransactionStatus::Error,
+        };
+        if status != response::TransactionStatus::Transaction {
+            self.portals.clear();
+        }
+        self.writer.queue_message(Backend::ReadyForQuery(ReadyForQuery::new(status)))?;
+        self.writer.flush().await
+    }
+}

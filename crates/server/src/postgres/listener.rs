@@ -1,0 +1,90 @@
+//! Accepts client connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_engine::Node;
+use pgwire::tokio::TlsAcceptor;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::cancel::CancelRegistry;
+use super::startup::open_connection;
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Sockets beyond the sessions, so that a full node still sends refusals and takes cancel requests.
+const SPARE_SOCKET_COUNT: usize = 128;
+/// Detects a client that vanished without closing its connection, within 20 s.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(1));
+
+pub struct PostgresConfig {
+    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub max_connection_count: usize,
+}
+
+/// What all connections share.
+pub struct Server {
+    pub node: Node,
+    pub tls_acceptor: Option<TlsAcceptor>,
+    pub max_connection_count: usize,
+    pub session_permits: Arc<Semaphore>,
+    pub cancel_registry: CancelRegistry,
+    pub drain: CancellationToken,
+}
+
+/// Serves clients until `drain` is cancelled, then waits for the running statements.
+pub async fn serve_postgres(
+    listener: TcpListener,
+    node: Node,
+    config: PostgresConfig,
+    drain: CancellationToken,
+) {
+    let server = Arc::new(Server {
+        node,
+        tls_acceptor: config.tls.map(TlsAcceptor::from),
+        max_connection_count: config.max_connection_count,
+        session_permits: Arc::new(Semaphore::new(config.max_connection_count)),
+        cancel_registry: CancelRegistry::default(),
+        drain,
+    });
+    let tasks = TaskTracker::new();
+    server.drain.run_until_cancelled(accept_connections(listener, &server, &tasks)).await;
+    tasks.close();
+    tasks.wait().await;
+}
+
+async fn accept_connections(listener: TcpListener, server: &Arc<Server>, tasks: &TaskTracker) {
+    let socket_permits = Arc::new(Semaphore::new(server.max_connection_count + SPARE_SOCKET_COUNT));
+    while let Ok(permit) = socket_permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let server = server.clone();
+                tasks.spawn(async move {
+                    if let Err(error) = serve_socket(socket, &server).await {
+                        tracing::debug!(%address, %error, "client connection ended");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_socket(socket: TcpStream, server: &Server) -> io::Result<()> {
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let startup = tokio::time::timeout(STARTUP_TIMEOUT, open_connection(socket, server));
+    match server.drain.run_until_cancelled(startup).await.transpose()?.transpose()?.flatten() {
+        Some(connection) => connection.serve_messages(&server.drain).await,
+        None => Ok(()),
+    }
+}

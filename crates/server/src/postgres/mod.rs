@@ -1,0 +1,15 @@
+//! The PostgreSQL wire protocol.
+//!
+//! `pgwire` supplies the message codecs, TLS negotiation and SCRAM. The message flow is
+//! implemented here, because a write must commit before its `CommandComplete`, and a cancelled
+//! commit must still report its outcome.
+
+mod cancel;
+mod connection;
+mod copy;
+mod extended;
+mod listener;
+mod startup;
+mod wire;
+
+pub use listener::{PostgresConfig, serve_postgres};

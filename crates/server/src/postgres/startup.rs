@@ -1,0 +1,222 @@
+//! TLS negotiation, authentication and the session's initial settings.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::IpAddr;
+
+use cutwise_engine::{DATABASE_NAME, Session};
+use cutwise_types::{Error, Result, SqlState};
+use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
+use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey,
+    Startup,
+};
+use pgwire::messages::{
+    PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, ProtocolVersion,
+};
+use pgwire::tokio::server::{MaybeTls, negotiate_tls};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::connection::Connection;
+use super::listener::Server;
+use super::wire::{
+    Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, split_socket,
+};
+
+/// Returns `None` for a cancel request and for a rejected client.
+pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<Option<Connection>> {
+    let address = socket.peer_addr()?.ip();
+    let Some(socket) = negotiate_tls::<()>(socket, server.tls_acceptor.clone()).await? else {
+        return Ok(None);
+    };
+    let parts = socket.into_parts();
+    let is_encrypted = matches!(parts.io, MaybeTls::Tls(_));
+    let (reader, writer) = split_socket(parts.io, parts.read_buf);
+    let mut handshake = Handshake { reader, writer, server };
+    match handshake.open_session(address, is_encrypted).await {
+        Ok(Some((session, permit))) => {
+            let Handshake { reader, mut writer, .. } = handshake;
+            let registration = server.cancel_registry.register_session(session.get_cancel_handle());
+            let (process_id, secret) = registration.key;
+            writer.queue_message(Backend::BackendKeyData(BackendKeyData::new(
+                process_id,
+                SecretKey::I32(secret),
+            )))?;
+            Ok(Some(Connection::new(reader, writer, session, (registration, permit))))
+        }
+        Ok(None) => Ok(None),
+        Err(Failure::Connection(error)) => Err(error),
+        Err(Failure::Statement(error)) => {
+            tracing::warn!(%address, %error, "rejected a client");
+            handshake.writer.send_error("FATAL", &error).await.map(|()| None)
+        }
+    }
+}
+
+struct Handshake<'a> {
+    reader: MessageReader,
+    writer: MessageWriter,
+    server: &'a Server,
+}
+
+impl Handshake<'_> {
+    async fn open_session(
+        &mut self,
+        address: IpAddr,
+        is_encrypted: bool,
+    ) -> WireResult<Option<(Session, OwnedSemaphorePermit)>> {
+        let startup = match self.reader.read_message().await? {
+            Frontend::Startup(startup) => startup,
+            Frontend::CancelRequest(request) => {
+                if let Some(secret) = request.secret_key.as_i32() {
+                    self.server.cancel_registry.cancel_statement((request.pid, secret));
+                }
+                return Ok(None);
+            }
+            _ => return Err(create_protocol_error("expected a startup message")),
+        };
+        self.reader.context.awaiting_frontend_startup = false;
+        check_encryption(address, is_encrypted)?;
+        let mut parameters = self.negotiate_version(startup)?;
+        let user = parameters.remove("user").unwrap_or_default();
+        self.authenticate_user(&user).await?;
+        self.reader.context.authentication_in_progress = false;
+
+        check_database(parameters.remove("database"), &user)?;
+        let permit = self.server.session_permits.clone().try_acquire_owned().map_err(|_| {
+            let message =
+                format!("too many connections: the limit is {}", self.server.max_connection_count);
+            Error::new(SqlState::TOO_MANY_CONNECTIONS, message)
+        })?;
+        let mut settings = parse_options(&parameters.remove("options").unwrap_or_default())?;
+        settings.extend(parameters);
+        let mut session = self.server.node.open_session(&user);
+        session.apply_startup_settings(&settings)?;
+        Ok(Some((session, permit)))
+    }
+
+    /// Selects protocol 3.0 without extensions, and returns the other startup parameters.
+    fn negotiate_version(&mut self, startup: Startup) -> WireResult<BTreeMap<String, String>> {
+        let (extensions, parameters): (BTreeMap<_, _>, _) =
+            startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));
+        if startup.protocol_number_minor != 0 || !extensions.is_empty() {
+            let message = NegotiateProtocolVersion::new(
+                ProtocolVersion::PROTOCOL3_0.into(),
+                extensions.into_keys().collect(),
+            );
+            self.writer.queue_message(Backend::NegotiateProtocolVersion(message))?;
+        }
+        Ok(parameters)
+    }
+
+    async fn authenticate_user(&mut self, user: &str) -> WireResult {
+        let reject = |_| {
+            Error::new(
+                SqlState::INVALID_PASSWORD,
+                format!("password authentication failed for user \"{user}\""),
+            )
+        };
+        let response =
+            self.send_challenge(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.into()])).await?;
+        let client_first = response.into_sasl_initial_response()?.data.unwrap_or_default();
+        let verifier = self.server.node.get_verifier(user);
+        let secret = ScramSecret::Verifier {
+            salt: verifier.salt,
+            iterations: verifier.iteration_count as usize,
+            stored_key: verifier.stored_key,
+            server_key: verifier.server_key,
+        };
+        let (server_first, exchange) = ScramServerAuth::new()
+            .on_client_first_message_with_secret(&client_first, secret)
+            .map_err(reject)?;
+        let response =
+            self.send_challenge(Authentication::SASLContinue(server_first.into())).await?;
+        let server_final = exchange
+            .on_client_final_message(&response.into_sasl_response()?.data)
+            .map_err(reject)?;
+        self.writer.queue_message(Backend::Authentication(Authentication::SASLFinal(
+            server_final.into(),
+        )))?;
+        Ok(self.writer.queue_message(Backend::Authentication(Authentication::Ok))?)
+    }
+
+    async fn send_challenge(
+        &mut self,
+        challenge: Authentication,
+    ) -> WireResult<PasswordMessageFamily> {
+        self.writer.queue_message(Backend::Authentication(challenge))?;
+        self.writer.flush().await?;
+        match self.reader.read_message().await? {
+            Frontend::PasswordMessageFamily(response) => Ok(response),
+            _ => Err(create_protocol_error("expected a SASL response")),
+        }
+    }
+}
+
+fn check_encryption(address: IpAddr, is_encrypted: bool) -> Result<()> {
+    if is_encrypted || address.to_canonical().is_loopback() {
+        return Ok(());
+    }
+    let message = format!("a connection from {address} must use TLS; connect with sslmode=require");
+    Err(Error::new(SqlState::INVALID_AUTHORIZATION, message))
+}
+
+/// Clients send the user's name when they were given no database.
+fn check_database(database: Option<String>, user: &str) -> Result<()> {
+    match database {
+        Some(name) if name != DATABASE_NAME && name != user => Err(Error::new(
+            SqlState::UNDEFINED_DATABASE,
+            format!("database \"{name}\" does not exist; the only database is \"{DATABASE_NAME}\""),
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// Parses `-c name=value` and `--name=value` arguments, in which a backslash escapes a space.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
+    // A startup parameter cannot contain NUL.
+    let options = options.replace("\\ ", "\0");
+    let parse_argument = |argument: &str| {
+        let assignment =
+            argument.strip_prefix("-c").or(argument.strip_prefix("--")).unwrap_or(argument);
+        let (name, value) = assignment.split_once('=').ok_or_else(|| {
+            Error::invalid_parameter(format!(
+                "the connection option \"{argument}\" is not of the form -c name=value"
+            ))
+        })?;
+        Ok((name.replace('-', "_"), value.replace('\0', " ")))
+    };
+    options.split_whitespace().filter(|&argument| argument != "-c").map(parse_argument).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_clients_may_omit_tls() {
+        for (address, is_allowed) in
+            [("127.0.0.1", true), ("::1", true), ("::ffff:127.0.0.1", true), ("192.0.2.1", false)]
+        {
+            assert_eq!(
+                check_encryption(address.parse().unwrap(), false).is_ok(),
+                is_allowed,
+                "{address}"
+            );
+            assert_eq!(check_encryption(address.parse().unwrap(), true), Ok(()));
+        }
+    }
+
+    #[test]
+    fn options_accept_the_spellings_of_libpq() {
+        let settings = parse_options(r"-c a=1 -cb=2  --c-d=x\ y").unwrap();
+        assert_eq!(
+            settings,
+            [("a", "1"), ("b", "2"), ("c_d", "x y")]
+                .map(|(name, value)| (name.into(), value.into()))
+        );
+        assert!(parse_options("-c a").is_err());
+    }
+}

@@ -1,0 +1,232 @@
+//! Buffered, size-limited message I/O on a client socket.
+
+use std::io;
+
+use bytes::{Buf, BufMut, BytesMut};
+use cutwise_formats::ValueFormat;
+use cutwise_sql::OutputColumn;
+use cutwise_types::{Error, SqlState};
+use pgwire::error::PgWireError;
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
+use pgwire::messages::{
+    DecodeContext, PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
+};
+use pgwire::tokio::server::MaybeTls;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+const BUFFER_BYTES: usize = 64 << 10;
+const MIN_READ_BYTES: usize = 8 << 10;
+
+/// Why a message could not be handled.
+pub enum Failure {
+    /// The client is told, and the session continues.
+    Statement(Error),
+    Connection(io::Error),
+}
+
+pub type WireResult<T = ()> = Result<T, Failure>;
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Statement(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Connection(error)
+    }
+}
+
+impl From<PgWireError> for Failure {
+    fn from(error: PgWireError) -> Self {
+        Self::Connection(error.into())
+    }
+}
+
+pub fn create_protocol_error(message: impl Into<String>) -> Failure {
+    Error::new(SqlState::PROTOCOL_VIOLATION, message).into()
+}
+
+pub struct MessageReader {
+    socket: ReadHalf<MaybeTls>,
+    buffer: BytesMut,
+    pub context: DecodeContext,
+    /// The type byte of the last message, also if it was rejected.
+    pub last_type: u8,
+}
+
+pub struct MessageWriter {
+    socket: WriteHalf<MaybeTls>,
+    buffer: BytesMut,
+}
+
+/// `buffer` holds the bytes that were read during TLS negotiation.
+pub fn split_socket(socket: MaybeTls, buffer: BytesMut) -> (MessageReader, MessageWriter) {
+    let (read_half, write_half) = tokio::io::split(socket);
+    let mut context = DecodeContext::default();
+    context.awaiting_frontend_ssl = false;
+    context.authentication_in_progress = true;
+    (
+        MessageReader { socket: read_half, buffer, context, last_type: 0 },
+        MessageWriter { socket: write_half, buffer: BytesMut::new() },
+    )
+}
+
+impl MessageReader {
+    pub async fn read_message(&mut self) -> WireResult<Frontend> {
+        loop {
+            if !self.context.authentication_in_progress {
+                self.check_next_message().await?;
+            }
+            if let Some(message) = Frontend::decode(&mut self.buffer, &self.context)? {
+                return Ok(message);
+            }
+            self.fill_buffer().await?;
+        }
+    }
+
+    /// Whether a `Sync` message has already arrived and is next.
+    pub fn is_sync_next(&self) -> bool {
+        self.buffer.first() == Some(&b'S')
+    }
+
+    /// Returns when the client has closed the connection. Keeps what it reads.
+    pub async fn wait_for_disconnect(&mut self) {
+        while self.buffer.len() < BUFFER_BYTES {
+            if self.fill_buffer().await.is_err() {
+                return;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Discards a message that is too large, or whose SQL `pgwire` would decode lossily.
+    async fn check_next_message(&mut self) -> WireResult {
+        let Some((&[message_type, length @ ..], body)) = self.buffer.split_first_chunk::<5>()
+        else {
+            return Ok(());
+        };
+        self.last_type = message_type;
+        let length = u32::from_be_bytes(length) as usize;
+        let has_invalid_text = |body: &[u8]| {
+            body.splitn(3, |&byte| byte == 0).take(2).any(|text| std::str::from_utf8(text).is_err())
+        };
+        let error = if length > MAX_MESSAGE_BYTES {
+            let message = format!(
+                "a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes"
+            );
+            Error::new(SqlState::LIMIT_EXCEEDED, message)
+        } else if matches!(message_type, b'Q' | b'P')
+            && body.get(..length.saturating_sub(4)).is_some_and(has_invalid_text)
+        {
+            Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, "the statement is not UTF-8 text")
+        } else {
+            return Ok(());
+        };
+        self.discard_bytes(1 + length).await?;
+        Err(error.into())
+    }
+
+    async fn discard_bytes(&mut self, mut byte_count: usize) -> io::Result<()> {
+        while byte_count > self.buffer.len() {
+            byte_count -= self.buffer.len();
+            self.buffer.clear();
+            self.fill_buffer().await?;
+        }
+        self.buffer.advance(byte_count);
+        Ok(())
+    }
+
+    async fn fill_buffer(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            // Frees the allocation of a large message.
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(MIN_READ_BYTES);
+        match self.socket.read_buf(&mut self.buffer).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl MessageWriter {
+    pub fn queue_message(&mut self, message: Backend) -> io::Result<()> {
+        Ok(message.encode(&mut self.buffer)?)
+    }
+
+    /// Queues a `DataRow` or `CopyData` message without allocating, and sends a full buffer.
+    pub async fn write_data(&mut self, message_type: u8, body: &[u8]) -> io::Result<()> {
+        self.buffer.put_u8(message_type);
+        self.buffer.put_i32((4 + body.len()).try_into().map_err(io::Error::other)?);
+        self.buffer.put_slice(body);
+        self.flush_if_full().await
+    }
+
+    pub async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.flush().await?;
+            // The links share this thread.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.socket.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.socket.flush().await
+    }
+
+    pub fn queue_command_tag(&mut self, tag: String) -> io::Result<()> {
+        self.queue_message(Backend::CommandComplete(CommandComplete::new(tag)))
+    }
+
+    pub fn queue_notice(&mut self, message: &str) -> io::Result<()> {
+        let fields = list_report_fields("NOTICE", "00000", message);
+        self.queue_message(Backend::NoticeResponse(NoticeResponse::new(fields)))
+    }
+
+    /// `severity` is `ERROR`, or `FATAL` if the connection will be closed.
+    pub async fn send_error(&mut self, severity: &str, error: &Error) -> io::Result<()> {
+        let fields = list_report_fields(severity, error.state.as_str(), &error.message);
+        self.queue_message(Backend::ErrorResponse(ErrorResponse::new(fields)))?;
+        self.flush().await
+    }
+
+    pub fn queue_row_description(
+        &mut self,
+        columns: &[OutputColumn],
+        formats: &[ValueFormat],
+    ) -> io::Result<()> {
+        let describe_column =
+            |(index, OutputColumn { name, data_type }): (usize, &OutputColumn)| {
+                let (oid, length, modifier) =
+                    (data_type.get_oid(), data_type.get_length(), data_type.get_modifier());
+                FieldDescription::new(
+                    name.clone(),
+                    0,
+                    0,
+                    oid,
+                    length,
+                    modifier,
+                    get_format(formats, index) as i16,
+                )
+            };
+        let fields = columns.iter().enumerate().map(describe_column).collect();
+        self.queue_message(Backend::RowDescription(RowDescription::new(fields)))
+    }
+}
+
+/// No `formats` mean text, and a single one applies to every value.
+pub fn get_format(formats: &[ValueFormat], index: usize) -> ValueFormat {
+    *formats.get(index).or(formats.first()).unwrap_or(&ValueFormat::Text)
+}
+
+fn list_report_fields(severity: &str, state: &str, message: &str) -> Vec<(u8, String)> {
+    let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', message)];
+    fields.map(|(code, text)| (code, text.replace('\0', "\\0"))).into()
+}
