@@ -1,3 +1,62 @@
 //! The command line.
 
-fn main() {}
+mod addresses;
+mod client;
+mod cluster;
+mod commands;
+mod configuration;
+mod credentials;
+mod files;
+mod output;
+mod process;
+mod seeding;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A distributed SQL engine for narrow, fixed meshes.
+#[derive(Parser)]
+#[command(name = "cutwise", version)]
+enum Command {
+    /// Run one node.
+    Node(commands::node::Arguments),
+    /// Run a whole cluster on this machine.
+    #[command(subcommand)]
+    Cluster(commands::cluster::Arguments),
+    /// Create a cluster's certificates and its first password.
+    Credentials(commands::credentials::Arguments),
+    /// Write a node's initial data directory from a bundle.
+    Seed(commands::seed::Arguments),
+    /// Run SQL statements and print their results.
+    Sql(commands::sql::Arguments),
+    /// Load CSV or Parquet files into the connected node's fragment.
+    Load(commands::load::Arguments),
+    /// Summarize the health of the cluster, as one node sees it.
+    Status(commands::status::Arguments),
+    /// Save one fragment of a table to a file.
+    Backup(commands::backup::BackupArguments),
+    /// Replace the connected node's fragment of a table with a backup.
+    Restore(commands::backup::RestoreArguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Node(arguments) => commands::node::run(arguments),
+        Command::Cluster(arguments) => commands::cluster::run(arguments),
+        Command::Credentials(arguments) => commands::credentials::run(arguments),
+        Command::Seed(arguments) => commands::seed::run(arguments),
+        Command::Sql(arguments) => commands::sql::run(arguments),
+        Command::Load(arguments) => commands::load::run(arguments),
+        Command::Status(arguments) => commands::status::run(arguments),
+        Command::Backup(arguments) => commands::backup::run_backup(arguments),
+        Command::Restore(arguments) => commands::backup::run_restore(arguments),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {}", client::format_error(&error));
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The PostgreSQL client of the subcommands.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cutwise_transport::credentials::create_crypto_provider;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{AsyncMessage, Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct ConnectionArguments {
+    /// A connection string, such as postgresql://operator@host:5432/cutwise. PGPASSWORD supplies a missing password.
+    #[arg(long, env = "CUTWISE_DSN", hide_env_values = true)]
+    pub dsn: String,
+    /// The cluster's ca.pem. Requires TLS, and verifies the node's certificate.
+    #[arg(long, value_name = "FILE", env = "PGSSLROOTCERT")]
+    pub ca_file: Option<PathBuf>,
+}
+
+impl ConnectionArguments {
+    /// Prints the node's notices to standard error.
+    pub async fn connect(&self) -> Result<Client> {
+        open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("notice: {notice}"))
+            .await
+    }
+}
+
+/// Discards the node's notices.
+pub async fn connect(dsn: &str) -> Result<Client> {
+    open_connection(dsn, None, |_| {}).await
+}
+
+async fn open_connection(
+    dsn: &str,
+    ca_file: Option<&Path>,
+    handle_notice: fn(&str),
+) -> Result<Client> {
+    let mut config: Config = dsn.parse()?;
+    if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+        config.password(password);
+    }
+    if ca_file.is_some() {
+        config.ssl_mode(SslMode::Require);
+    }
+    let connecting = config.connect(MakeRustlsConnect::new(build_tls_config(ca_file)?));
+    let (client, mut connection) = tokio::time::timeout(CONNECT_TIMEOUT, connecting)
+        .await
+        .with_context(|| format!("the node did not answer within {CONNECT_TIMEOUT:?}"))??;
+    tokio::spawn(async move {
+        while let Some(Ok(message)) =
+            std::future::poll_fn(|context| connection.poll_message(context)).await
+        {
+            if let AsyncMessage::Notice(notice) = message {
+                handle_notice(notice.message());
+            }
+        }
+    });
+    Ok(client)
+}
+
+/// Joins the causes of `error`, and adds the SQLSTATE of one that a node sent.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let mut messages = Vec::new();
+    for cause in error.chain() {
+        if let Some(report) = cause.downcast_ref().and_then(tokio_postgres::Error::as_db_error) {
+            messages.push(format!("{} (SQLSTATE {})", report.message(), report.code().code()));
+            break;
+        }
+        messages.push(cause.to_string());
+    }
+    messages.join(": ")
+}
+
+fn build_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig> {
+    let provider = create_crypto_provider();
+    let verifier = Arc::new(AnyCertificateVerifier(provider.signature_verification_algorithms));
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let Some(path) = ca_file else {
+        return Ok(builder
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_no_client_auth());
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add(
+        CertificateDer::from_pem_file(path)
+            .with_context(|| format!("cannot read {}", path.display()))?,
+    )?;
+    Ok(builder.with_root_certificates(roots).with_no_client_auth())
+}
+
+/// Encrypts without verifying the certificate, as libpq does when it has no root certificate.
+#[derive(Debug)]
+struct AnyCertificateVerifier(WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AnyCertificateVerifier {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}

@@ -1,0 +1,150 @@
+//! The data directory of a cluster on one machine.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_storage::{Disk, FileSystemDisk};
+use cutwise_topology::Topology;
+use tokio_util::sync::CancellationToken;
+
+use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition, SCHEMA_FILE, TOPOLOGY_FILE};
+use crate::credentials::create_credentials;
+use crate::files::write_private_file;
+use crate::seeding::{list_directory, list_fragment_files, seed_disks};
+
+const MANIFEST_FILE: &str = "cluster.json";
+const LOG_DIRECTORY: &str = "cluster-logs";
+const CONFIGURATION_DIRECTORY: &str = "cluster-config";
+/// The name of the configuration directory until the load is complete.
+const INCOMPLETE_DIRECTORY: &str = "cluster-config.incomplete";
+
+pub struct ClusterDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl ClusterDirectory {
+    /// Creates and locks the directory, and removes the manifest of an earlier run.
+    pub fn open(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path.join(LOG_DIRECTORY))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let lock = File::open(path)?;
+        lock.try_lock()
+            .with_context(|| format!("another cluster is running in {}", path.display()))?;
+        let directory = Self { path: std::path::absolute(path)?, _lock: lock };
+        if directory.get_manifest_path().exists() {
+            fs::remove_file(directory.get_manifest_path())?;
+        }
+        Ok(directory)
+    }
+
+    pub fn get_manifest_path(&self) -> PathBuf {
+        self.path.join(MANIFEST_FILE)
+    }
+
+    pub fn get_configuration_path(&self) -> PathBuf {
+        self.path.join(CONFIGURATION_DIRECTORY)
+    }
+
+    pub fn get_data_path(&self, node_name: &str) -> PathBuf {
+        self.path.join(node_name)
+    }
+
+    pub fn get_log_path(&self, node_name: &str) -> PathBuf {
+        self.path.join(LOG_DIRECTORY).join(format!("{node_name}.log"))
+    }
+
+    /// Writes the configuration and the nodes' disks, unless an earlier run has. Blocking.
+    pub fn load_bundle_once(
+        &self,
+        bundle: &Path,
+        definition: &ClusterDefinition,
+        catalog: &CatalogSnapshot,
+        interruption: &CancellationToken,
+    ) -> Result<()> {
+        if self.get_configuration_path().exists() {
+            return self.check_loaded_definition(definition);
+        }
+        self.remove_incomplete_load()?;
+        for path in self.list_data_paths(&definition.topology) {
+            let reserved_names =
+                [MANIFEST_FILE, LOG_DIRECTORY, CONFIGURATION_DIRECTORY, INCOMPLETE_DIRECTORY];
+            ensure!(
+                !reserved_names.iter().any(|name| path.ends_with(name)),
+                "{} is reserved; rename that node",
+                path.display()
+            );
+            ensure!(
+                list_directory(&path)?.is_empty(),
+                "{} is not empty, and belongs to no loaded cluster",
+                path.display()
+            );
+        }
+        let result = self.load_bundle(bundle, definition, catalog, interruption);
+        result.and(self.remove_incomplete_load())
+    }
+
+    fn load_bundle(
+        &self,
+        bundle: &Path,
+        definition: &ClusterDefinition,
+        catalog: &CatalogSnapshot,
+        interruption: &CancellationToken,
+    ) -> Result<()> {
+        let files = list_fragment_files(bundle, catalog)?;
+        let (configuration, topology) =
+            (self.path.join(INCOMPLETE_DIRECTORY), &definition.topology);
+        fs::create_dir(&configuration)?;
+        write_private_file(&configuration.join(TOPOLOGY_FILE), &topology.to_json())?;
+        write_private_file(&configuration.join(SCHEMA_FILE), &definition.schema_sql)?;
+        create_credentials(&configuration.join(CREDENTIALS_DIRECTORY), topology)?;
+
+        let open_disk = |node| {
+            let disk = FileSystemDisk::open(self.get_data_path(topology.get_name(node)))?;
+            Ok((node, Arc::new(disk) as Arc<dyn Disk>))
+        };
+        let disks = topology.list_nodes().iter().map(open_disk).collect::<Result<_>>()?;
+        let row_count = seed_disks(catalog, &files, &disks, interruption)?;
+        eprintln!("loaded {row_count} rows into {} tables", catalog.tables.len());
+        Ok(fs::rename(configuration, self.get_configuration_path())?)
+    }
+
+    fn check_loaded_definition(&self, definition: &ClusterDefinition) -> Result<()> {
+        let loaded = ClusterDefinition::read_directory(&self.get_configuration_path())?;
+        let path = self.path.display();
+        ensure!(
+            loaded.topology.to_json() == definition.topology.to_json(),
+            "{path} was loaded with another topology; use a new --data-dir"
+        );
+        if loaded.schema_sql != definition.schema_sql {
+            eprintln!(
+                "warning: ignoring the changes to {SCHEMA_FILE}, because {path} is already loaded"
+            );
+        }
+        Ok(())
+    }
+
+    /// No node has run on an incomplete load, so it holds nothing but copies of a bundle.
+    fn remove_incomplete_load(&self) -> Result<()> {
+        let configuration = self.path.join(INCOMPLETE_DIRECTORY);
+        let topology = Topology::read_file(&configuration.join(TOPOLOGY_FILE));
+        let data_paths =
+            topology.map(|topology| self.list_data_paths(&topology)).unwrap_or_default();
+        for path in data_paths.iter().chain([&configuration]).filter(|path| path.is_dir()) {
+            fs::remove_dir_all(path)
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    fn list_data_paths(&self, topology: &Topology) -> Vec<PathBuf> {
+        topology
+            .list_nodes()
+            .iter()
+            .map(|node| self.get_data_path(topology.get_name(node)))
+            .collect()
+    }
+}

@@ -1,0 +1,169 @@
+//! `cutwise backup` and `cutwise restore`.
+//!
+//! A backup is one Zstandard frame with a checksum. It holds a line of JSON that describes the
+//! fragment, followed by the rows as binary `COPY` data.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cutwise_types::{quote_identifier, quote_literal};
+use futures::{SinkExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tokio_postgres::Client;
+
+use super::load::fetch_columns;
+use crate::client::ConnectionArguments;
+use crate::files::create_file_beside;
+use crate::process::run_async;
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_HEADER_BYTES: u64 = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct BackupArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The table to save.
+    #[arg(long, value_name = "NAME")]
+    table: String,
+    /// The fragment's home. While it is down, its replica is read [default: the connected node].
+    #[arg(long, value_name = "ID")]
+    node: Option<String>,
+    /// The file to create.
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The table to restore into [default: the one that was saved].
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+    /// Keep the fragment's rows. Required for the backup of another node.
+    #[arg(long)]
+    append: bool,
+    /// The output of `cutwise backup`.
+    file: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    version: u32,
+    table: String,
+    node: String,
+    /// The name and type of each column.
+    columns: Vec<(String, String)>,
+}
+
+impl Header {
+    fn format_column_list(&self) -> String {
+        self.columns.iter().map(|(name, _)| quote_identifier(name)).collect::<Vec<_>>().join(", ")
+    }
+}
+
+pub fn run_backup(arguments: BackupArguments) -> Result<()> {
+    run_async(async {
+        let client = arguments.connection.connect().await?;
+        let header = describe_fragment(&client, arguments.table, arguments.node).await?;
+        let path = arguments.file.display();
+        write_backup(&client, &header, &arguments.file).await.with_context(|| path.to_string())?;
+        println!("saved {} on {} to {path}", header.table, header.node);
+        Ok(())
+    })
+}
+
+pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
+    run_async(async {
+        let client = arguments.connection.connect().await?;
+        let row_count = restore_backup(&client, &arguments)
+            .await
+            .with_context(|| arguments.file.display().to_string())?;
+        println!("restored {row_count} rows");
+        Ok(())
+    })
+}
+
+async fn describe_fragment(client: &Client, table: String, node: Option<String>) -> Result<Header> {
+    let columns = fetch_columns(client, &table).await?;
+    let columns =
+        columns.into_iter().map(|column| (column.name, column.data_type.to_string())).collect();
+    let query = "SELECT node FROM cutwise.nodes WHERE node = coalesce($1::text, current_node())";
+    let row = client.query_opt(query, &[&node]).await?;
+    let row =
+        row.with_context(|| format!("the cluster has no node \"{}\"", node.unwrap_or_default()))?;
+    Ok(Header { version: FORMAT_VERSION, table, node: row.try_get(0)?, columns })
+}
+
+async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<()> {
+    let mut encoder =
+        zstd::Encoder::new(create_file_beside(path)?, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    encoder.include_checksum(true)?;
+    writeln!(encoder, "{}", serde_json::to_string(header)?)?;
+    let statement = format!(
+        "COPY (SELECT {} FROM {} WHERE cutwise_node = {}) TO STDOUT (FORMAT binary)",
+        header.format_column_list(),
+        quote_identifier(&header.table),
+        quote_literal(&header.node)
+    );
+    client.batch_execute("SET cutwise.max_query_time = 0").await?;
+    let mut chunks = pin!(client.copy_out(&statement).await?);
+    while let Some(chunk) = chunks.try_next().await? {
+        encoder.write_all(&chunk)?;
+    }
+    let file = encoder.finish()?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+/// Runs in one transaction, which commits only after the checksum has been verified.
+async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result<u64> {
+    let mut reader = BufReader::new(zstd::Decoder::new(File::open(&arguments.file)?)?);
+    let saved = read_header(&mut reader).context("not a cutwise backup")?;
+    ensure!(saved.version == FORMAT_VERSION, "backup format {} is not supported", saved.version);
+    let target =
+        describe_fragment(client, arguments.table.clone().unwrap_or(saved.table.clone()), None)
+            .await?;
+    for column @ (name, data_type) in &saved.columns {
+        ensure!(
+            target.columns.contains(column),
+            "table \"{}\" has no column \"{name}\" of type {data_type}",
+            target.table
+        );
+    }
+    let table = quote_identifier(&target.table);
+    client.batch_execute("BEGIN").await?;
+    if !arguments.append {
+        ensure!(
+            saved.node == target.node,
+            "the backup is of node {}, not {}; connect to that node, or pass --append",
+            saved.node,
+            target.node
+        );
+        client
+            .batch_execute(&format!("DELETE FROM {table} WHERE cutwise_node = current_node()"))
+            .await?;
+    }
+    let statement =
+        format!("COPY {table} ({}) FROM STDIN (FORMAT binary)", saved.format_column_list());
+    let mut sink = pin!(client.copy_in(&statement).await?);
+    while let chunk @ [_, ..] = reader.fill_buf()? {
+        let chunk = Bytes::copy_from_slice(chunk);
+        reader.consume(chunk.len());
+        sink.feed(chunk).await?;
+    }
+    let row_count = sink.finish().await?;
+    client.batch_execute("COMMIT").await?;
+    Ok(row_count)
+}
+
+fn read_header(reader: &mut impl BufRead) -> Result<Header> {
+    let mut line = String::new();
+    reader.take(MAX_HEADER_BYTES).read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
+}

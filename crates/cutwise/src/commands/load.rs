@@ -1,0 +1,154 @@
+//! `cutwise load`: loads each file with one `COPY`, so a file is loaded completely or not at all.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cutwise_formats::{CopyEncoder, CopyEncoding, CsvOptions, DateOrder, FileReader};
+use cutwise_types::{ColumnSchema, DataType, quote_identifier};
+use futures::SinkExt;
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio_postgres::{Client, Row};
+
+use crate::client::ConnectionArguments;
+use crate::process::run_async;
+
+const MESSAGE_BYTES: usize = 256 << 10;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The table to add the rows to.
+    #[arg(long, value_name = "NAME")]
+    table: String,
+    /// The CSV field delimiter: one character, or "tab" [default: detected from the header].
+    #[arg(long, value_parser = parse_delimiter)]
+    delimiter: Option<u8>,
+    /// The CSV files have no header, and have the table's columns in order.
+    #[arg(long)]
+    no_header: bool,
+    /// CSV numbers are written as 1.234,5.
+    #[arg(long)]
+    decimal_comma: bool,
+    /// How to read a CSV date such as 01/02/2024: dmy or mdy.
+    #[arg(long, value_name = "ORDER", value_parser = parse_date_order)]
+    date_order: Option<DateOrder>,
+    /// CSV or .parquet files. Loading stops at the first one that fails.
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options = CsvOptions {
+        delimiter: arguments.delimiter,
+        is_headerless: arguments.no_header,
+        has_decimal_comma: arguments.decimal_comma,
+        date_order: arguments.date_order,
+    };
+    run_async(async {
+        let client = arguments.connection.connect().await?;
+        let columns = fetch_columns(&client, &arguments.table).await?;
+        for path in &arguments.files {
+            let start_time = Instant::now();
+            let reader = FileReader::open(path, &columns, options)?;
+            let row_count = copy_file(&client, &arguments.table, &columns, path, reader).await?;
+            println!(
+                "{}: loaded {row_count} rows in {:.2} s",
+                path.display(),
+                start_time.elapsed().as_secs_f64()
+            );
+        }
+        Ok(())
+    })
+}
+
+pub async fn fetch_columns(client: &Client, table: &str) -> Result<Vec<ColumnSchema>> {
+    // Fails for an unknown table, and makes the node fetch one that was just created elsewhere.
+    client.prepare(&format!("SELECT 1 FROM {}", quote_identifier(table))).await?;
+    let query = "SELECT attname, atttypid, atttypmod, attnotnull FROM pg_catalog.pg_attribute \
+        JOIN pg_catalog.pg_class ON attrelid = oid WHERE relname = $1 AND relkind = 'r' ORDER BY attnum";
+    let rows = client.query(query, &[&table]).await?;
+    ensure!(!rows.is_empty(), "\"{table}\" is not a table");
+    let convert_row = |row: &Row| {
+        let data_type = DataType::from_oid(row.try_get::<_, i64>(1)?.try_into()?)
+            .context("unknown column type")?;
+        Ok(ColumnSchema {
+            name: row.try_get(0)?,
+            data_type: data_type.apply_modifier(row.try_get::<_, i64>(2)?.try_into()?),
+            is_nullable: !row.try_get::<_, bool>(3)?,
+            default_sql: None,
+        })
+    };
+    rows.iter().map(convert_row).collect()
+}
+
+async fn copy_file(
+    client: &Client,
+    table: &str,
+    columns: &[ColumnSchema],
+    path: &Path,
+    mut reader: FileReader,
+) -> Result<u64> {
+    let indexes = reader.list_column_indexes();
+    for index in (0..columns.len()).filter(|index| !indexes.contains(index)) {
+        eprintln!(
+            "warning: {} has no column \"{}\", which gets its default",
+            path.display(),
+            columns[index].name
+        );
+    }
+    let names: Vec<_> =
+        indexes.iter().map(|&index| quote_identifier(&columns[index].name)).collect();
+    let statement = format!(
+        "COPY {} ({}) FROM STDIN (FORMAT binary)",
+        quote_identifier(table),
+        names.join(", ")
+    );
+    let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await?);
+    let encoder = CopyEncoder::new(
+        CopyEncoding::Binary,
+        indexes.iter().map(|&index| columns[index].data_type.clone()),
+    );
+    let progress = create_progress_bar(path)?;
+    let mut data = Vec::new();
+    encoder.encode_header(None, &mut data);
+    while let Some(batch) = reader.next().transpose()? {
+        for row in 0..batch.row_count {
+            encoder.encode_row(&batch, row, &mut data);
+            if data.len() >= MESSAGE_BYTES {
+                sink.send(std::mem::take(&mut data).into()).await?;
+            }
+        }
+        progress.set_position((100.0 * reader.get_progress()) as u64);
+    }
+    encoder.encode_trailer(&mut data);
+    sink.send(data.into()).await?;
+    progress.set_message("replicating");
+    sink.finish().await.with_context(|| path.display().to_string())
+}
+
+fn create_progress_bar(path: &Path) -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{prefix} {wide_bar} {pos:>3}% {elapsed} {msg}")?;
+    let progress = ProgressBar::new(100).with_style(style).with_prefix(path.display().to_string());
+    progress.enable_steady_tick(Duration::from_millis(200));
+    Ok(progress)
+}
+
+fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        &[delimiter] => Ok(delimiter),
+        _ => Err("expected one ASCII character or \"tab\""),
+    }
+}
+
+fn parse_date_order(text: &str) -> Result<DateOrder, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "dmy" => Ok(DateOrder::DayFirst),
+        "mdy" => Ok(DateOrder::MonthFirst),
+        _ => Err("expected dmy or mdy"),
+    }
+}

@@ -1,0 +1,10 @@
+//! One module for each subcommand.
+
+pub mod backup;
+pub mod cluster;
+pub mod credentials;
+pub mod load;
+pub mod node;
+pub mod seed;
+pub mod sql;
+pub mod status;

@@ -1,0 +1,170 @@
+//! `cutwise node`: runs one node until SIGINT or SIGTERM.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cutwise_engine::{Node, NodeConfig};
+use cutwise_server::postgres::{PostgresConfig, serve_postgres};
+use cutwise_storage::FileSystemDisk;
+use cutwise_topology::Topology;
+use cutwise_transport::credentials::get_node_directory;
+use cutwise_transport::{Connector, NodeCredentials, TcpConnector};
+use cutwise_types::NodeId;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tracing::level_filters::LevelFilter;
+
+use crate::addresses::{ListenAddresses, LoopbackConnector};
+use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
+use crate::credentials::read_roles;
+use crate::process::{raise_file_limit, run_async, watch_termination_signals};
+
+/// How long running statements may continue after a termination signal.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's topology.json.
+    #[arg(long, value_name = "FILE", env = "CUTWISE_TOPOLOGY")]
+    topology: PathBuf,
+    /// This node's id in the topology.
+    #[arg(long, env = "CUTWISE_ID")]
+    id: String,
+    /// Holds this node's fragments and replicas. It is created if it is missing.
+    #[arg(long, value_name = "DIR", env = "CUTWISE_DATA_DIR")]
+    data_dir: PathBuf,
+    /// The output of `cutwise credentials` [default: credentials, beside the topology].
+    #[arg(long, value_name = "DIR", env = "CUTWISE_CREDENTIALS")]
+    credentials: Option<PathBuf>,
+    /// The initial tables, equal on all nodes [default: schema.sql beside the topology, if any].
+    #[arg(long, value_name = "FILE", env = "CUTWISE_SCHEMA")]
+    schema: Option<PathBuf>,
+    /// For neighbours [default: the port of the node's address in the topology].
+    #[arg(long, value_name = "HOST:PORT", env = "CUTWISE_MESH_LISTEN")]
+    mesh_listen: Option<String>,
+    /// For PostgreSQL clients [default: the topology's port plus 1000].
+    #[arg(long, value_name = "HOST:PORT", env = "CUTWISE_SQL_LISTEN")]
+    sql_listen: Option<String>,
+    /// For the dashboard and metrics [default: the topology's port plus 2000].
+    #[arg(long, value_name = "HOST:PORT", env = "CUTWISE_HTTP_LISTEN")]
+    http_listen: Option<String>,
+    /// Ignore the topology's addresses: node number i uses loopback ports from PORT + 4 * i.
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    /// Delay each link by its latency_ms, for links that have no delay of their own.
+    #[arg(long, env = "CUTWISE_EMULATE_LATENCY")]
+    emulate_latency: bool,
+    /// The memory for queries, uncommitted writes and caches.
+    #[arg(long, value_name = "MIB", env = "CUTWISE_MEMORY_LIMIT_MIB", default_value_t = NodeConfig::DEFAULT_MEMORY_LIMIT_BYTES >> 20)]
+    memory_limit_mib: usize,
+    /// The most queries that this node coordinates at once.
+    #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_QUERIES", default_value_t = NodeConfig::DEFAULT_MAX_QUERY_COUNT as u16)]
+    max_queries: u16,
+    /// The most client connections.
+    #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_CONNECTIONS", default_value_t = 1024)]
+    max_connections: u16,
+    /// One of off, error, warn, info, debug and trace.
+    #[arg(long, value_name = "LEVEL", env = "CUTWISE_LOG_LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+}
+
+impl Arguments {
+    fn find_credentials(&self) -> Result<PathBuf> {
+        let directory = self
+            .credentials
+            .clone()
+            .unwrap_or_else(|| self.topology.with_file_name(CREDENTIALS_DIRECTORY));
+        let node_directory = get_node_directory(&directory, &self.id);
+        ensure!(
+            node_directory.is_dir(),
+            "no credentials in {}; run `cutwise credentials --topology {}` once for the cluster and copy this node's directory here, or pass --credentials",
+            node_directory.display(),
+            self.topology.display()
+        );
+        Ok(node_directory)
+    }
+
+    fn resolve_addresses(&self, topology: &Topology, node: NodeId) -> Result<ListenAddresses> {
+        let defaults = match self.base_port {
+            Some(base_port) => ListenAddresses::from_base_port(base_port, node),
+            None => ListenAddresses::from_topology(topology, node)?,
+        };
+        Ok(ListenAddresses {
+            sql: self.sql_listen.clone().unwrap_or(defaults.sql),
+            mesh: self.mesh_listen.clone().unwrap_or(defaults.mesh),
+            http: self.http_listen.clone().unwrap_or(defaults.http),
+        })
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let logger =
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(arguments.log_level);
+    if std::io::stderr().is_terminal() {
+        logger.init();
+    } else {
+        logger.json().flatten_event(true).init();
+    }
+    raise_file_limit();
+    run_async(serve_node(arguments))
+}
+
+async fn serve_node(arguments: Arguments) -> Result<()> {
+    let termination = watch_termination_signals()?;
+    let definition =
+        ClusterDefinition::read_files(&arguments.topology, arguments.schema.as_deref())?;
+    let id = definition.find_node(&arguments.id)?;
+    let credentials_directory = arguments.find_credentials()?;
+    let credentials = NodeCredentials::load(&credentials_directory)?;
+    let addresses = arguments.resolve_addresses(&definition.topology, id)?;
+    let config = NodeConfig {
+        memory_limit_bytes: arguments.memory_limit_mib.saturating_mul(1 << 20),
+        max_query_count: arguments.max_queries.into(),
+        emulates_latency: arguments.emulate_latency,
+        ..NodeConfig::new(
+            id,
+            definition.create_genesis(read_roles(&credentials_directory)?)?,
+            rand::random(),
+        )
+    };
+
+    let disk = Arc::new(FileSystemDisk::open(&arguments.data_dir)?);
+    let sql_listener = bind_listener(&addresses.sql).await?;
+    let connector = TcpConnector::bind(id, &addresses.mesh, &credentials).await?;
+    let connector: Arc<dyn Connector> = match arguments.base_port {
+        Some(base_port) => Arc::new(LoopbackConnector { connector, base_port }),
+        None => Arc::new(connector),
+    };
+    let node = Node::start(config, connector, disk, CancellationToken::new()).await?;
+    tracing::info!(
+        node = arguments.id,
+        sql = addresses.sql,
+        mesh = addresses.mesh,
+        http = addresses.http,
+        "started"
+    );
+
+    let tls = credentials.build_client_facing_config()?;
+    let postgres_config =
+        PostgresConfig { tls: Some(tls), max_connection_count: arguments.max_connections.into() };
+    let serve_clients = async {
+        termination.run_until_cancelled(node.catalog.wait_until_synchronized()).await;
+        serve_postgres(sql_listener, node.clone(), postgres_config, termination.clone()).await;
+    };
+    let drain_deadline = async {
+        termination.cancelled().await;
+        tokio::time::sleep(DRAIN_TIMEOUT).await;
+    };
+    tokio::select! {
+        () = serve_clients => tracing::info!("stopped"),
+        () = drain_deadline => tracing::warn!("stopped with statements still running"),
+    }
+    Ok(())
+}
+
+async fn bind_listener(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,56 @@
+//! `cutwise seed`: prepares one node's disk before its first start.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use cutwise_storage::{Disk, FileSystemDisk};
+use tokio_util::sync::CancellationToken;
+
+use crate::configuration::ClusterDefinition;
+use crate::seeding::{list_fragment_files, list_holders, seed_disks};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A bundle with the cluster's topology.json and schema.sql, and the data of the homes that --list-homes prints.
+    #[arg(long, value_name = "DIR")]
+    bundle: PathBuf,
+    /// The node's id in the topology.
+    #[arg(long)]
+    id: String,
+    /// A new or empty directory.
+    #[arg(long, value_name = "DIR", required_unless_present = "list_homes")]
+    data_dir: Option<PathBuf>,
+    /// Only print the nodes whose fragments this node stores: itself and those that it replicates.
+    #[arg(long, conflicts_with = "data_dir")]
+    list_homes: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let definition = ClusterDefinition::read_directory(&arguments.bundle)?;
+    let node = definition.find_node(&arguments.id)?;
+    let catalog = definition.create_genesis(Vec::new())?;
+    let nodes = catalog.topology.list_nodes();
+    let homes =
+        nodes.iter().filter(|&home| list_holders(&catalog, home).any(|holder| holder == node));
+    let home_names: Vec<&str> = homes.map(|home| catalog.topology.get_name(home)).collect();
+    let Some(data_directory) = arguments.data_dir else {
+        println!("{}", home_names.join("\n"));
+        return Ok(());
+    };
+    let files = list_fragment_files(&arguments.bundle, &catalog)?;
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open(&data_directory)?);
+    ensure!(disk.list_files()?.is_empty(), "{} is not empty", data_directory.display());
+    let result = seed_disks(
+        &catalog,
+        &files,
+        &BTreeMap::from([(node, disk.clone())]),
+        &CancellationToken::new(),
+    );
+    if result.is_err() {
+        disk.list_files()?.iter().try_for_each(|name| disk.remove_file(name))?;
+    }
+    println!("wrote {} rows of {} to {}", result?, home_names.join(", "), data_directory.display());
+    Ok(())
+}

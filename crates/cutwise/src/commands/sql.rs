@@ -1,0 +1,75 @@
+//! `cutwise sql`: runs statements and prints their results.
+
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::Result;
+use futures::TryStreamExt;
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::client::ConnectionArguments;
+use crate::files::read_text_file;
+use crate::output::{OutputFormat, TextRows};
+use crate::process::run_async;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The format of rows.
+    #[arg(long, value_enum, default_value_t = OutputFormat::Table)]
+    format: OutputFormat,
+    /// Read the statements from a file.
+    #[arg(long, short, conflicts_with = "statements")]
+    file: Option<PathBuf>,
+    /// Statements separated by semicolons. They form one transaction [default: standard input].
+    statements: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let text = match (arguments.statements, arguments.file) {
+        (Some(text), _) => text,
+        (None, Some(path)) => read_text_file(&path)?,
+        (None, None) => std::io::read_to_string(std::io::stdin())?,
+    };
+    run_async(async {
+        print_results(&arguments.connection.connect().await?, &text, arguments.format).await
+    })
+}
+
+pub async fn print_results(client: &Client, text: &str, format: OutputFormat) -> Result<()> {
+    // The client library reports types only for a prepared, and so single, statement.
+    let mut types: Vec<Type> = Vec::new();
+    if format == OutputFormat::Json
+        && let Ok(statement) = client.prepare(text).await
+    {
+        types.extend(statement.columns().iter().map(|column| column.type_().clone()));
+    }
+    let mut output = BufWriter::new(std::io::stdout());
+    let mut messages = pin!(client.simple_query_raw(text).await?);
+    let mut result: Option<TextRows> = None;
+    while let Some(message) = messages.try_next().await? {
+        match (message, &mut result) {
+            (SimpleQueryMessage::RowDescription(columns), _) => {
+                let names = columns.iter().map(|column| column.name().to_owned()).collect();
+                result = Some(TextRows { names, types: types.clone(), rows: Vec::new() });
+            }
+            (SimpleQueryMessage::Row(row), Some(result)) => {
+                result
+                    .rows
+                    .push((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect());
+            }
+            (SimpleQueryMessage::CommandComplete(row_count), result) => match result.take() {
+                Some(rows) => rows.write_to(&mut output, format)?,
+                None if format == OutputFormat::Table => {
+                    writeln!(output, "OK, {row_count} rows affected")?
+                }
+                None => {}
+            },
+            _ => {}
+        }
+    }
+    Ok(output.flush()?)
+}

@@ -1,0 +1,58 @@
+//! `cutwise status`: summarizes the system tables, and fails if a node or a link is down.
+
+use anyhow::{Result, ensure};
+use tokio_postgres::Client;
+
+use super::sql::print_results;
+use crate::client::ConnectionArguments;
+use crate::output::OutputFormat;
+use crate::process::run_async;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    run_async(async {
+        let client = arguments.connection.connect().await?;
+        let node: String = client.query_one("SELECT current_node()", &[]).await?.try_get(0)?;
+        let bad_node_count =
+            print_health(&client, "nodes", "is_readable", "node, is_reachable").await?;
+        let bad_link_count = print_health(&client, "links", "is_up", "source, target").await?;
+        println!("\nFragments stored on {node}:");
+        print_results(
+            &client,
+            "SELECT * FROM cutwise.fragments ORDER BY home, table_name",
+            OutputFormat::Table,
+        )
+        .await?;
+        println!("\nReplicas of {node}:");
+        print_results(&client, "SELECT * FROM cutwise.replicas", OutputFormat::Table).await?;
+        ensure!(
+            bad_node_count + bad_link_count == 0,
+            "{bad_node_count} nodes and {bad_link_count} links are not healthy"
+        );
+        Ok(())
+    })
+}
+
+/// Prints how many rows of a system table are healthy and lists the others. Returns their number.
+async fn print_health(
+    client: &Client,
+    table: &str,
+    health_column: &str,
+    columns: &str,
+) -> Result<i64> {
+    let query =
+        format!("SELECT count(*) FILTER (WHERE {health_column}), count(*) FROM cutwise.{table}");
+    let row = client.query_one(&query, &[]).await?;
+    let (healthy_count, total_count): (i64, i64) = (row.try_get(0)?, row.try_get(1)?);
+    println!("{healthy_count} of {total_count} {table} are healthy");
+    if healthy_count < total_count {
+        let query = format!("SELECT {columns} FROM cutwise.{table} WHERE NOT {health_column}");
+        print_results(client, &query, OutputFormat::Table).await?;
+    }
+    Ok(total_count - healthy_count)
+}

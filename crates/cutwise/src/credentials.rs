@@ -1,0 +1,48 @@
+//! The files of a credentials directory, beyond the certificates that the transport creates.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cutwise_catalog::Role;
+use cutwise_engine::create_verifier;
+use cutwise_topology::Topology;
+use cutwise_transport::credentials::{create_cluster_credentials, get_node_directory};
+use rand::distr::{Alphanumeric, SampleString};
+
+use crate::files::{read_text_file, write_private_file};
+
+pub const OPERATOR_ROLE: &str = "operator";
+pub const PASSWORD_FILE: &str = "operator.password";
+/// The password verifiers of the initial roles. Each node has a copy.
+const ROLES_FILE: &str = "roles.json";
+const PASSWORD_LENGTH: usize = 24;
+
+/// Creates the files that `directory` lacks, so a second call only adds new nodes.
+pub fn create_credentials(directory: &Path, topology: &Topology) -> Result<()> {
+    create_cluster_credentials(directory, topology)?;
+    let roles_path = directory.join(ROLES_FILE);
+    if !roles_path.exists() {
+        let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
+        let verifier = create_verifier(OPERATOR_ROLE, &password, rand::random());
+        let roles = [Role { name: OPERATOR_ROLE.into(), verifier, is_read_only: false }];
+        write_private_file(&directory.join(PASSWORD_FILE), &format!("{password}\n"))?;
+        write_private_file(&roles_path, &serde_json::to_string(&roles)?)?;
+    }
+    let roles = read_text_file(&roles_path)?;
+    for node in topology.list_nodes().iter() {
+        write_private_file(
+            &get_node_directory(directory, topology.get_name(node)).join(ROLES_FILE),
+            &roles,
+        )?;
+    }
+    Ok(())
+}
+
+pub fn read_password(directory: &Path) -> Result<String> {
+    Ok(read_text_file(&directory.join(PASSWORD_FILE))?.trim().to_owned())
+}
+
+pub fn read_roles(node_directory: &Path) -> Result<Vec<Role>> {
+    let path = node_directory.join(ROLES_FILE);
+    serde_json::from_str(&read_text_file(&path)?).with_context(|| path.display().to_string())
+}

@@ -1,0 +1,51 @@
+//! The runtime, signals and resource limits of this process.
+
+use std::io;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+/// As deep as the main thread's stack, for the recursion of the parser and the planner.
+const THREAD_STACK_BYTES: usize = 8 << 20;
+
+/// Runs `task` on a single-threaded runtime, and abandons the blocking work that it leaves.
+pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_stack_size(THREAD_STACK_BYTES)
+        .build()?;
+    let result = runtime.block_on(task);
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels. These signals no longer end the process.
+pub fn watch_termination_signals() -> io::Result<CancellationToken> {
+    let token = CancellationToken::new();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        let (mut signals, token) = (signal(kind)?, token.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            token.cancel();
+        });
+    }
+    Ok(token)
+}
+
+/// Raises the soft limit on open files to the hard limit, where the system allows it.
+pub fn raise_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls get a pointer to a live `rlimit`, and keep no reference to it.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
+
+pub fn send_signal(process_id: u32, signal: libc::c_int) {
+    // SAFETY: `kill` takes no pointers.
+    unsafe { libc::kill(process_id as libc::pid_t, signal) };
+}

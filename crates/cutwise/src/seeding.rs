@@ -1,0 +1,128 @@
+//! Writes a bundle's fragments to the data directories of stopped nodes.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_formats::{CsvOptions, FileReader};
+use cutwise_storage::{Disk, FragmentSeeder};
+use cutwise_types::{Error, NodeId, SqlState, TableSchema};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use tokio_util::sync::CancellationToken;
+
+/// The fragment files of each home.
+pub type FragmentFiles = BTreeMap<NodeId, Vec<FragmentFile>>;
+
+pub struct FragmentFile {
+    table: Arc<TableSchema>,
+    path: PathBuf,
+}
+
+/// Lists `data/<node>/<table>.{parquet,csv}`. Unknown files are ignored, with a warning if they
+/// look like fragments.
+pub fn list_fragment_files(bundle: &Path, catalog: &CatalogSnapshot) -> Result<FragmentFiles> {
+    let mut files = FragmentFiles::new();
+    for directory in list_directory(&bundle.join("data"))? {
+        let home =
+            directory.file_name().and_then(|name| catalog.topology.find_node(name.to_str()?));
+        for path in list_directory(&directory)?.into_iter().filter(|path| is_data_file(path)) {
+            let table = path.file_stem().and_then(|name| catalog.get_table(name.to_str()?));
+            let (Some(home), Some(table)) = (home, table) else {
+                let unknown = if home.is_none() { "node" } else { "table" };
+                eprintln!("warning: ignoring {}, which names an unknown {unknown}", path.display());
+                continue;
+            };
+            ensure!(
+                table.pinned_nodes.as_ref().is_none_or(|nodes| nodes.contains(home)),
+                "{}: table \"{}\" is not pinned to node {}",
+                path.display(),
+                table.name,
+                catalog.topology.get_name(home)
+            );
+            let home_files = files.entry(home).or_default();
+            if let Some(other) = home_files.iter().find(|other| other.table.id == table.id) {
+                bail!("{} and {} are the same fragment", other.path.display(), path.display());
+            }
+            home_files.push(FragmentFile { table: table.clone(), path });
+        }
+    }
+    Ok(files)
+}
+
+/// Returns `home` and its replica candidates.
+pub fn list_holders(catalog: &CatalogSnapshot, home: NodeId) -> impl Iterator<Item = NodeId> {
+    std::iter::once(home).chain(catalog.get_candidates(home).iter().copied())
+}
+
+/// Writes to each of `disks` its node's fragments and replicas. Returns the number of rows read.
+pub fn seed_disks(
+    catalog: &CatalogSnapshot,
+    files: &FragmentFiles,
+    disks: &BTreeMap<NodeId, Arc<dyn Disk>>,
+    interruption: &CancellationToken,
+) -> Result<u64> {
+    let progress = ProgressBar::new(files.len() as u64);
+    let seed_home = |(&home, files): (&NodeId, &Vec<FragmentFile>)| {
+        progress.inc(1);
+        let disks: Vec<_> =
+            list_holders(catalog, home).filter_map(|node| disks.get(&node).cloned()).collect();
+        if disks.is_empty() {
+            return Ok(0);
+        }
+        let mut seeder = FragmentSeeder::new(home, disks);
+        let row_count = files
+            .iter()
+            .map(|file| seed_table(&mut seeder, file, interruption))
+            .sum::<Result<u64>>()?;
+        seeder.finish()?;
+        Ok(row_count)
+    };
+    files.par_iter().map(seed_home).sum()
+}
+
+fn seed_table(
+    seeder: &mut FragmentSeeder,
+    FragmentFile { table, path }: &FragmentFile,
+    interruption: &CancellationToken,
+) -> Result<u64> {
+    let reader = FileReader::open(path, &table.columns, CsvOptions::default())?;
+    let present_columns = reader.list_column_indexes();
+    if let Some(index) = (0..table.columns.len()).find(|index| !present_columns.contains(index)) {
+        bail!(
+            "{}: column \"{}\" of table \"{}\" is missing",
+            path.display(),
+            table.columns[index].name,
+            table.name
+        );
+    }
+    let batches = reader.map(|batch| match interruption.is_cancelled() {
+        true => Err(Error::new(SqlState::CANCELLED, "interrupted")),
+        false => batch,
+    });
+    Ok(seeder.add_table(table, batches).map_err(|error| match error.state {
+        SqlState::UNIQUE_VIOLATION => error.add_context(path.display()),
+        _ => error,
+    })?)
+}
+
+fn is_data_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| {
+        ["parquet", "csv"].iter().any(|name| extension.eq_ignore_ascii_case(name))
+    })
+}
+
+/// Returns the sorted entries, or none if `path` is not a directory.
+pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(Vec::new());
+    }
+    let entries =
+        path.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> =
+        entries.with_context(|| format!("cannot list {}", path.display()))?;
+    paths.sort();
+    Ok(paths)
+}
