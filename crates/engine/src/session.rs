@@ -246,6 +246,12 @@ impl Session {
             Statement::Update(update) => self.execute_update(update).await?,
             Statement::Delete(delete) => self.execute_delete(delete).await?,
             Statement::Truncate(deletes) => self.execute_truncate(deletes).await?,
+            Statement::CreateIndex => {
+                let notice =
+                    "no index was created, because zone maps and join indexes are automatic";
+                self.notices.push(notice.into());
+                StatementResult::from_tag("CREATE INDEX")
+            }
             ddl => self.execute_ddl(ddl).await?,
         }))
     }

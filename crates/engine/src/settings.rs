@@ -89,6 +89,7 @@ const DEFINITIONS: &[Definition] = &[
     define("transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
     define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),
     define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),
+    define("default_table_access_method", "cutwise", Domain::Fixed(&[]), "The only storage format of tables."),
     define("lock_timeout", "0", Domain::Fixed(&[]), "Transactions hold no locks between statements."),
     define("idle_in_transaction_session_timeout", "0", Domain::Fixed(&[]), "Idle transactions block nothing."),
 ];

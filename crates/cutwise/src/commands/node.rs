@@ -1,6 +1,5 @@
 //! `cutwise node`: runs one node until SIGINT or SIGTERM.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +19,7 @@ use tracing::level_filters::LevelFilter;
 use crate::addresses::{ListenAddresses, LoopbackConnector};
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
 use crate::credentials::read_roles;
-use crate::process::{raise_file_limit, run_async, watch_termination_signals};
+use crate::process::{initialize_logging, raise_file_limit, run_async, watch_termination_signals};
 
 /// How long running statements may continue after a termination signal.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -101,13 +100,7 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let logger =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_max_level(arguments.log_level);
-    if std::io::stderr().is_terminal() {
-        logger.init();
-    } else {
-        logger.json().flatten_event(true).init();
-    }
+    initialize_logging(arguments.log_level);
     raise_file_limit();
     run_async(serve_node(arguments))
 }
