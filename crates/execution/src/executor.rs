@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use cutwise_catalog::Catalog;
+use cutwise_inference::InferenceCache;
 use cutwise_operators::NodeResources;
 use cutwise_storage::Store;
 use cutwise_transport::Mesh;
@@ -44,6 +45,7 @@ pub(crate) struct NodeState {
     pub metadata: Metadata,
     pub slices: SliceCache,
     pub mesh_views: MeshViewCache,
+    pub inference_cache: Arc<InferenceCache>,
     pub query_log: QueryLog,
     random_state: AtomicU64,
     shutdown: CancellationToken,
@@ -82,6 +84,7 @@ impl Executor {
             metadata: Metadata::default(),
             slices: SliceCache::default(),
             mesh_views: MeshViewCache::default(),
+            inference_cache: Arc::default(),
             query_log: QueryLog::default(),
             random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),
             shutdown,

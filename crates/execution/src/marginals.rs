@@ -1,8 +1,11 @@
 //! Runs the `marginals` table function on one rank.
 
+use std::sync::Arc;
+
 use cutwise_algebra::{KeySource, Marginals, ScanColumn};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr};
+use cutwise_inference::{RankInput, compute_marginals};
 use cutwise_types::{Batch, Error, Result};
 
 use crate::interpreter::Interpreter;
@@ -20,9 +23,26 @@ pub(crate) fn define_variable_index(marginals: &Marginals) -> Option<IndexDefini
 impl Interpreter<'_> {
     pub async fn compute_marginals(
         &self,
-        _marginals: &Marginals,
-        _communicator: &Communicator,
+        marginals: &Marginals,
+        communicator: &Communicator,
     ) -> Result<Batch> {
-        Err(Error::unsupported("marginals"))
+        let (rank, factors) = (self.rank, &marginals.factors);
+        let mut input = RankInput {
+            query: Arc::new(marginals.clone()),
+            model_tree: Arc::new(self.central_tree.clone()),
+            snapshot: Default::default(),
+            holders: Arc::default(),
+            cache: rank.node.inference_cache.clone(),
+        };
+        if factors.homes.contains(rank.id()) {
+            let snapshot = rank.local.tables.get(&factors.table);
+            input.snapshot.clone_from(
+                snapshot.ok_or_else(|| Error::internal("the factor table is not pinned"))?,
+            );
+            if let Some(definition) = define_variable_index(marginals) {
+                input.holders = self.get_holder_view(&definition)?.map.clone();
+            }
+        }
+        compute_marginals(communicator, &rank.control_tree, input).await
     }
 }
