@@ -16,6 +16,7 @@ use crate::candidate::Planner;
 use crate::hypergraph::{AtomSet, Hypergraph};
 use crate::join_placement::create_join;
 use crate::selectivity::convert_to_float;
+use crate::simplify::find_definition;
 
 pub struct Block<'a> {
     pub planner: &'a Planner<'a>,
@@ -305,9 +306,7 @@ impl<'a> Block<'a> {
             return field;
         }
         let columns = &mut self.atoms[atom].columns;
-        let expr = expr.substitute_columns(&|id| {
-            Some(columns.iter().find(|column| column.0 == id)?.1.clone())
-        });
+        let expr = expr.substitute_columns(&|id| find_definition(columns, id));
         if let Some((id, _)) = columns.iter().find(|(_, existing)| *existing == expr) {
             return Field::new(*id, expr.get_type().clone());
         }

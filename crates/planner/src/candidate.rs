@@ -17,7 +17,7 @@ use crate::cost::{Cost, ROW_SECONDS, SCAN_ROW_SECONDS};
 use crate::explain::BlockTrace;
 use crate::network::{Network, Transfer};
 use crate::profile::{ColumnProfile, Origin, Profile};
-use crate::{PlannerOptions, PlanningContext};
+use crate::{ObservedSize, PlannerOptions, PlanningContext};
 
 /// The most candidates that the default search keeps for one sub-plan.
 const BEAM_WIDTH: usize = 5;
@@ -197,12 +197,23 @@ impl<'a> Planner<'a> {
         }
     }
 
+    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<ObservedSize> {
+        let observed_sizes = Some(self.context.observed_sizes).filter(|sizes| !sizes.is_empty())?;
+        let observed = *observed_sizes.get(&candidate.get_fingerprint())?;
+        // A sender that alone exceeds the limit reports only its own rows.
+        let is_one_sender = observed.byte_count == observed.merged_byte_count;
+        let share = if is_one_sender { candidate.profile.largest_share } else { 1.0 };
+        let scale = |count: u64| (count as f64 / share) as u64;
+        Some(ObservedSize {
+            row_count: scale(observed.row_count),
+            byte_count: scale(observed.byte_count),
+            ..observed
+        })
+    }
+
     /// Replaces the estimates of `candidate` by what an earlier attempt measured.
     pub fn finish_candidate(&self, mut candidate: Candidate) -> Rc<Candidate> {
-        let observed_sizes = self.context.observed_sizes;
-        if !observed_sizes.is_empty()
-            && let Some(observed) = observed_sizes.get(&candidate.get_fingerprint())
-        {
+        if let Some(observed) = self.find_observed_size(&candidate) {
             let profile = &mut candidate.profile;
             profile.correct_row_count(observed.row_count as f64);
             profile.known_row_count = match &candidate.combine {

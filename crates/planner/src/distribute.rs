@@ -116,6 +116,11 @@ impl Planner<'_> {
             self.distribute(input)?
         };
         if let Some(row_count) = limit.map(|limit| limit.saturating_add(offset)) {
+            let is_slow = self.tries_all_strategies()
+                || inputs[0].cost.transfer_seconds > 3.0 * inputs[0].cost.latency_seconds;
+            if let Some(key) = keys.first().filter(|_| is_slow && self.options.threshold_top_k) {
+                inputs.extend(self.plan_top_groups(input, key, row_count)?);
+            }
             inputs =
                 inputs.iter().map(|input| self.keep_top_rows(input, keys, row_count)).collect();
         }

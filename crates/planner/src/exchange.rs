@@ -38,7 +38,7 @@ impl Planner<'_> {
         let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
         let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
         let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
-        if let Some(observed) = self.context.observed_sizes.get(&input.get_fingerprint()) {
+        if let Some(observed) = self.find_observed_size(input) {
             let merged_bytes = observed.merged_byte_count as f64;
             sent_bytes = (observed.byte_count as f64).max(merged_bytes).max(1.0);
             combined_bytes =

@@ -47,10 +47,8 @@ impl BlockDescription {
     pub fn new(block: &Block) -> Self {
         let list_tables =
             |plan: &Plan| plan.list_scans().iter().map(|scan| scan.table).unique().collect();
-        let find_definition = |id: ColumnId| {
-            let mut columns = block.atoms[block.get_atom(id)].columns.iter();
-            columns.find(|column| column.0 == id).map(|column| column.1.clone())
-        };
+        let find_definition =
+            |id| crate::simplify::find_definition(&block.atoms[block.get_atom(id)].columns, id);
         let variables = block.variables.iter().map(|fields| fields[0].to_expr());
         let variables =
             variables.chain(block.iterate_dependent_keys().map(|key| key.right.clone()));

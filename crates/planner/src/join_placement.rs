@@ -131,6 +131,31 @@ impl Planner<'_> {
             .collect()
     }
 
+    /// Returns a semijoin on `keys`, and its right input: the distinct right keys of `source`.
+    pub fn prepare_semijoin(
+        &self,
+        mut keys: Vec<JoinKey>,
+        source: &Rc<Candidate>,
+    ) -> (Join, Rc<Candidate>) {
+        let mut group_by = Vec::new();
+        for key in &mut keys {
+            let field = self.allocate_field(key.right.get_type().clone());
+            group_by.push((field.id, std::mem::replace(&mut key.right, field.to_expr())));
+        }
+        (
+            create_join(JoinKind::Semi, keys, None),
+            self.aggregate_partially(source, group_by, Vec::new()),
+        )
+    }
+
+    /// Lets an exchange combine `subset`, which has some rows of `source`, as it would `source`.
+    pub fn inherit_combine(&self, subset: Rc<Candidate>, source: &Candidate) -> Rc<Candidate> {
+        self.finish_candidate(Candidate {
+            combine: source.combine.clone(),
+            ..Rc::unwrap_or_clone(subset)
+        })
+    }
+
     /// Sends the distinct keys of `left` to the nodes of `right`, and only the matches back.
     fn join_after_semijoin(
         &self,
@@ -138,19 +163,9 @@ impl Planner<'_> {
         left: &Rc<Candidate>,
         right: &Rc<Candidate>,
     ) -> Candidates {
-        let mut semijoin = create_join(JoinKind::Semi, swap_sides(join).keys, None);
-        let mut group_by = Vec::new();
-        for key in &mut semijoin.keys {
-            let field = self.allocate_field(key.right.get_type().clone());
-            group_by.push((field.id, std::mem::replace(&mut key.right, field.to_expr())));
-        }
-        let distinct_keys = self.aggregate_partially(left, group_by, Vec::new());
-        let join_matches = |matches: Rc<Candidate>| {
-            let combine = right.combine.clone();
-            let matches =
-                self.finish_candidate(Candidate { combine, ..Rc::unwrap_or_clone(matches) });
-            self.deliver_and_join(join, left, &matches)
-        };
+        let (semijoin, distinct_keys) = self.prepare_semijoin(swap_sides(join).keys, left);
+        let join_matches =
+            |matches| self.deliver_and_join(join, left, &self.inherit_combine(matches, right));
         // The semijoin does not change the result, so it must not change its estimates either.
         let restore_estimates = |joined: Rc<Candidate>| {
             let mut unreduced = right.profile.clone();

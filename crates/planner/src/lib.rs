@@ -26,6 +26,7 @@ mod recursion;
 mod routing;
 mod selectivity;
 mod simplify;
+mod top_groups;
 
 use cutwise_algebra::Plan;
 use cutwise_types::{NodeSet, Result};

@@ -18,6 +18,10 @@ pub fn simplify_operator(mut plan: Plan) -> Plan {
     }
 }
 
+pub fn find_definition(columns: &[(ColumnId, Expr)], id: ColumnId) -> Option<Expr> {
+    columns.iter().find(|column| column.0 == id).map(|column| column.1.clone())
+}
+
 /// Merges a `Project` input into `plan`, unless that would evaluate an expression twice.
 fn inline_projection(mut plan: Plan) -> Plan {
     let [Plan::Project { columns, .. }] = plan.list_children()[..] else { return plan };
@@ -31,9 +35,8 @@ fn inline_projection(mut plan: Plan) -> Plan {
         return plan;
     }
     let columns = columns.clone();
-    let find_definition =
-        |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
-    plan = plan.map_expressions(|expr| expr.substitute_columns(&find_definition));
+    plan =
+        plan.map_expressions(|expr| expr.substitute_columns(&|id| find_definition(&columns, id)));
     plan.map_children(|child| if let Plan::Project { input, .. } = child { *input } else { child })
 }
 

@@ -2,5 +2,7 @@
 
 mod equivalence;
 mod fixture;
+mod golden;
+mod grid;
 mod query_generator;
 mod simulator;

@@ -156,6 +156,7 @@ impl<'a> Simulator<'a> {
     fn run_recursive(&mut self, recursive: &Recursive, active: &NodeSet) -> Result<Vec<Batch>> {
         let column_count = recursive.fields.len();
         let mut new_rows = self.evaluate_plan(&recursive.base, active)?;
+        let outer_relations = self.relations.clone();
         let create_state =
             |_| (RowSet::new(column_count, &self.context.resources.memory), Vec::new());
         let mut states = new_rows.iter().map(create_state).collect_vec();
@@ -169,6 +170,7 @@ impl<'a> Simulator<'a> {
             self.relations.insert(recursive.id, new_rows);
             new_rows = self.evaluate_plan(&recursive.step, active)?;
         }
+        self.relations = outer_relations;
         Ok(states.iter().map(|(_, outputs)| Batch::concatenate(column_count, outputs)).collect())
     }
 
