@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_disk::Disk;
+use cutwise_runtime::spawn_task;
 use cutwise_transport::Mesh;
 use cutwise_types::{Error, Result, SqlState};
 use tokio::sync::watch;
@@ -56,15 +57,15 @@ impl Catalog {
         let catalog = Self { history: history.clone(), client, is_synchronized, stored_version };
 
         let flooding = Flooder::new(history.clone()).run(synchronized_sender);
-        tokio::spawn(shutdown.clone().run_until_cancelled_owned(flooding));
+        spawn_task(&shutdown, flooding);
         let storing = store_snapshots(history.watch_snapshot(), snapshot_file, version_sender);
-        tokio::spawn(shutdown.clone().run_until_cancelled_owned(storing));
+        spawn_task(&shutdown, storing);
         let handle = catalog.clone();
         let consensus = async move {
             handle.wait_until_synchronized().await;
             run_consensus(history, consensus_file).await;
         };
-        tokio::spawn(shutdown.run_until_cancelled_owned(consensus));
+        spawn_task(&shutdown, consensus);
         Ok(catalog)
     }
 

@@ -58,15 +58,7 @@ impl NodeState {
 
     /// Runs `task` until it ends or the node shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let shutdown = self.shutdown.clone();
-        let task = Box::pin(task);
-        tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = shutdown.cancelled() => {}
-                () = task => {}
-            }
-        });
+        cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 }
 

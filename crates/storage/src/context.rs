@@ -71,14 +71,7 @@ impl Context {
     }
 
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let shutdown = self.shutdown.clone();
-        tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                () = shutdown.cancelled() => {}
-                () = task => {}
-            }
-        });
+        cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 
     /// Returns the candidates in the log of `fragment`, followed by the others in the catalog.

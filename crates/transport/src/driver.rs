@@ -14,7 +14,6 @@ use cutwise_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, Sleep, sleep};
-use tokio_util::sync::CancellationToken;
 
 use crate::failure_detector::TICK_INTERVAL;
 use crate::frame::FrameDecoder;
@@ -116,14 +115,9 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self, shutdown: CancellationToken) {
+    pub async fn run(mut self) {
         // Tokio's cooperative budget would let one busy link starve the links after it.
-        let links = tokio::task::unconstrained(poll_fn(|context| self.poll_links(context)));
-        tokio::select! {
-            biased;
-            () = shutdown.cancelled() => {}
-            () = links => {}
-        }
+        tokio::task::unconstrained(poll_fn(|context| self.poll_links(context))).await;
     }
 
     /// Never completes.

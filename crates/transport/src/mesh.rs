@@ -84,7 +84,7 @@ impl Mesh {
             next_call_id: AtomicU64::new(config.derive_first_identifier()),
             connector: config.connector,
         });
-        tokio::spawn(Driver::new(shared.clone()).run(shutdown));
+        cutwise_runtime::spawn_task(&shutdown, Driver::new(shared.clone()).run());
         Self { shared }
     }
 
