@@ -44,7 +44,8 @@ pub struct Catalog {
 impl Catalog {
     /// Loads the stored catalog, or the genesis. It does not wait for other nodes.
     pub async fn start(config: CatalogConfig, shutdown: CancellationToken) -> Result<Self> {
-        let CatalogConfig { genesis, mesh, disk, seed } = config;
+        let CatalogConfig { mut genesis, mesh, disk, seed } = config;
+        genesis.genesis_fingerprint = genesis.compute_fingerprint();
         let snapshot_file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, shutdown.clone());
         let consensus_file = CatalogFile::new(disk, CONSENSUS_FILE, shutdown.clone());
         let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_topology::Topology;
 use cutwise_types::{
-    ColumnSchema, Error, NodeId, Position, Result, Retention, SqlState, TableSchema,
+    ColumnSchema, Error, NodeId, NodeSet, Position, Result, Retention, SqlState, TableSchema,
 };
 use serde::{Deserialize, Serialize};
 
@@ -274,6 +274,8 @@ impl CatalogSnapshot {
             let message = format!("the new topology changes the index of node {name}");
             require(topology.get_name(node) == name, SqlState::INVALID_PARAMETER, message)?;
         }
+        self.unpin_removed_nodes(&topology.list_nodes())?;
+        self.seals.retain(|&home, _| topology.contains(home));
         self.topology = topology.clone();
         self.topology_version = self.version + 1;
         assign_missing_candidates(
@@ -282,6 +284,19 @@ impl CatalogSnapshot {
             Arc::make_mut(&mut self.candidates),
         );
         self.replace_voters()
+    }
+
+    fn unpin_removed_nodes(&mut self, remaining_nodes: &NodeSet) -> Result<()> {
+        for (name, table) in &mut self.tables {
+            let Some(pinned_nodes) = &table.pinned_nodes else { continue };
+            let homes = pinned_nodes.intersection(remaining_nodes);
+            let message = format!("table \"{name}\" would have no node left; drop it first");
+            require(!homes.is_empty(), SqlState::DEPENDENT_OBJECTS, message)?;
+            if homes != *pinned_nodes {
+                Arc::make_mut(table).pinned_nodes = Some(homes);
+            }
+        }
+        Ok(())
     }
 
     fn set_candidates(

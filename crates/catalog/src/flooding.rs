@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_runtime::decode_message;
 use cutwise_transport::{MeshEvent, Service};
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, NodeSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,11 +21,17 @@ pub(crate) struct Flooder {
     history: Arc<History>,
     /// The versions that the connected neighbours last announced.
     announced_versions: BTreeMap<NodeId, u64>,
+    /// The connected neighbours that have this node's version but another genesis.
+    conflicting_neighbours: NodeSet,
 }
 
 impl Flooder {
     pub fn new(history: Arc<History>) -> Self {
-        Self { history, announced_versions: BTreeMap::new() }
+        Self {
+            history,
+            announced_versions: BTreeMap::new(),
+            conflicting_neighbours: NodeSet::new(),
+        }
     }
 
     /// Runs until the mesh shuts down.
@@ -60,7 +66,11 @@ impl Flooder {
         let degree = snapshot.topology.get_neighbours(self.history.mesh.get_node()).len();
         let is_current =
             self.announced_versions.values().all(|&version| version <= snapshot.version);
-        is_current.then_some(match self.announced_versions.len() {
+        // A node whose files disagree with every neighbour's would misread table identifiers.
+        let conflict_count = self.conflicting_neighbours.len();
+        let is_misconfigured =
+            conflict_count > 0 && conflict_count >= self.announced_versions.len();
+        (is_current && !is_misconfigured).then_some(match self.announced_versions.len() {
             count if count >= degree => Duration::ZERO,
             0 => ISOLATED_SYNCHRONIZATION_TIMEOUT,
             _ => PARTIAL_SYNCHRONIZATION_TIMEOUT,
@@ -70,7 +80,10 @@ impl Flooder {
     fn handle_event(&mut self, event: MeshEvent) {
         match event {
             MeshEvent::LinkUp { neighbour } => self.history.announce_to_neighbour(neighbour),
-            MeshEvent::LinkDown { neighbour } => drop(self.announced_versions.remove(&neighbour)),
+            MeshEvent::LinkDown { neighbour } => {
+                self.announced_versions.remove(&neighbour);
+                self.conflicting_neighbours.remove(neighbour);
+            }
             MeshEvent::FlowLost { .. } => {}
         }
     }
@@ -87,7 +100,10 @@ impl Flooder {
                     self.history.announce_to_neighbour(source);
                 }
             }
-            Update::Snapshot(snapshot) => self.history.install_snapshot(&snapshot),
+            Update::Snapshot(snapshot) => {
+                self.history.install_snapshot(&snapshot);
+                self.conflicting_neighbours.remove(source);
+            }
         }
     }
 
@@ -101,6 +117,7 @@ impl Flooder {
         } else if position.version > snapshot.version {
             self.history.announce_to_neighbour(source);
         } else if position != snapshot.get_position() {
+            self.conflicting_neighbours.insert(source);
             let neighbour = snapshot.topology.get_name(source);
             tracing::error!(neighbour, "the neighbour has another initial topology or schema");
         }

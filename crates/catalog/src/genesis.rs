@@ -45,19 +45,18 @@ impl CatalogSnapshot {
             snapshot
                 .apply_in_place(&CatalogChange::CreateTable { schema, if_not_exists: false })?;
         }
-        snapshot.genesis_fingerprint = snapshot.compute_fingerprint();
         Ok(snapshot)
     }
 
     /// Leaves out passwords, addresses, rates and latencies, which may differ between starts.
-    fn compute_fingerprint(&self) -> u64 {
+    pub(crate) fn compute_fingerprint(&self) -> u64 {
         let topology = &self.topology;
         let names: Vec<&str> =
             topology.list_nodes().iter().map(|node| topology.get_name(node)).collect();
         let links: Vec<_> =
             topology.get_links().iter().map(|link| (link.source, link.target)).collect();
         let role_names: Vec<&String> = self.roles.keys().collect();
-        xxh3_64(&encode_message(&(names, links, role_names, &self.tables)))
+        xxh3_64(&encode_message(&(names, links, role_names, &self.tables, &self.views)))
     }
 
     /// Takes addresses, rates and latencies from the configuration, unless the topology has been

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogSnapshot {
-    /// Identifies the genesis. A change applies only to a snapshot with the same fingerprint.
+    /// Identifies the genesis, and is set when the catalog starts. A flooded change applies only
+    /// to a snapshot with the same fingerprint.
     pub genesis_fingerprint: u64,
     /// 1 for the genesis, and one more for each committed change.
     pub version: u64,

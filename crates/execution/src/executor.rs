@@ -16,7 +16,7 @@ use crate::job::{self, ProgramCache, Registry};
 use crate::mesh_view::MeshViewCache;
 use crate::metadata::{self, Metadata};
 use crate::query::{Mode, QueryLog, QueryRun};
-use crate::{QueryOutput, QueryRecord, QueryRequest, requests};
+use crate::{QueryMetrics, QueryOutput, QueryRecord, QueryRequest, requests};
 
 pub struct ExecutorConfig {
     pub mesh: Mesh,
@@ -112,6 +112,10 @@ impl Executor {
     /// Returns the last 100 queries that this node coordinated, newest first.
     pub fn list_queries(&self) -> Vec<QueryRecord> {
         self.node.query_log.list_records()
+    }
+
+    pub fn get_query_metrics(&self) -> QueryMetrics {
+        self.node.query_log.metrics.clone()
     }
 
     /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.

@@ -17,5 +17,6 @@ mod requests;
 
 pub use executor::{Executor, ExecutorConfig};
 pub use query::{
-    Measurements, QueryOptions, QueryOutput, QueryRecord, QueryRequest, SnapshotOverlay,
+    Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest,
+    SnapshotOverlay,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_algebra::{DistributedPlan, Statistics};
 use cutwise_topology::{Cut, Graph, LowerBound, Topology};
-use cutwise_types::{NodeId, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 pub struct PlanningContext<'a> {
@@ -118,4 +118,13 @@ pub struct Explanation {
     pub bottleneck: Option<(Cut, f64)>,
     /// Independent of the chosen routes.
     pub lower_bound: LowerBound,
+    /// The bags of all decompositions, each before its children.
+    pub bags: Vec<ExplainedBag>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ExplainedBag {
+    pub description: String,
+    pub depth: usize,
+    pub nodes: NodeSet,
 }

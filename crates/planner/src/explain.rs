@@ -13,7 +13,7 @@ use crate::block::Block;
 use crate::candidate::{Candidate, Planner};
 use crate::hypergraph::{AtomSet, Decomposition, Hypergraph, JoinTree};
 use crate::routing::{RoutedPlan, Stage};
-use crate::{Explanation, PlanningContext, Prediction};
+use crate::{ExplainedBag, Explanation, PlanningContext, Prediction};
 
 /// The joins that the search chose for a block.
 pub struct BlockTrace {
@@ -114,6 +114,7 @@ struct ExplainWriter<'a> {
     context: &'a PlanningContext<'a>,
     column_names: BTreeMap<ColumnId, String>,
     lines: Vec<String>,
+    bags: Vec<ExplainedBag>,
 }
 
 impl Planner<'_> {
@@ -131,8 +132,12 @@ impl Planner<'_> {
             .max_by(|left, right| left.busy_seconds.total_cmp(&right.busy_seconds));
         let bottleneck = slowest.map(|stage| self.find_bottleneck(stage));
         let mut lower_bound = context.graph.compute_lower_bound(context.coordinator, homes, 0.0);
-        let mut writer =
-            ExplainWriter { context, column_names: BTreeMap::new(), lines: Vec::new() };
+        let mut writer = ExplainWriter {
+            context,
+            column_names: BTreeMap::new(),
+            lines: Vec::new(),
+            bags: Vec::new(),
+        };
         writer.lines.push(format!(
             "Predicted rounds: {:.0} ({:.1} ms with CPU time), busiest link: {:.0} bytes",
             prediction.rounds,
@@ -156,11 +161,7 @@ impl Planner<'_> {
         if decompositions.is_empty() {
             writer.lines.push("Decomposition: width 1, internal bags: 0".to_owned());
             for scan in routed.plan.root.list_scans() {
-                writer.lines.push(format!(
-                    "  Bag {{}} over {} on {}",
-                    writer.get_table_name(scan.table),
-                    writer.format_nodes(&scan.homes)
-                ));
+                writer.write_bag(0, "", &writer.get_table_name(scan.table), &scan.homes);
             }
         }
         decompositions.iter().for_each(|mapped| writer.write_decomposition(mapped));
@@ -173,7 +174,7 @@ impl Planner<'_> {
             .iter()
             .enumerate()
             .for_each(|(index, route)| writer.write_route(index, route));
-        Explanation { lines: writer.lines, bottleneck, lower_bound }
+        Explanation { lines: writer.lines, bottleneck, lower_bound, bags: writer.bags }
     }
 }
 
@@ -240,19 +241,18 @@ impl ExplainWriter<'_> {
                     tables.iter().map(|&table| self.get_table_name(table)).join(", ")
                 ),
             };
-            let line = format!(
-                "{}Bag {{{}}} over {} on {}",
-                "  ".repeat(bag.depth + 1),
-                bag.variables.iter().map(format_variable).join(", "),
-                bag.cover
-                    .iter()
-                    .sorted_by_key(|&atom| atom != bag.atom)
-                    .map(format_atom)
-                    .join(", "),
-                self.format_nodes(&bag_nodes[&bag.atom])
-            );
-            self.lines.push(line);
+            let variables = bag.variables.iter().map(format_variable).join(", ");
+            let atoms = bag.cover.iter().sorted_by_key(|&atom| atom != bag.atom);
+            let tables = atoms.map(format_atom).join(", ");
+            self.write_bag(bag.depth, &variables, &tables, &bag_nodes[&bag.atom]);
         }
+    }
+
+    fn write_bag(&mut self, depth: usize, variables: &str, tables: &str, nodes: &NodeSet) {
+        let description =
+            format!("Bag {{{variables}}} over {tables} on {}", self.format_nodes(nodes));
+        self.lines.push(format!("{}{description}", "  ".repeat(depth + 1)));
+        self.bags.push(ExplainedBag { description, depth, nodes: nodes.clone() });
     }
 
     fn write_operator<'a>(

@@ -33,7 +33,8 @@ use cutwise_types::{NodeSet, Result};
 
 use crate::candidate::Planner;
 pub use crate::context::{
-    Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, Prediction,
+    ExplainedBag, Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext,
+    Prediction,
 };
 use crate::explain::list_decompositions;
 

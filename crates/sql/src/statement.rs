@@ -67,6 +67,12 @@ pub enum Statement {
         names: Vec<String>,
         if_exists: bool,
     },
+    /// `json` is the content of a topology file.
+    SetTopology {
+        json: String,
+        is_forced: bool,
+    },
+    ShowTopology,
     Begin(TransactionModes),
     /// `SET TRANSACTION`, or `SET SESSION CHARACTERISTICS AS TRANSACTION` if `is_session`.
     SetTransaction {

@@ -31,6 +31,9 @@ pub struct NodeEntry {
     pub id: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
+    /// Holds the index of a node that left a running cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +53,8 @@ impl TopologyFile {
         latency: Duration,
     ) -> Self {
         let format_name = |index: usize| format!("s{index:03}");
-        let create_node = |index| NodeEntry { id: format_name(index), address: None };
+        let create_node =
+            |index| NodeEntry { id: format_name(index), address: None, is_removed: false };
         let create_link = |&(source, target)| LinkEntry {
             source: format_name(source),
             target: format_name(target),
@@ -70,6 +74,7 @@ impl TopologyFile {
 
     /// Keeps the index of each node of `nodes` that the file still lists, and removes the others.
     fn build_successor(&self, mut nodes: Vec<Node>) -> Result<Topology> {
+        let is_first_topology = nodes.is_empty();
         let mut previous_indexes = BTreeMap::new();
         for (index, node) in nodes.iter_mut().enumerate().filter(|(_, node)| !node.is_removed) {
             previous_indexes.insert(node.name.clone(), index);
@@ -80,6 +85,10 @@ impl TopologyFile {
             entry.validate()?;
             let node =
                 Node { name: entry.id.clone(), address: entry.address.clone(), is_removed: false };
+            if entry.is_removed {
+                nodes.extend(is_first_topology.then_some(Node { is_removed: true, ..node }));
+                continue;
+            }
             let index = previous_indexes.get(&entry.id).copied().unwrap_or(nodes.len());
             if index >= MAX_NODE_COUNT {
                 let message = format!("the topology exceeds the limit of {MAX_NODE_COUNT} nodes");
@@ -110,7 +119,7 @@ impl TopologyFile {
 impl NodeEntry {
     /// An id becomes a directory name, a command argument and an item of a comma-separated list.
     fn validate(&self) -> Result<()> {
-        let Self { id, address } = self;
+        let Self { id, address, .. } = self;
         let is_allowed = |character: char| character.is_alphanumeric() || "_-.".contains(character);
         let has_valid_length = (1..=MAX_NAME_LENGTH).contains(&id.len());
         if !has_valid_length || id.starts_with(['.', '-']) || !id.chars().all(is_allowed) {
@@ -185,10 +194,13 @@ impl Topology {
         file.build_successor(self.stored.nodes.clone())
     }
 
-    /// Returns the file form, which omits removed nodes and therefore does not preserve indexes.
+    /// Returns the file form, which lists removed nodes too, so that it preserves indexes.
     pub fn to_file(&self) -> TopologyFile {
-        let nodes = (self.stored.nodes.iter().filter(|node| !node.is_removed))
-            .map(|node| NodeEntry { id: node.name.clone(), address: node.address.clone() });
+        let nodes = self.stored.nodes.iter().cloned().map(|node| NodeEntry {
+            id: node.name,
+            address: node.address,
+            is_removed: node.is_removed,
+        });
         let links = self.get_links().iter().map(|link| LinkEntry {
             source: self.get_name(link.source).into(),
             target: self.get_name(link.target).into(),

@@ -196,6 +196,18 @@ async fn a_new_node_replaces_its_own_genesis_with_the_catalog() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_with_another_initial_schema_does_not_serve() {
+    let mut cluster = Cluster::start(TopologyKind::Line, 9).await;
+    let genesis = cluster.genesis.apply_change(&create_table("t")).unwrap();
+    cluster.genesis = CatalogSnapshot { version: 1, ..genesis };
+    cluster.running.remove(&NodeId(0));
+    cluster.disks.remove(&NodeId(0));
+    cluster.start_node(NodeId(0)).await;
+    let synchronization = cluster.get_catalog(NodeId(0)).wait_until_synchronized();
+    assert!(tokio::time::timeout(60 * SECOND, synchronization).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn voters_resume_after_their_disks_were_full() {
     let cluster = Cluster::start(TopologyKind::Ring, 5).await;
     cluster.check_agreement().await;

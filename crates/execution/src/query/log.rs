@@ -7,6 +7,8 @@ use std::time::Duration;
 use cutwise_planner::PlannedQuery;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::{counter::Counter, family::Family};
 use tokio::time::Instant;
 
 use super::{Measurements, QueryOutput};
@@ -28,8 +30,25 @@ pub struct QueryRecord {
     pub measurements: Measurements,
 }
 
+/// Totals over all the queries that this node has coordinated. Clones share their values.
+#[derive(Clone)]
+pub struct QueryMetrics {
+    /// In seconds.
+    pub durations: Histogram,
+    /// Labelled by SQLSTATE.
+    pub errors: Family<[(&'static str, String); 1], Counter>,
+}
+
+impl Default for QueryMetrics {
+    fn default() -> Self {
+        let durations = Histogram::new(exponential_buckets(1.0 / 64.0, 2.0, 13));
+        Self { durations, errors: Family::default() }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct QueryLog {
+    pub metrics: QueryMetrics,
     records: Mutex<VecDeque<QueryRecord>>,
 }
 
@@ -66,7 +85,12 @@ impl OpenRecord<'_> {
         let mut records = self.log.records.lock();
         let is_open = |record: &&mut QueryRecord| record.id == self.id && record.outcome.is_none();
         let Some(record) = records.iter_mut().find(is_open) else { return };
-        record.duration = Some(record.start_time.elapsed());
+        let duration = *record.duration.insert(record.start_time.elapsed());
+        self.log.metrics.durations.observe(duration.as_secs_f64());
+        if let Err(error) = result {
+            let labels = [("sqlstate", error.state.as_str().to_owned())];
+            self.log.metrics.errors.get_or_create(&labels).inc();
+        }
         record.outcome =
             Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
         if let Ok(output) = result {

@@ -17,7 +17,7 @@ use cutwise_types::{Batch, NodeId, Result, TableId};
 
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::log::QueryLog;
-pub use self::log::QueryRecord;
+pub use self::log::{QueryMetrics, QueryRecord};
 pub(crate) use self::program::QueryProgram;
 
 /// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.

@@ -34,6 +34,11 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
         parse_set(parser)?
     } else if consume_words(parser, "reset") {
         Statement::Reset(parse_name_or_all(parser)?)
+    } else if consume_words(parser, "alter cluster set topology") {
+        let json = parser.parse_literal_string()?;
+        Statement::SetTopology { json, is_forced: consume_words(parser, "force") }
+    } else if consume_words(parser, "show cluster topology") {
+        Statement::ShowTopology
     } else if consume_words(parser, "show") {
         Statement::Show(parse_name_or_all(parser)?)
     } else if consume_any_words(parser, &["deallocate prepare", "deallocate"]) {
