@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_storage::WriteGuard;
-use cutwise_types::{Error, Result, SqlState, TableSchema};
+use cutwise_types::{Error, Result, SqlState, TableSchema, truncate_text};
 
 use crate::Session;
+use crate::catalog_barrier::run_catalog_barrier;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 
 /// More rows replicate outside the log, where they do not delay small writes.
@@ -47,8 +48,9 @@ impl Session {
         let changes = std::mem::take(&mut self.transaction.writes.catalog_changes);
         if !changes.is_empty() {
             progress.is_in_flight = true;
-            self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
+            let catalog = self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
             *progress = Progress { is_in_flight: false, is_catalog_committed: true };
+            run_catalog_barrier(&self.node, catalog.version).await;
         }
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
@@ -110,7 +112,15 @@ impl Session {
     fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
         let is_unknown = error.state == SqlState::OUTCOME_UNKNOWN
             || (error.state == SqlState::CANCELLED && progress.is_in_flight);
+        let table_names: Vec<_> = self
+            .transaction
+            .writes
+            .tables
+            .values()
+            .map(|writes| writes.schema.name.as_str())
+            .collect();
         let outcome = match (progress.is_catalog_committed, is_unknown) {
+            (true, _) if table_names.is_empty() => "committed, but may not have reached every node",
             (true, true) => "committed its schema changes, and the outcome of its rows is unknown",
             (true, false) => "committed its schema changes but not its rows",
             (false, true) => "has an unknown outcome",
@@ -120,9 +130,13 @@ impl Session {
             {
                 return Error { state: SqlState::SERIALIZATION_FAILURE, ..error };
             }
+            (false, false) if error.state == SqlState::UNAVAILABLE && !table_names.is_empty() => {
+                return error
+                    .add_context(format_args!("cannot write to {}", table_names.join(", ")));
+            }
             (false, false) => return error,
         };
-        let statement: String = self.statement_text.chars().take(MAX_QUOTED_CHARACTERS).collect();
+        let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
         Error::new(
             SqlState::OUTCOME_UNKNOWN,
             format!("the statement \"{statement}\" {outcome}: {error}"),

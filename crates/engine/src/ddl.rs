@@ -15,7 +15,10 @@ use crate::{Session, StatementResult};
 pub const FIRST_PROVISIONAL_TABLE_ID: TableId = TableId(1 << 31);
 
 impl Session {
-    pub(crate) async fn execute_ddl(&mut self, statement: Statement) -> Result<StatementResult> {
+    pub(crate) async fn execute_ddl(
+        &mut self,
+        mut statement: Statement,
+    ) -> Result<StatementResult> {
         let catalog = match self.transaction.writes.catalog.clone() {
             Some(catalog) => catalog,
             None => {
@@ -23,6 +26,11 @@ impl Session {
                 Arc::new(CatalogSnapshot { next_table_id: FIRST_PROVISIONAL_TABLE_ID, ..committed })
             }
         };
+        if let Statement::CreateView { dependencies, .. } = &mut statement {
+            // The other relations are system tables.
+            let CatalogSnapshot { tables, views, .. } = &*self.bound_catalog;
+            dependencies.retain(|name| tables.contains_key(name) || views.contains_key(name));
+        }
         let salt_seed = self.node.config.seed ^ catalog.version;
         let (change, tag) = run_compute(move || build_catalog_change(statement, salt_seed)).await?;
         let changed =

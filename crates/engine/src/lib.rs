@@ -1,6 +1,7 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
 mod bind_context;
+mod catalog_barrier;
 mod commit;
 mod ddl;
 mod dml;

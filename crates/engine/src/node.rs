@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
+use crate::catalog_barrier::serve_catalog_barriers;
 use crate::retention::expire_rows_periodically;
 use crate::roles::create_decoy_verifier;
 
@@ -117,6 +118,7 @@ impl Node {
         };
         node.spawn_task(node.clone().follow_catalog());
         node.spawn_task(expire_rows_periodically(node.clone()));
+        node.spawn_task(serve_catalog_barriers(node.clone()));
         Ok(node)
     }
 
