@@ -15,7 +15,9 @@ const MONEY: DataType = DataType::Numeric(Some((6, 2)));
 
 fn convert(array: impl Array + 'static, data_type: DataType) -> Result<String> {
     let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
-    let batch = RecordBatch::try_from_iter([("Value", Arc::new(array) as ArrayRef)]).unwrap();
+    let batch =
+        RecordBatch::try_from_iter_with_nullable([("Value", Arc::new(array) as ArrayRef, true)])
+            .unwrap();
     let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();
     writer.close().unwrap();

@@ -1,0 +1,78 @@
+use std::fs;
+
+use crate::harness::{Workspace, assert_failure};
+
+#[test]
+fn load_applies_each_file_completely_or_not_at_all() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[1];
+    node.run_sql("CREATE TABLE notes (id BIGINT PRIMARY KEY, note TEXT)").unwrap();
+    // Enough bytes for the node to stream them into a bulk load.
+    let build_rows =
+        |ids: std::ops::Range<u32>| ids.map(|id| format!("{id};{id:0500}\r\n")).collect::<String>();
+    workspace.write_file("valid.csv", format!("ID;Note\r\n{}", build_rows(0..40_000)));
+    workspace
+        .write_file("invalid.csv", format!("ID;Note\r\n{}Total;\r\n", build_rows(40_000..110_000)));
+
+    let result = workspace.run_cutwise(&[
+        "load",
+        "--dsn",
+        &node.dsn,
+        "--table=notes",
+        "valid.csv",
+        "invalid.csv",
+    ]);
+    assert_failure(result, "invalid.csv: line 70002");
+    assert_eq!(
+        cluster.nodes[0].run_sql("SELECT count(*), max(id) FROM notes").unwrap(),
+        "40000,39999"
+    );
+}
+
+#[test]
+fn sql_prints_tables_csv_and_json() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let query = "SELECT id, kwh, nullif('a,\"b\"', '') AS note, NULL::date AS day FROM readings WHERE id = 1";
+    let print = |format| {
+        workspace
+            .run_cutwise(&["sql", "--dsn", &cluster.nodes[2].dsn, "--format", format, query])
+            .unwrap()
+    };
+    assert_eq!(
+        print("table"),
+        "id | kwh   | note  | day\n---+-------+-------+----\n1  | 1.500 | a,\"b\" |\n(1 row)\n"
+    );
+    assert_eq!(print("csv"), "id,kwh,note,day\n1,1.500,\"a,\"\"b\"\"\",\n");
+    let expected = serde_json::json!([{"id": 1, "kwh": "1.500", "note": "a,\"b\"", "day": null}]);
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&print("json")).unwrap(), expected);
+}
+
+#[test]
+fn restore_replaces_a_fragment_with_its_backup() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let [home, other, _] = &cluster.nodes[..] else { panic!("expected three nodes") };
+    let list_ids = || other.run_sql("SELECT id FROM readings ORDER BY id").unwrap();
+    workspace
+        .run_cutwise(&["backup", "--dsn", &other.dsn, "--table=readings", "--node=a", "a.backup"])
+        .unwrap();
+    home.run_sql("UPDATE readings SET id = id + 10 WHERE cutwise_node = current_node()").unwrap();
+
+    let backup = fs::read(workspace.get_path("a.backup")).unwrap();
+    workspace.write_file("truncated.backup", &backup[..backup.len() - 2]);
+    assert_failure(
+        workspace.run_cutwise(&["restore", "--dsn", &home.dsn, "truncated.backup"]),
+        "truncated.backup",
+    );
+    assert_failure(
+        workspace.run_cutwise(&["restore", "--dsn", &other.dsn, "a.backup"]),
+        "--append",
+    );
+    assert_eq!(list_ids(), "11 12");
+
+    workspace.run_cutwise(&["restore", "--dsn", &home.dsn, "a.backup"]).unwrap();
+    home.kill_process();
+    assert_eq!(list_ids(), "1 2");
+}

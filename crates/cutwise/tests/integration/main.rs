@@ -1,0 +1,8 @@
+//! Tests that run the `cutwise` binary.
+
+mod access;
+mod bad_input;
+mod commands;
+mod harness;
+mod lifecycle;
+mod protocol;

@@ -1,0 +1,7 @@
+//! Tests of SQL sessions on an in-process cluster.
+
+mod harness;
+mod sessions;
+mod system_tables;
+mod transactions;
+mod writes;

@@ -1,0 +1,99 @@
+use std::time::Duration;
+
+use cutwise_engine::{NodeConfig, TestCluster};
+use cutwise_types::NodeId;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::harness::{
+    build_ring, check_on_new_cluster, check_script, run_statement, start_cluster,
+};
+
+#[tokio::test(start_paused = true)]
+async fn settings_are_validated_and_scoped() {
+    check_on_new_cluster(
+        "0: SET cutwise.unavailable_timeout = 1500; SHOW cutwise.unavailable_timeout => [1500ms]
+         0: SET cutwise.max_query_time TO '120 s'; SELECT current_setting('cutwise.max_query_time') => [2min]
+         0: RESET cutwise.unavailable_timeout; SHOW cutwise.unavailable_timeout => [10s]
+         0: BEGIN; SET LOCAL cutwise.scope = local; SHOW cutwise.scope => [local]
+         0: COMMIT; SHOW cutwise.scope => [global]
+         0: SET cutwise.scope = 'nearby' => 22023 global, local
+         0: SET statement_timeout = '-1s' => 22023
+         0: SET cutwise.scoop = 'local' => 42704
+         0: SET TIME ZONE 'utc' => SET
+         0: SET TIME ZONE 'Europe/Oslo' => 0A000 UTC",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_role_cannot_write_until_it_is_altered() {
+    let cluster = start_cluster().await;
+    check_script(&cluster, "0: CREATE ROLE analyst LOGIN PASSWORD 'secret' => CREATE ROLE").await;
+    let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("analyst");
+    assert_eq!(run_statement(&mut session, "SELECT count(*) FROM counters").await, "[0]");
+    let writes = [
+        "INSERT INTO counters VALUES (1, 1)",
+        "DELETE FROM counters WHERE cutwise_node = current_node()",
+        "COPY counters FROM STDIN",
+        "DROP TABLE counters",
+        "ALTER ROLE analyst READWRITE",
+    ];
+    for text in writes {
+        assert!(run_statement(&mut session, text).await.starts_with("42501"), "{text}");
+    }
+    check_script(&cluster, "0: ALTER ROLE analyst READWRITE => ALTER ROLE").await;
+    assert_eq!(run_statement(&mut session, writes[0]).await, "INSERT 0 1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_queries_above_the_limit_are_refused() {
+    let cluster = start_cluster().await;
+    let mut clients = JoinSet::new();
+    for _ in 0..NodeConfig::DEFAULT_MAX_QUERY_COUNT + 5 {
+        let mut session = cluster.open_session(NodeId(0));
+        clients.spawn(
+            async move { run_statement(&mut session, "SELECT count(*) FROM counters").await },
+        );
+    }
+    let results = clients.join_all().await;
+    assert_eq!(
+        results.iter().filter(|result| *result == "[0]").count(),
+        NodeConfig::DEFAULT_MAX_QUERY_COUNT
+    );
+    assert_eq!(results.iter().filter(|result| result.starts_with("53000")).count(), 5);
+    check_script(&cluster, "0: SELECT count(*) FROM counters => [0]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_for_an_unreachable_table_ends_by_refusal_timeout_or_cancellation() {
+    let cluster = start_cluster().await;
+    cluster.network.isolate_node(NodeId(3));
+    let script = "3: SELECT * FROM regions => 57P03 s001
+        3: SELECT count(*) FROM counters WHERE cutwise_node = 's003' => [0]
+        3: SET statement_timeout = '1s' => SET
+        3: SELECT * FROM regions => 57014 statement timeout";
+    check_script(&cluster, script).await;
+
+    let mut session = cluster.open_session(NodeId(3));
+    let cancel_handle = session.get_cancel_handle();
+    let (result, ()) = tokio::join!(run_statement(&mut session, "SELECT * FROM regions"), async {
+        sleep(Duration::from_secs(1)).await;
+        cancel_handle.cancel_statement();
+    });
+    assert_eq!(result, "57014 canceling statement due to user request");
+    assert_eq!(run_statement(&mut session, "SELECT 1").await, "[1]");
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncommitted_rows_count_against_the_memory_limit() {
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 4 << 20;
+    let cluster =
+        TestCluster::start_with(build_ring(), "CREATE TABLE ids (id BIGINT)", 1, configure)
+            .await
+            .unwrap();
+    let mut session = cluster.open_session(NodeId(0));
+    let inserts = "INSERT INTO ids SELECT * FROM generate_series(1, 5000);".repeat(200);
+    assert!(run_statement(&mut session, &inserts).await.starts_with("53200"));
+    assert_eq!(cluster.get_node(NodeId(0)).unwrap().resources.memory.get_used_bytes(), 0);
+}
