@@ -27,3 +27,4 @@ pub use resolve::{
     Signature, resolve_call, resolve_quantified, resolve_quantified_signature, resolve_signature,
 };
 pub use scalar::cast_value;
+pub use signature::list_function_names;

@@ -1,5 +1,7 @@
 //! The overloads of every operator and function.
 
+use std::collections::BTreeSet;
+
 use cutwise_types::DataType;
 
 use crate::{
@@ -63,6 +65,11 @@ pub fn find_overloads(name: &str) -> impl Iterator<Item = (Function, Overload)> 
     iterate_definitions().filter(move |(names, ..)| names.contains(&name)).flat_map(
         |(_, function, overloads)| overloads.iter().map(|overload| (*function, *overload)),
     )
+}
+
+/// Lists the names and operator symbols that have overloads.
+pub fn list_function_names() -> BTreeSet<&'static str> {
+    iterate_definitions().flat_map(|(names, ..)| *names).copied().collect()
 }
 
 pub fn get_function_name(function: Function) -> Option<&'static str> {
@@ -166,7 +173,8 @@ const MATH: &[Definition] = define! {
     "floor" => Floor: FLOAT_OR_NUMERIC;
     "round" => Round: ROUNDING;
     "trunc" => Trunc: ROUNDING;
-    "sqrt" | "|/" => Sqrt: FLOAT_OR_NUMERIC;
+    "sqrt" => Sqrt: FLOAT_OR_NUMERIC;
+    "|/" => Sqrt: FLOAT;
     "cbrt" | "||/" => Cbrt: FLOAT;
     "exp" => Exp: FLOAT_OR_NUMERIC;
     "ln" => Ln: FLOAT_OR_NUMERIC;
@@ -263,7 +271,7 @@ const PATTERNS: &[Definition] = define! {
     "similar to" => SimilarTo: MATCH;
     "regexp_like" | "~" => RegexLike: MATCH;
     "~*" => RegexLikeIgnoringCase: [(Text, Text) -> Bool];
-    "substring" => RegexSubstring: [(Text, Text) -> Text];
+    "substring" => RegexSubstring: [(Text, Text) -> Text, (Text, Text, Text) -> Text];
     "regexp_match" => RegexMatch: SPLIT;
     "regexp_replace" => RegexReplace: [
         (Text, Text, Text) -> Text, (Text, Text, Text, Text) -> Text,

@@ -25,7 +25,7 @@ pub struct Forest<W> {
 }
 
 /// What one query's evidence changes in a forest, by cluster.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Overlay<W> {
     pub messages: foldhash::HashMap<u32, Arc<Table<W>>>,
     /// For an observed variable, a table that is one at its state and zero elsewhere.

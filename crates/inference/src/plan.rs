@@ -21,6 +21,8 @@ const CHEAP_MULTIPLICATIONS: f64 = (1 << 25) as f64;
 
 /// Bounds the work of recomputing a cluster when one input changes.
 const MAX_CLUSTER_INPUTS: usize = 8;
+/// Bounds the number of clusters that depend on one input, where that is affordable.
+const MAX_PATH_LENGTH: usize = 2048;
 /// A message with at least this many entries may be recomputed on demand instead of stored.
 const LARGE_MESSAGE_ENTRIES: f64 = (1 << 16) as f64;
 
@@ -106,6 +108,15 @@ impl<'a> Planner<'a> {
                     has_skipped_variable: planner.has_skipped_variable,
                     ..Self::eliminate_in_order(model, &useful_order, false)
                 };
+            }
+        }
+        if let Some(order) = planner.split_long_paths() {
+            let shallow = Self::eliminate_in_order(model, &order, options.is_final);
+            if !shallow.has_skipped_variable
+                && shallow.multiplication_count
+                    <= CHEAP_MULTIPLICATIONS.max(2.0 * planner.multiplication_count)
+            {
+                planner = shallow;
             }
         }
         planner.absorb_covered_roots();
@@ -256,6 +267,25 @@ impl<'a> Planner<'a> {
             .zip(is_useful)
             .filter_map(|(cluster, is_useful)| cluster.eliminated.filter(|_| is_useful))
             .collect()
+    }
+
+    /// Returns an order that postpones the separator after every `MAX_PATH_LENGTH` clusters of a path,
+    /// or `None` if no path is that long. Evidence then changes one section and the separators.
+    fn split_long_paths(&self) -> Option<Vec<u32>> {
+        let mut path_lengths: Vec<usize> = Vec::with_capacity(self.clusters.len());
+        let mut is_postponed = vec![false; self.variables.list.len()];
+        for cluster in &self.clusters {
+            let input_lengths = cluster.inputs.iter().map(|&input| path_lengths[input as usize]);
+            let length = input_lengths.max().unwrap_or(0) + 1;
+            if length == MAX_PATH_LENGTH {
+                cluster.scope.iter().for_each(|&variable| is_postponed[variable as usize] = true);
+            }
+            path_lengths.push(length % MAX_PATH_LENGTH);
+        }
+        let order = self.clusters.iter().filter_map(|cluster| cluster.eliminated);
+        is_postponed
+            .contains(&true)
+            .then(|| order.sorted_by_key(|&variable| is_postponed[variable as usize]).collect())
     }
 
     fn iterate_open_roots(&self) -> impl Iterator<Item = u32> {

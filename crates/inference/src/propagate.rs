@@ -145,11 +145,16 @@ impl<W: Weight> Propagation<W> {
             let message = forest.variables.import_table(message, &forest.residual.variables)?;
             outside_messages.insert(forest.residual_clusters[*factor as usize], message);
         }
-        let mut input_messages = Vec::new();
+        let (mut input_messages, mut overlay) = (Vec::new(), self.overlay.clone());
         for &index in self.requested.iter().sorted_unstable().rev() {
             let (cluster, outside) = (forest.get_cluster(index), outside_messages.remove(&index));
-            for &input in cluster.inputs.iter().filter(|input| self.requested.contains(input)) {
-                let message = self.compute_outside_message(index, input, outside.clone())?;
+            overlay.messages.remove(&index);
+            if self.targets.contains(&index) || self.iterate_requested_inputs(index).count() > 1 {
+                self.restore_transient_inputs(index, &mut overlay)?;
+            }
+            for input in self.iterate_requested_inputs(index) {
+                let message =
+                    self.compute_outside_message(index, input, outside.clone(), &overlay)?;
                 outside_messages.extend(message.map(|message| (input, Arc::new(message))));
             }
             if cluster.inputs.is_empty() {
@@ -157,7 +162,7 @@ impl<W: Weight> Propagation<W> {
             } else if let Some(variable) =
                 cluster.eliminated.filter(|_| self.targets.contains(&index))
             {
-                let mut operands = forest.list_operands(index, None, &self.overlay)?;
+                let mut operands = forest.list_operands(index, None, &overlay)?;
                 operands.extend(outside);
                 self.append_marginal(&contract_tables(&operands, |other| other == variable)?, rows);
             }
@@ -165,21 +170,44 @@ impl<W: Weight> Propagation<W> {
         Ok(input_messages)
     }
 
+    fn iterate_requested_inputs(&self, index: u32) -> impl Iterator<Item = u32> {
+        self.forest
+            .get_cluster(index)
+            .inputs
+            .iter()
+            .copied()
+            .filter(|input| self.requested.contains(input))
+    }
+
+    /// Recomputes the messages down to the next checkpoint once, for all clusters between them.
+    fn restore_transient_inputs(&self, index: u32, overlay: &mut Overlay<W>) -> Result<()> {
+        for input in self.iterate_requested_inputs(index) {
+            if self.forest.get_cluster(input).is_transient && !overlay.messages.contains_key(&input)
+            {
+                self.restore_transient_inputs(input, overlay)?;
+                let message = self.forest.compute_message(input, overlay)?;
+                overlay.messages.insert(input, message);
+            }
+        }
+        Ok(())
+    }
+
     fn compute_outside_message(
         &self,
         parent: u32,
         input: u32,
         parent_outside: Option<Arc<Table<W>>>,
+        overlay: &Overlay<W>,
     ) -> Result<Option<Table<W>>> {
         let cluster = self.forest.get_cluster(input);
-        let mut operands = self.forest.list_operands(parent, Some(input), &self.overlay)?;
+        let mut operands = self.forest.list_operands(parent, Some(input), overlay)?;
         operands.extend(parent_outside);
         if operands.is_empty() {
             return Ok(None);
         }
         // Only the cells where the input is nonzero matter, and the others may be far too many.
         if !cluster.is_transient
-            && let message = self.forest.get_message(input, &self.overlay)?
+            && let message = self.forest.get_message(input, overlay)?
             && message.is_sparse()
         {
             operands.push(Arc::new(Table {

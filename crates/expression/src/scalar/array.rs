@@ -23,7 +23,7 @@ pub fn apply_array(function: ArrayFunction, call: &Call<'_>, values: &[Value]) -
         (Prepend, [_, _]) => concatenate(&values[..1], get_elements(1)),
         (_, [Value::Null, ..]) | (ToString, [_, Value::Null, ..]) => Value::Null,
         (Position, [_, _, Value::Null]) => {
-            return Err(Error::invalid_parameter("initial position must not be null"));
+            return Err(Error::unsupported("a NULL initial position"));
         }
         (ToString, [Value::Array(elements), Value::Text(delimiter), null_text @ ..]) => {
             let array_type = call.get_argument_type(0);

@@ -185,6 +185,9 @@ fn justify_interval(function: DatetimeFunction, interval: Interval) -> Result<In
 /// PostgreSQL rounds relative to its own epoch, 2000-01-01.
 fn convert_from_epoch(seconds: f64) -> Result<i64> {
     const EPOCH_DAYS: i64 = 10_957;
+    if seconds.is_infinite() {
+        return Err(Error::unsupported("an infinite timestamp"));
+    }
     let microseconds = round_to_integer((seconds - (EPOCH_DAYS * 86_400) as f64) * 1e6);
     build_timestamp(EPOCH_DAYS, microseconds.ok_or_else(|| create_range_error("timestamp"))?)
 }

@@ -195,7 +195,7 @@ fn format_date_field(field: TemplateField<'_>, days: i64) -> Option<String> {
         "IDDD" => 7 * (iso_week - 1) + weekday,
         "DD" => date.day,
         "D" => weekday % 7 + 1,
-        "ID" => weekday,
+        "ID" => return Some(field.format_number(weekday, 1)),
         "J" => days - MIN_DATE,
         _ => return None,
     };
@@ -309,7 +309,7 @@ impl TemplateParser<'_> {
         let get_ordinal = |pattern| get_field(pattern).filter(|&value| value != 0);
         let get_below =
             |pattern, limit| Some(get_field(pattern).unwrap_or(0)).filter(|&value| value < limit);
-        let year = get_ordinal("YYYY").unwrap_or(-1);
+        let year = get_ordinal("YYYY").or(get_ordinal("YY")).unwrap_or(-1);
         let days = match (get_ordinal("DDD"), get_ordinal("MM"), get_ordinal("DD")) {
             (Some(day), None, None) => Some(make_date(year, 1, 1).ok()? + day - 1)
                 .filter(|&days| get_day_of_year(days) == day)?,

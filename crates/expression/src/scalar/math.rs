@@ -137,6 +137,7 @@ fn apply_to_numeric(
     };
     let result = match (function, others) {
         (Abs, []) => value.abs(),
+        (TrimScale, []) => value.trim_scale(),
         (Sign, []) => Numeric::new(value.mantissa.signum(), 0),
         (Ceil, []) => value.rescale(0, Rounding::Ceiling),
         (Floor, []) => value.rescale(0, Rounding::Floor),
@@ -192,7 +193,8 @@ fn find_bucket(value: &Value, start: &Value, end: &Value, count: i64) -> Result<
         (Value::Numeric(value), Value::Numeric(start), Value::Numeric(end)) => {
             let offset = &(value - start) * &count.into();
             offset
-                .divide_to_scale(&(end - start), 0, Rounding::Floor)?
+                .divide(&(end - start))?
+                .rescale(0, Rounding::Floor)
                 .to_i64()
                 .map(|index| index + 1)
         }

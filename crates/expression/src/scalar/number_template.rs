@@ -18,12 +18,20 @@ pub fn format_number(value: &Value, data_type: &DataType, template: &str) -> Res
         return Err(Error::unsupported(format_args!("the number template \"{template}\"")));
     }
     let rounded = round_number(value, data_type, fraction_template.len())?;
+    if usize::from(rounded.scale) < fraction_template.len() && !suffix.is_empty() {
+        return Err(Error::unsupported(
+            "text after more digits than a float has in a number template",
+        ));
+    }
     let digits = rounded.abs().to_string();
     let (integer, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
-    let sign = if rounded.is_negative() { "-" } else { "" };
+    let is_negative = value.as_float().map_or(rounded.is_negative(), f64::is_sign_negative);
+    let sign = if is_negative { "-" } else { "" };
     let mask_digits = |template: &str| template.replace(['9', '0'], "#");
-    let point = if fraction.is_empty() { "" } else { "." };
-    let (integer, fraction) = if integer.len() > integer_template.matches(['9', '0']).count() {
+    let overflows = integer.len() > integer_template.matches(['9', '0']).count();
+    let has_point = !fraction.is_empty() || overflows && !fraction_template.is_empty();
+    let point = if has_point { "." } else { "" };
+    let (integer, fraction) = if overflows {
         (mask_digits(integer_template), mask_digits(&fraction_template[..fraction.len()]))
     } else {
         let min_length = if is_padded {

@@ -81,6 +81,7 @@ fn compile_matcher(
             LikePattern::parse(pattern, parse_escape(option)?, function != Like).map(Matcher::Like)
         }
         SimilarTo => Regex::compile_similar(pattern, parse_escape(option)?).map(Matcher::Regex),
+        RegexSubstring if option.is_some() => Err(Error::unsupported("SUBSTRING with SIMILAR")),
         _ => {
             let mut ignores_case = function == RegexLikeIgnoringCase;
             for flag in option.unwrap_or_default().chars() {

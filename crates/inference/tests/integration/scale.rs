@@ -36,6 +36,18 @@ fn model_of_induced_width_20_is_answered() {
 }
 
 #[test]
+fn evidence_reaches_the_other_end_of_a_long_ladder() {
+    let equality = [0.3, 0.0, 0.0, 0.7];
+    let factors = list_grid_edges(5000, 2)
+        .map(|(first, second)| Factor::from_binary(&[first, second], equality));
+    let mut cluster = Cluster::from_model(&factors.collect_vec(), 1, &mut create_rng(1));
+    for state in 0..2 {
+        let rows = cluster.run_query(Some(&["v0"]), &[("v9999", state)]).unwrap();
+        assert_eq!(rows, [("v0".into(), state, 1.0)]);
+    }
+}
+
+#[test]
 fn too_wide_model_is_refused() {
     let rng = &mut create_rng(1);
     for (edges, rank_count) in
@@ -59,10 +71,13 @@ fn measure_model(label: &str, edges: impl Iterator<Item = (usize, usize)>, rank_
             cluster.run_query(names, &[(&format_name(observed_index), 1)]).unwrap();
             start_time.elapsed()
         };
-        let slowest =
-            (0..5).map(|fifth| time_query(Some(&["v1"]), last_index * fifth / 4)).max().unwrap();
+        let slowest = [0, last_index / 2, last_index]
+            .into_iter()
+            .map(|index| time_query(Some(&["v1"]), index))
+            .max()
+            .unwrap();
         println!(
-            "  slowest of 5 with new evidence {slowest:.1?}, all variables {:.1?}",
+            "  slowest of 3 with new evidence {slowest:.1?}, all variables {:.1?}",
             time_query(None, 2)
         );
     }

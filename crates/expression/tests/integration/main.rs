@@ -1,0 +1,8 @@
+//! Tests of scalar expressions through the crate's public interface.
+
+mod cases;
+mod conditionals;
+mod finalizers;
+mod kernels;
+mod postgresql;
+mod samples;
