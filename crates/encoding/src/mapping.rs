@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cutwise_types::simd::{find_min_max, map_slice};
 use cutwise_types::{Column, ColumnData};
 use serde::{Deserialize, Serialize};
 
@@ -52,15 +53,17 @@ impl IntegerMapping {
     pub fn restore_values(self, integers: Vec<i64>) -> ColumnData {
         #[inline(always)]
         fn to_floats(integers: Vec<i64>, convert: impl Fn(i64) -> f64) -> ColumnData {
-            ColumnData::Float(integers.into_iter().map(convert).collect())
+            ColumnData::Float(map_slice(&integers, convert))
         }
         match self {
             Self::Boolean => ColumnData::Boolean(integers.iter().map(|&bit| bit != 0).collect()),
             Self::Integer => ColumnData::Integer(integers),
             Self::Decimal { scale } => ColumnData::Decimal { scale, mantissas: integers },
-            Self::DecimalDouble { scale } => to_floats(integers, |value| unscale(value, scale)),
+            Self::DecimalDouble { scale } => {
+                to_floats(integers, move |value| unscale(value, scale))
+            }
             Self::DecimalReal { scale } => {
-                to_floats(integers, |value| round_to_real(unscale(value, scale)))
+                to_floats(integers, move |value| round_to_real(unscale(value, scale)))
             }
             Self::RealBits => to_floats(integers, |bits| f32::from_bits(bits as u32).into()),
             Self::DoubleBits => to_floats(integers, |bits| f64::from_bits(bits as u64)),
@@ -189,8 +192,8 @@ impl Frame {
 
 /// Returns the frame of `values` with the greatest step.
 pub fn find_frame(values: &[i64]) -> Frame {
-    let base = values.iter().copied().min().unwrap_or(0);
-    let span = values.iter().copied().max().unwrap_or(0).abs_diff(base);
+    let (base, max) = find_min_max(values).unwrap_or_default();
+    let span = max.abs_diff(base);
     let mut step = span;
     let mut previous = base;
     for &value in values {

@@ -5,6 +5,7 @@
 
 use bitpacking::{BitPacker, BitPacker8x};
 use cutwise_encoding::find_frame;
+use cutwise_types::simd::extend_mapped;
 use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,7 @@ pub(crate) fn unpack_integers<T: Copy>(
     packing: Packing,
     bytes: &[u8],
     row_count: usize,
-    convert: impl Fn(i64) -> T,
+    convert: impl Fn(i64) -> T + Copy,
 ) -> Result<Vec<T>> {
     let mut values = Vec::with_capacity(row_count);
     match packing {
@@ -94,14 +95,10 @@ pub(crate) fn unpack_integers<T: Copy>(
                 } else {
                     packer.decompress(group, &mut offsets, width);
                 }
-                let offsets = offsets[..GROUP_LENGTH.min(row_count - values.len())].iter();
-                if step == 1 {
-                    values.extend(offsets.map(|&offset| convert(base.wrapping_add(offset.into()))));
-                } else {
-                    values.extend(offsets.map(|&offset| {
-                        convert(base.wrapping_add_unsigned(step.wrapping_mul(offset.into())))
-                    }));
-                }
+                let offsets = &offsets[..GROUP_LENGTH.min(row_count - values.len())];
+                extend_mapped(&mut values, offsets, move |offset| {
+                    convert(base.wrapping_add_unsigned(step.wrapping_mul(offset.into())))
+                });
             }
         }
         Packing::Bits { .. } => {}
@@ -112,8 +109,9 @@ pub(crate) fn unpack_integers<T: Copy>(
             }
         }
         Packing::Plain => {
-            values
-                .extend(bytes.as_chunks().0.iter().map(|word| convert(i64::from_le_bytes(*word))));
+            extend_mapped(&mut values, bytes.as_chunks().0, move |word| {
+                convert(i64::from_le_bytes(word))
+            });
         }
     }
     if values.len() != row_count {

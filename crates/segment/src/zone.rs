@@ -2,6 +2,7 @@
 
 use std::cmp::{max_by, min_by};
 
+use cutwise_types::simd::{find_min_max, fold_slice, test_any};
 use cutwise_types::{Column, ColumnData, Numeric, Value};
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +49,16 @@ impl Zone {
 fn find_range(column: &Column) -> Option<(Value, Value)> {
     match (&column.data, &column.nulls) {
         (ColumnData::Integer(values), None) => {
-            Some((Value::Integer(*values.iter().min()?), Value::Integer(*values.iter().max()?)))
+            find_min_max(values).map(|(min, max)| (Value::Integer(min), Value::Integer(max)))
         }
         (ColumnData::Decimal { scale, mantissas }, None) => {
-            let to_value = |mantissa: &i64| Value::Numeric(Numeric::new(*mantissa, *scale));
-            Some((to_value(mantissas.iter().min()?), to_value(mantissas.iter().max()?)))
+            let to_value = |mantissa| Value::Numeric(Numeric::new(mantissa, *scale));
+            find_min_max(mantissas).map(|(min, max)| (to_value(min), to_value(max)))
+        }
+        (ColumnData::Float(values), None) if !test_any(values, f64::is_nan) => {
+            let widen = |(min, max): (f64, f64), value| (min.min(value), max.max(value));
+            let (min, max) = fold_slice(values, (*values.first()?, values[0]), widen);
+            Some((Value::Float(min), Value::Float(max)))
         }
         _ => {
             let rows = (0..column.len()).filter(|&row| !column.is_null(row));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, Value};
+use crate::{Numeric, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
@@ -181,16 +181,4 @@ impl Column {
 
 fn take_rows<T: Clone>(rows: &[T], indexes: &[u32]) -> Vec<T> {
     indexes.iter().map(|&index| rows[index as usize].clone()).collect()
-}
-
-/// Returns the indexes at which `mask` is true, in ascending order, without branching on it.
-pub fn find_set_indexes(mask: &[bool]) -> Vec<u32> {
-    let mut indexes = vec![0; mask.iter().filter(|&&is_set| is_set).count() + 1];
-    let mut count = 0;
-    for (index, &is_set) in mask.iter().enumerate() {
-        indexes[count] = index as u32;
-        count += usize::from(is_set);
-    }
-    indexes.truncate(count);
-    indexes
 }

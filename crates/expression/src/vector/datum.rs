@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{Column, ColumnData, Value};
 
 #[derive(Clone, Debug)]
@@ -115,14 +116,12 @@ impl<T: Copy> Primitives<'_, T> {
     #[inline]
     pub fn zip_with<U>(&self, other: &Self, mut combine: impl FnMut(T, T) -> U) -> Vec<U> {
         match (self, other) {
-            (Self::Vector(left), Self::Vector(right)) => {
-                left.iter().zip(&**right).map(|(&left, &right)| combine(left, right)).collect()
-            }
+            (Self::Vector(left), Self::Vector(right)) => map_pairs(left, right, combine),
             (Self::Vector(left), &Self::Scalar(right)) => {
-                left.iter().map(move |&left| combine(left, right)).collect()
+                map_slice(left, move |left| combine(left, right))
             }
             (&Self::Scalar(left), Self::Vector(right)) => {
-                right.iter().map(move |&right| combine(left, right)).collect()
+                map_slice(right, move |right| combine(left, right))
             }
             (&Self::Scalar(left), &Self::Scalar(right)) => vec![combine(left, right)],
         }

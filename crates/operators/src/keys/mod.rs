@@ -9,6 +9,7 @@ mod value_map;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
+use cutwise_types::simd::{map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
 use integer_map::IntegerMap;
 use value_map::ValueMap;
@@ -24,9 +25,8 @@ enum Access {
     Insert,
 }
 
-/// Has no early exit, so that it vectorizes.
-pub(crate) fn contains_absent(ids: &[u32]) -> bool {
-    ids.iter().fold(false, |is_found, &id| is_found | (id == ABSENT))
+fn contains_absent(ids: &[u32]) -> bool {
+    test_any(ids, |id| id == ABSENT)
 }
 
 pub(crate) struct KeyTable {
@@ -137,8 +137,10 @@ impl KeyTable {
             let value_ids = state.values.map_values(column, access);
             // Sign extension makes a pair with an absent id negative, and no stored pair is.
             let widen = |id: u32| i64::from(id as i32);
-            let to_pair = |(&id, value_id)| widen(value_id) << state.prefix_bits | widen(id);
-            let pairs: Vec<i64> = ids.iter().zip(value_ids).map(to_pair).collect();
+            let shift = state.prefix_bits;
+            let pairs = map_pairs(&ids, &value_ids, move |id, value_id| {
+                widen(value_id) << shift | widen(id)
+            });
             ids = match access {
                 Access::Find => state.pairs.find_ids(&pairs),
                 Access::Insert => state.pairs.insert_keys(&pairs),
@@ -163,7 +165,7 @@ impl KeyColumn {
 fn may_differ_in_representation(values: &ValueMap, column: &Column) -> bool {
     match &column.data {
         ColumnData::Boolean(_) | ColumnData::Integer(_) | ColumnData::Text { .. } => false,
-        ColumnData::Float(floats) => floats.iter().any(|&float| is_negative_zero(float)),
+        ColumnData::Float(floats) => test_any(floats, is_negative_zero),
         ColumnData::Decimal { scale, .. } => !values.accepts_scale(*scale),
         ColumnData::Generic(values) => values.iter().any(|value| match value {
             Value::Float(float) => is_negative_zero(*float),
