@@ -1,7 +1,10 @@
 //! Materialized rows with the plan's names for their columns.
 
+use std::borrow::Borrow;
+
 use cutwise_expression::{ColumnId, Expr, Field, evaluate};
-use cutwise_types::{Batch, Result};
+use cutwise_types::simd::{map_pairs, map_slice};
+use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 /// Cloning shares the columns.
 #[derive(Clone, Debug, Default)]
@@ -45,4 +48,13 @@ pub(crate) fn evaluate_all<'a>(
 
 pub(crate) fn take_indexes(values: &[u32], indexes: &[u32]) -> Vec<u32> {
     indexes.iter().map(|&index| values[index as usize]).collect()
+}
+
+/// Returns the rows in which none of `columns` is NULL, or `None` if no column has a NULL mask.
+pub(crate) fn find_non_null_rows<C: Borrow<Column>>(columns: &[C]) -> Option<Vec<u32>> {
+    let mut masks = columns.iter().filter_map(|column| column.borrow().nulls.as_ref());
+    let first = map_slice(masks.next()?, |is_null| !is_null);
+    let has_values =
+        masks.fold(first, |flags, nulls| map_pairs(&flags, nulls, |flag, is_null| flag & !is_null));
+    Some(find_set_indexes(&has_values))
 }

@@ -1,251 +1,212 @@
 //! Exact grouped sums at the speed of machine integers.
 //!
-//! Each group has a fixed-point sum whose unit all groups share: a decimal scale for integers and
-//! numerics, and a power of two for floats. What does not fit, because of its unit or an overflow,
-//! goes to the group's arbitrary-precision remainder.
+//! Each group has fixed-point sums whose units all groups share: one for each decimal scale, or a
+//! power of two for floats. What does not fit, because of its unit or an overflow, goes to the
+//! group's arbitrary-precision remainder.
 
+use std::borrow::Cow;
+
+use cutwise_types::simd::{fold_slice, map_pairs, map_slice, test_any};
 use cutwise_types::{
     Column, ColumnData, DataType, ExactFloat, Numeric, Result, Value, decompose_float,
 };
 use dashu_base::BitTest;
 
 use super::exact_sum::ExactSum;
+use super::fixed_point::{FixedPointSums, FloatSplitter, Remainders, shift_exactly};
 
-/// The bits of a 128-bit float sum that lie below the top of the largest value of the first chunk.
-/// Doubles down to 2^-47 of that value fit exactly, and 2^27 of the largest fit in one sum.
-const FLOAT_FRACTION_BITS: i32 = 100;
+/// Numerics with further scales, such as quotients, are added in arbitrary precision.
+const MAX_SCALE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct SumAccumulator {
-    sums: FixedPointSums,
-    /// Groups past its end have an empty remainder.
-    remainders: Vec<ExactSum>,
-    has_value: Vec<bool>,
-    /// `has_value` is true for this many leading groups.
-    leading_value_count: usize,
-}
-
-#[derive(Default)]
-enum FixedPointSums {
-    #[default]
-    None,
-    /// Every value so far has `scale`.
-    Decimal {
-        scale: u16,
-        sums: Vec<i64>,
-    },
-    Binary {
-        exponent: i32,
-        sums: Vec<i128>,
-    },
-    /// The values differ in scale, and each group needs the scale of its own values.
-    Disabled,
+    /// The unit of each is a decimal scale.
+    decimal_sums: Vec<FixedPointSums<i64>>,
+    /// The unit of each is a binary exponent. The second has the rounding errors of products.
+    binary_sums: [Option<FixedPointSums<i128>>; 2],
+    remainders: Remainders,
 }
 
 impl SumAccumulator {
     pub fn estimate_bytes(&self) -> usize {
-        17 * self.has_value.len() + size_of_val(self.remainders.as_slice())
+        let decimal_bytes = self.decimal_sums.iter().map(FixedPointSums::estimate_bytes);
+        let binary_bytes = self.binary_sums.iter().flatten().map(FixedPointSums::estimate_bytes);
+        decimal_bytes.chain(binary_bytes).sum::<usize>() + self.remainders.estimate_bytes()
     }
 
-    /// Adds the non-NULL `values`, of which there is at least one, to their `groups`.
+    /// Adds `values`, none of which is NULL, to their `groups`.
     pub fn add_values(
         &mut self,
         groups: &[u32],
         group_count: usize,
-        values: &ColumnData,
+        values: &Column,
     ) -> Result<()> {
-        if !self.can_keep_unit(values) {
-            self.move_sums_to_remainders()?;
-            self.sums = FixedPointSums::Disabled;
-        }
-        self.mark_groups(groups, group_count);
-        let is_enabled = !matches!(self.sums, FixedPointSums::Disabled);
-        match values {
-            ColumnData::Integer(values) if is_enabled => self.add_decimals(groups, values, 0),
-            ColumnData::Decimal { scale, mantissas } if is_enabled => {
-                self.add_decimals(groups, mantissas, *scale)
+        let values = match &values.data {
+            ColumnData::Integer(values) => {
+                return self.add_decimals(groups, group_count, values, 0);
             }
-            ColumnData::Float(values) => self.add_floats(groups, values),
-            ColumnData::Generic(values) => self.add_generic_values(groups, values),
-            _ => self.add_generic_values(groups, &Column::from(values.clone()).to_values()),
+            ColumnData::Decimal { scale, mantissas } => {
+                return self.add_decimals(groups, group_count, mantissas, *scale);
+            }
+            ColumnData::Float(values) => return self.add_floats(0, groups, group_count, values),
+            ColumnData::Generic(values) => Cow::Borrowed(values),
+            _ => Cow::Owned(values.to_values()),
+        };
+        if let Some(floats) = values.iter().map(Value::as_exact_float).collect::<Option<Vec<_>>>() {
+            return self.add_exact_floats(groups, group_count, &floats);
         }
+        for (&group, value) in groups.iter().zip(values.iter()) {
+            self.remainders.add_sum(group, ExactSum::from_value(value.clone())?)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the exact products of `left` and `right`. Returns false, and adds nothing, if a product
+    /// is not the sum of two doubles.
+    pub fn add_products(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        left: &[f64],
+        right: &[f64],
+    ) -> Result<bool> {
+        /// The rounding error of a smaller product may underflow.
+        const MIN_PRODUCT: f64 = 1e-270;
+        let errors = map_pairs(left, right, |left, right| {
+            let product = left * right;
+            let is_exact = (product.abs() >= MIN_PRODUCT) | (left == 0.0) | (right == 0.0);
+            if is_exact { left.mul_add(right, -product) } else { f64::NAN }
+        });
+        if test_any(&errors, |error| !error.is_finite()) {
+            return Ok(false);
+        }
+        self.add_floats(
+            0,
+            groups,
+            group_count,
+            &map_pairs(left, right, |left, right| left * right),
+        )?;
+        if test_any(&errors, |error| error != 0.0) {
+            self.add_floats(1, groups, group_count, &errors)?;
+        }
+        Ok(true)
     }
 
     pub fn finish(mut self, group_count: usize, data_type: &DataType) -> Result<Column> {
-        self.has_value.resize(group_count, false);
-        if let FixedPointSums::Decimal { scale, sums } = &mut self.sums
+        if let ([sums], [None, None]) = (&mut self.decimal_sums[..], &self.binary_sums)
             && self.remainders.is_empty()
-            && matches!((data_type, *scale), (DataType::BigInt, 0) | (DataType::Numeric(_), _))
+            && matches!((data_type, sums.unit), (DataType::BigInt, 0) | (DataType::Numeric(_), _))
         {
-            let mut mantissas = std::mem::take(sums);
-            mantissas.resize(group_count, 0);
+            let (mantissas, nulls) = sums.take_sums_and_nulls(group_count);
             let data = match data_type {
                 DataType::BigInt => ColumnData::Integer(mantissas),
-                _ => ColumnData::Decimal { scale: *scale, mantissas },
+                _ => ColumnData::Decimal { scale: sums.unit as u16, mantissas },
             };
-            return Ok(Column::new(data, Some(self.has_value.iter().map(|flag| !flag).collect())));
+            return Ok(Column::new(data, Some(nulls)));
         }
-        self.move_sums_to_remainders()?;
-        self.remainders.resize(group_count, ExactSum::Empty);
-        self.remainders.into_iter().map(|sum| sum.into_value(data_type)).collect()
+        for sums in self.decimal_sums {
+            sums.move_to_remainders(&mut self.remainders)?;
+        }
+        for sums in self.binary_sums.into_iter().flatten() {
+            sums.move_to_remainders(&mut self.remainders)?;
+        }
+        self.remainders.into_sums(group_count).map(|sum| sum.into_value(data_type)).collect()
     }
 
-    fn can_keep_unit(&self, values: &ColumnData) -> bool {
-        let value_scale = match values {
-            ColumnData::Integer(_) => Some(0),
-            ColumnData::Decimal { scale, .. } => Some(*scale),
-            _ => None,
-        };
-        match self.sums {
-            FixedPointSums::None => value_scale.unwrap_or(0) == 0 || self.remainders.is_empty(),
-            FixedPointSums::Decimal { scale, .. } => value_scale == Some(scale),
-            FixedPointSums::Binary { .. } => value_scale.is_none(),
-            FixedPointSums::Disabled => true,
-        }
-    }
-
-    /// Does no work per row once every group has a value.
-    fn mark_groups(&mut self, groups: &[u32], group_count: usize) {
-        if self.leading_value_count < group_count {
-            self.has_value.resize(group_count, false);
-            groups.iter().for_each(|&group| self.has_value[group as usize] = true);
-            let later_flags = &self.has_value[self.leading_value_count..];
-            self.leading_value_count += later_flags.iter().take_while(|&&flag| flag).count();
-        }
-    }
-
-    fn move_sums_to_remainders(&mut self) -> Result<()> {
-        let sums = std::mem::take(&mut self.sums);
-        for group in (0..self.has_value.len()).filter(|&group| self.has_value[group]) {
-            let sum = match &sums {
-                FixedPointSums::None | FixedPointSums::Disabled => None,
-                FixedPointSums::Decimal { scale, sums } => {
-                    sums.get(group).map(|&sum| ExactSum::Numeric(Numeric::new(sum, *scale)))
-                }
-                FixedPointSums::Binary { exponent, sums } => {
-                    sums.get(group).map(|&sum| create_float_sum(sum, *exponent))
-                }
-            };
-            add_remainder(&mut self.remainders, group as u32, sum.unwrap_or_default())?;
-        }
-        Ok(())
-    }
-
-    fn add_decimals(&mut self, groups: &[u32], mantissas: &[i64], scale: u16) -> Result<()> {
-        if let FixedPointSums::None = self.sums {
-            self.sums = FixedPointSums::Decimal { scale, sums: Vec::new() };
-        }
-        let FixedPointSums::Decimal { sums, .. } = &mut self.sums else {
-            unreachable!("add_values flushed the sums of another unit");
-        };
-        sums.resize(self.has_value.len(), 0);
-        let sums = sums.as_mut_slice();
-        let to_sum = |mantissa: i64| ExactSum::Numeric(Numeric::new(mantissa, scale));
-        if let [sum] = sums {
-            let total =
-                mantissas.iter().fold(i128::from(*sum), |total, &next| total + i128::from(next));
-            if let Ok(total) = total.try_into() {
-                *sum = total;
-                return Ok(());
-            }
-        }
-        for (&group, &mantissa) in groups.iter().zip(mantissas) {
-            let sum = &mut sums[group as usize];
-            match sum.checked_add(mantissa) {
-                Some(total) => *sum = total,
-                None => {
-                    let full_sum = to_sum(std::mem::replace(sum, mantissa));
-                    add_remainder(&mut self.remainders, group, full_sum)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn add_floats(&mut self, groups: &[u32], values: &[f64]) -> Result<()> {
-        let get_top_exponent =
-            |value: &f64| value.is_normal().then(|| decompose_float(*value).1 + 53);
-        let to_fixed_point = |&value: &f64, unit_exponent: i32| {
-            let (mantissa, exponent) = decompose_float(value);
-            let shift = exponent.wrapping_sub(unit_exponent) as u32;
-            let is_exact = (shift <= 127 - 53) & value.is_finite() | (mantissa == 0);
-            is_exact.then(|| i128::from(mantissa).wrapping_shl(shift))
-        };
-        self.add_binary(groups, values, get_top_exponent, to_fixed_point, |&value| {
-            Value::Float(value)
-        })
-    }
-
-    fn add_generic_values(&mut self, groups: &[u32], values: &[Value]) -> Result<()> {
-        let get_top_exponent = |value: &Value| {
-            let (mantissa, exponent) = value.as_exact_float()?.get_parts()?;
-            (!mantissa.is_zero()).then(|| exponent.saturating_add(mantissa.bit_len() as i32))
-        };
-        let to_fixed_point = |value: &Value, unit_exponent: i32| {
-            let (mantissa, exponent) = value.as_exact_float()?.get_parts()?;
-            let mantissa = i128::try_from(mantissa).ok()?;
-            let shift = u32::try_from(exponent.checked_sub(unit_exponent)?).ok()?;
-            mantissa.checked_shl(shift).filter(|shifted| shifted >> shift == mantissa)
-        };
-        self.add_binary(groups, values, get_top_exponent, to_fixed_point, Value::clone)
-    }
-
-    /// `get_top_exponent` returns the least power of two above a value that should set the unit.
-    /// `to_fixed_point` returns a value as a multiple of the unit, if that is exact.
-    #[inline]
-    fn add_binary<T>(
+    fn add_decimals(
         &mut self,
         groups: &[u32],
-        values: &[T],
-        get_top_exponent: impl Fn(&T) -> Option<i32>,
-        to_fixed_point: impl Fn(&T, i32) -> Option<i128>,
-        to_value: impl Fn(&T) -> Value,
+        group_count: usize,
+        mantissas: &[i64],
+        scale: u16,
     ) -> Result<()> {
-        if let FixedPointSums::None = self.sums
-            && let Some(top_exponent) = values.iter().filter_map(get_top_exponent).max()
-        {
-            let exponent = top_exponent.saturating_sub(FLOAT_FRACTION_BITS);
-            self.sums = FixedPointSums::Binary { exponent, sums: Vec::new() };
+        let has_scale = |sums: &FixedPointSums<i64>| sums.unit == i32::from(scale);
+        if self.decimal_sums.len() < MAX_SCALE_COUNT && !self.decimal_sums.iter().any(has_scale) {
+            self.decimal_sums.push(FixedPointSums::new(scale.into()));
         }
-        let remainders = &mut self.remainders;
-        let to_sum = |value: &T| ExactSum::from_value(to_value(value));
-        let FixedPointSums::Binary { exponent, sums } = &mut self.sums else {
-            let mut rows = groups.iter().zip(values);
-            return rows
-                .try_for_each(|(&group, value)| add_remainder(remainders, group, to_sum(value)?));
+        let to_sum = |row: usize| ExactSum::Numeric(Numeric::new(mantissas[row], scale));
+        let Some(sums) = self.decimal_sums.iter_mut().find(|sums| has_scale(sums)) else {
+            return (0..groups.len())
+                .try_for_each(|row| self.remainders.add_sum(groups[row], to_sum(row)));
         };
-        sums.resize(self.has_value.len(), 0);
-        let (exponent, sums) = (*exponent, sums.as_mut_slice());
-        for (&group, value) in groups.iter().zip(values) {
-            let sum = &mut sums[group as usize];
-            let Some(addend) = to_fixed_point(value, exponent) else {
-                add_remainder(remainders, group, to_sum(value)?)?;
-                continue;
-            };
-            match sum.checked_add(addend) {
-                Some(total) => *sum = total,
-                None => {
-                    let full_sum = create_float_sum(std::mem::replace(sum, addend), exponent);
-                    add_remainder(remainders, group, full_sum)?;
-                }
-            }
-        }
-        Ok(())
+        let total = (group_count == 1).then(|| sum_integers(mantissas)).flatten();
+        let (groups, mantissas) =
+            if total.is_some() { (&groups[..1], total.as_slice()) } else { (groups, mantissas) };
+        let addends = mantissas.iter().copied().map(Some);
+        sums.add_rows(groups, group_count, addends, to_sum, &mut self.remainders)
+    }
+
+    fn add_floats(
+        &mut self,
+        index: usize,
+        groups: &[u32],
+        group_count: usize,
+        values: &[f64],
+    ) -> Result<()> {
+        let top_exponents = values
+            .iter()
+            .filter(|value| value.is_normal())
+            .map(|&value| decompose_float(value).1 + 53);
+        let sums =
+            prepare_binary_sums(&mut self.binary_sums[index], top_exponents, &mut self.remainders)?;
+        let (unit, splitter) = (sums.unit, FloatSplitter::new(sums.unit));
+        let halves = map_slice(values, move |value| splitter.split_value(value));
+        let addends = halves.iter().zip(values).map(|(&halves, &value)| {
+            FloatSplitter::join_halves(halves).or_else(|| {
+                let (mantissa, exponent) = decompose_float(value);
+                shift_exactly(mantissa.into(), exponent, unit).filter(|_| value.is_finite())
+            })
+        });
+        sums.add_rows(
+            groups,
+            group_count,
+            addends,
+            |row| ExactSum::Float(values[row].into()),
+            &mut self.remainders,
+        )
+    }
+
+    fn add_exact_floats(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        values: &[&ExactFloat],
+    ) -> Result<()> {
+        let parts = values.iter().map(|value| value.get_parts());
+        let top_exponents = (parts.clone().flatten().filter(|(mantissa, _)| !mantissa.is_zero()))
+            .map(|(mantissa, exponent)| exponent.saturating_add(mantissa.bit_len() as i32));
+        let sums =
+            prepare_binary_sums(&mut self.binary_sums[0], top_exponents, &mut self.remainders)?;
+        let unit = sums.unit;
+        let addends = parts.map(|parts| shift_exactly(parts?.0.try_into().ok()?, parts?.1, unit));
+        sums.add_rows(
+            groups,
+            group_count,
+            addends,
+            |row| ExactSum::Float(values[row].clone()),
+            &mut self.remainders,
+        )
     }
 }
 
-fn create_float_sum(mantissa: i128, exponent: i32) -> ExactSum {
-    ExactSum::Float(ExactFloat::new(mantissa.into(), exponent))
+/// Chooses a unit for values below `2^top_exponents` if `slot` has none, or one that fits badly.
+fn prepare_binary_sums<'a>(
+    slot: &'a mut Option<FixedPointSums<i128>>,
+    top_exponents: impl Iterator<Item = i32>,
+    remainders: &mut Remainders,
+) -> Result<&'a mut FixedPointSums<i128>> {
+    if let Some(sums) = slot.take_if(|sums| sums.has_unsuitable_unit()) {
+        sums.move_to_remainders(remainders)?;
+    }
+    Ok(slot.get_or_insert_with(|| {
+        FixedPointSums::new(FloatSplitter::choose_unit(top_exponents.max().unwrap_or(0)))
+    }))
 }
 
-#[cold]
-fn add_remainder(remainders: &mut Vec<ExactSum>, group: u32, addend: ExactSum) -> Result<()> {
-    match remainders.get_mut(group as usize) {
-        Some(remainder) => remainder.merge(&addend),
-        None => {
-            remainders.resize(group as usize, ExactSum::Empty);
-            remainders.push(addend);
-            Ok(())
-        }
-    }
+/// Returns `None` on overflow. The halves of under 2^31 values cannot overflow separately.
+fn sum_integers(values: &[i64]) -> Option<i64> {
+    let add_halves =
+        |(high, low): (i64, i64), value: i64| (high + (value >> 32), low + (value & 0xffff_ffff));
+    let (high, low) = fold_slice(values, (0, 0), add_halves);
+    ((i128::from(high) << 32) + i128::from(low)).try_into().ok()
 }

@@ -3,6 +3,9 @@
 //! Dense keys index an array, and sparse keys a linear-probing hash table. The choice is made
 //! again whenever the table must grow.
 
+use cutwise_types::find_set_indexes;
+use cutwise_types::simd::{map_pairs, map_slice, test_any};
+
 use super::ABSENT;
 
 /// An array is used while it has at most this many slots per key.
@@ -56,17 +59,31 @@ impl IntegerMap {
 
     /// Returns the id of each key, or `ABSENT`.
     pub fn find_ids(&self, keys: &[i64]) -> Vec<u32> {
+        if is_repetition(keys) {
+            return vec![self.find_ids(&keys[..1])[0]; keys.len()];
+        }
         let slots = self.slots.as_slice();
         match self.layout {
-            SlotLayout::Array { first_key } => {
-                let get_id = |key: &i64| slots.get(key.wrapping_sub(first_key) as usize);
-                keys.iter().map(|key| *get_id(key).unwrap_or(&ABSENT)).collect()
-            }
-            SlotLayout::Hash { shift, .. } => {
-                let stored_keys = self.keys.as_slice();
-                keys.iter().map(|&key| probe_slots(slots, stored_keys, shift, key).1).collect()
-            }
+            SlotLayout::Array { first_key } => map_slice(keys, move |key| {
+                *slots.get(key.wrapping_sub(first_key) as usize).unwrap_or(&ABSENT)
+            }),
+            SlotLayout::Hash { shift, .. } => self.find_hashed_ids(keys, shift),
         }
+    }
+
+    /// Checks the first slot of every key without a branch, and then probes for the collisions.
+    fn find_hashed_ids(&self, keys: &[i64], shift: u32) -> Vec<u32> {
+        let (slots, stored_keys) = (self.slots.as_slice(), self.keys.as_slice());
+        let mut ids = map_slice(keys, move |key| get_first_slot(key, shift) as u32);
+        ids.iter_mut().for_each(|id| *id = slots[*id as usize]);
+        let Some(last_id) = stored_keys.len().checked_sub(1) else { return ids };
+        let is_collision = map_pairs(&ids, keys, move |id, key| {
+            (id != ABSENT) & (stored_keys[last_id.min(id as usize)] != key)
+        });
+        for row in find_set_indexes(&is_collision) {
+            ids[row as usize] = probe_slots(slots, stored_keys, shift, keys[row as usize]).1;
+        }
+        ids
     }
 
     /// Returns the id of each key, after adding the keys that are absent.
@@ -131,12 +148,22 @@ impl IntegerMap {
     }
 }
 
+/// Whether there are several keys and all are equal, as the time buckets of a chunk often are.
+fn is_repetition(keys: &[i64]) -> bool {
+    matches!(*keys, [first, .., last] if first == last && !test_any(keys, move |key| key != first))
+}
+
+#[inline(always)]
+fn get_first_slot(key: i64, shift: u32) -> usize {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let product = (key as u64).wrapping_mul(MULTIPLIER);
+    ((product ^ product >> 32).wrapping_mul(MULTIPLIER) >> shift) as usize
+}
+
 /// Returns the index and content of the slot that has `key`, or of the first empty slot.
 #[inline(always)]
 fn probe_slots(slots: &[u32], stored_keys: &[i64], shift: u32, key: i64) -> (usize, u32) {
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let product = (key as u64).wrapping_mul(MULTIPLIER);
-    let mut slot_index = ((product ^ product >> 32).wrapping_mul(MULTIPLIER) >> shift) as usize;
+    let mut slot_index = get_first_slot(key, shift);
     loop {
         let id = slots[slot_index];
         if stored_keys.get(id as usize).is_none_or(|&stored_key| stored_key == key) {

@@ -6,13 +6,12 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_types::{
-    Column, ColumnData, Value, canonicalize_float, find_set_indexes, hash_text, hash_value,
-};
+use cutwise_types::{Column, ColumnData, Value, canonicalize_float, hash_text, hash_value};
 use hashbrown::HashTable;
 
 use super::integer_map::IntegerMap;
 use super::{ABSENT, Access, contains_absent};
+use crate::relation::find_non_null_rows;
 
 /// A dictionary with more entries per row than this is not worth a translation table.
 const MAX_ENTRIES_PER_ROW: usize = 256;
@@ -59,14 +58,15 @@ impl ValueMap {
 
     /// Returns the id of each row's value.
     pub fn map_values(&mut self, column: &Column, access: Access) -> Vec<u32> {
-        let Some(nulls) = column.nulls.as_ref().filter(|nulls| nulls.contains(&true)) else {
+        let Some(rows) = find_non_null_rows(&[column]).filter(|rows| rows.len() < column.len())
+        else {
             return self.map_non_null_values(&column.data, access);
         };
         if access == Access::Insert && self.null_id.is_none() {
             self.allocate_null_id();
         }
-        let rows = find_set_indexes(&nulls.iter().map(|is_null| !is_null).collect::<Vec<_>>());
-        let mut ids = vec![self.null_id.unwrap_or(ABSENT); nulls.len()];
+
+        let mut ids = vec![self.null_id.unwrap_or(ABSENT); column.len()];
         for (&row, id) in
             rows.iter().zip(self.map_non_null_values(&column.take(&rows).data, access))
         {

@@ -15,7 +15,7 @@ use cutwise_segment::Part;
 use cutwise_types::{Error, Result, Value};
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
-pub(crate) use pruning::{Verdict, decide_predicate};
+pub(crate) use pruning::{Verdict, decide_predicate, find_monotone_source};
 
 use crate::LocalContext;
 use crate::relation::evaluate_all;

@@ -110,7 +110,7 @@ fn decide_comparison<'a>(
 }
 
 /// Returns the column of which `expr` is a nondecreasing function that is NULL only for NULL.
-pub(super) fn find_monotone_source(expr: &Expr) -> Option<ColumnId> {
+pub(crate) fn find_monotone_source(expr: &Expr) -> Option<ColumnId> {
     use DatetimeFunction::{DateBin, DateTrunc};
     let Some((function, arguments)) = expr.as_call() else { return expr.as_column() };
     let is_value = |argument: &Expr| argument.as_literal().is_some_and(|value| !value.is_null());

@@ -1,4 +1,5 @@
 mod differential;
+mod exact_sums;
 mod generator;
 mod limits;
 mod partials;

@@ -1,0 +1,225 @@
+//! The state of one aggregate call over all groups.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use cutwise_algebra::{AggregateCall, AggregateFunction};
+use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
+use cutwise_types::{Batch, Column, ColumnData, DataType, Result, find_set_indexes};
+
+use super::extremum::ExtremumAccumulator;
+use super::ordered::{self, list_inputs};
+use super::sum::SumAccumulator;
+use crate::keys::KeyTable;
+use crate::relation::{evaluate_all, find_non_null_rows, take_indexes};
+
+pub(super) struct CallState<'a> {
+    call: &'a AggregateCall,
+    /// For `DISTINCT`: the tuples of a group id and the inputs, which are accumulated at the end.
+    distinct_inputs: Option<KeyTable>,
+    accumulator: Accumulator,
+}
+
+enum Accumulator {
+    Count(Vec<i64>),
+    Sum(SumAccumulator),
+    Extremum(ExtremumAccumulator),
+    Ordered { groups: Vec<u32>, inputs: Vec<Batch>, byte_count: usize },
+}
+
+impl<'a> CallState<'a> {
+    pub fn new(call: &'a AggregateCall) -> Self {
+        let accumulator = match call.function {
+            AggregateFunction::Count => Accumulator::Count(Vec::new()),
+            AggregateFunction::Sum => Accumulator::Sum(SumAccumulator::default()),
+            AggregateFunction::Min => {
+                Accumulator::Extremum(ExtremumAccumulator::new(Ordering::Less))
+            }
+            AggregateFunction::Max => {
+                Accumulator::Extremum(ExtremumAccumulator::new(Ordering::Greater))
+            }
+            _ => Accumulator::Ordered { groups: Vec::new(), inputs: Vec::new(), byte_count: 0 },
+        };
+        let distinct_inputs =
+            call.is_distinct.then(|| KeyTable::new(1 + list_inputs(call).count()));
+        Self { call, distinct_inputs, accumulator }
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.distinct_inputs.as_ref().map_or(0, KeyTable::estimate_bytes)
+            + match &self.accumulator {
+                Accumulator::Count(counts) => size_of_val(counts.as_slice()),
+                Accumulator::Sum(sums) => sums.estimate_bytes(),
+                Accumulator::Extremum(extrema) => extrema.estimate_bytes(),
+                Accumulator::Ordered { byte_count, .. } => *byte_count,
+            }
+    }
+
+    pub fn add_chunk(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        columns: &[ColumnId],
+        chunk: &Batch,
+    ) -> Result<()> {
+        let filter = self.call.filter.as_ref();
+        let selection =
+            filter.map(|filter| evaluate_predicate(filter, columns, chunk)).transpose()?;
+        let (groups, chunk) = select_rows(groups, chunk, selection);
+        if let (Accumulator::Sum(sums), None) = (&mut self.accumulator, &self.distinct_inputs) {
+            return SumEvaluator { sums, group_count, columns }.add_expression(
+                &self.call.arguments[0],
+                &groups,
+                &chunk,
+            );
+        }
+        let mut inputs = evaluate_all(list_inputs(self.call), columns, &chunk)?;
+        let Some(distinct_inputs) = &mut self.distinct_inputs else {
+            return self.accumulate_inputs(&groups, group_count, &inputs);
+        };
+        let group_column = ColumnData::Integer(groups.iter().map(|&group| group.into()).collect());
+        inputs.columns.insert(0, Arc::new(group_column.into()));
+        distinct_inputs.insert_keys(&inputs);
+        Ok(())
+    }
+
+    fn accumulate_inputs(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        inputs: &Batch,
+    ) -> Result<()> {
+        let skips_nulls = self.call.function != AggregateFunction::ArrayAgg;
+        let selection =
+            inputs.columns.get(..1).filter(|_| skips_nulls).and_then(find_non_null_rows);
+        let (groups, inputs) = select_rows(groups, inputs, selection);
+        if groups.is_empty() {
+            return Ok(());
+        }
+        match &mut self.accumulator {
+            Accumulator::Count(counts) => {
+                counts.resize(group_count, 0);
+                match counts.as_mut_slice() {
+                    [count] => *count += groups.len() as i64,
+                    counts => groups.iter().for_each(|&group| counts[group as usize] += 1),
+                }
+            }
+            Accumulator::Sum(sums) => sums.add_values(&groups, group_count, &inputs.columns[0])?,
+            Accumulator::Extremum(extrema) => {
+                extrema.add_values(&groups, group_count, &inputs.columns[0]);
+            }
+            Accumulator::Ordered { groups: all_groups, inputs: all_inputs, byte_count } => {
+                *byte_count +=
+                    inputs.estimate_bytes() + crate::sort::SORT_BYTES_PER_ROW * groups.len();
+                all_groups.extend_from_slice(&groups);
+                all_inputs.push(inputs.into_owned());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, group_count: usize) -> Result<Column> {
+        if let Some(distinct_inputs) = self.distinct_inputs.take() {
+            let mut inputs = distinct_inputs.build_keys();
+            let group_column = inputs.columns.remove(0);
+            let groups = group_column.iter().filter_map(|group| Some(group.as_integer()? as u32));
+            self.accumulate_inputs(&groups.collect::<Vec<_>>(), group_count, &inputs)?;
+        }
+        match self.accumulator {
+            Accumulator::Count(mut counts) => {
+                counts.resize(group_count, 0);
+                Ok(match self.call.data_type {
+                    DataType::Numeric(_) => {
+                        ColumnData::Decimal { scale: 0, mantissas: counts }.into()
+                    }
+                    _ => ColumnData::Integer(counts).into(),
+                })
+            }
+            Accumulator::Sum(sums) => sums.finish(group_count, &self.call.data_type),
+            Accumulator::Extremum(extrema) => Ok(extrema.finish(group_count)),
+            Accumulator::Ordered { groups, inputs, .. } => {
+                let inputs = Batch::concatenate(list_inputs(self.call).count(), &inputs);
+                ordered::compute_ordered_groups(self.call, &groups, group_count, &inputs)
+            }
+        }
+    }
+}
+
+/// Adds the values of an expression to sums. It avoids building the generic columns that exact
+/// products and `CASE` branches of different scales would evaluate to.
+struct SumEvaluator<'a> {
+    sums: &'a mut SumAccumulator,
+    group_count: usize,
+    columns: &'a [ColumnId],
+}
+
+impl SumEvaluator<'_> {
+    fn add_expression(&mut self, expr: &Expr, groups: &[u32], chunk: &Batch) -> Result<()> {
+        let is_exact = *expr.get_type() == DataType::ExactFloat;
+        match expr.as_call() {
+            _ if chunk.is_empty() => Ok(()),
+            Some((Function::Case, arguments)) => self.add_branches(arguments, groups, chunk),
+            Some((Function::Cast, [source])) if is_exact && source.get_type().is_float() => {
+                self.add_expression(source, groups, chunk)
+            }
+            Some((Function::Multiply, factors))
+                if is_exact && self.try_add_product(factors, groups, chunk)? =>
+            {
+                Ok(())
+            }
+            _ => {
+                let values = evaluate_all([expr], self.columns, chunk)?;
+                let (groups, values) =
+                    select_rows(groups, &values, find_non_null_rows(&values.columns));
+                if groups.is_empty() {
+                    return Ok(());
+                }
+                self.sums.add_values(&groups, self.group_count, &values.columns[0])
+            }
+        }
+    }
+
+    fn add_branches(&mut self, arguments: &[Expr], groups: &[u32], chunk: &Batch) -> Result<()> {
+        let (mut groups, mut chunk) = (Cow::Borrowed(groups), Cow::Borrowed(chunk));
+        for branch in arguments.chunks(2) {
+            let [condition, result] = branch else {
+                return self.add_expression(&branch[0], &groups, &chunk);
+            };
+            let rows = evaluate_predicate(condition, self.columns, &chunk)?;
+            self.add_expression(result, &take_indexes(&groups, &rows), &chunk.take(&rows))?;
+            let mut is_remaining = vec![true; groups.len()];
+            rows.iter().for_each(|&row| is_remaining[row as usize] = false);
+            let rows = find_set_indexes(&is_remaining);
+            (groups, chunk) = (take_indexes(&groups, &rows).into(), Cow::Owned(chunk.take(&rows)));
+        }
+        Ok(())
+    }
+
+    /// Returns false, and adds nothing, unless the product is one of two ordinary doubles.
+    fn try_add_product(&mut self, factors: &[Expr], groups: &[u32], chunk: &Batch) -> Result<bool> {
+        if !factors.iter().all(|factor| factor.get_type().is_float()) {
+            return Ok(false);
+        }
+        let factors = evaluate_all(factors, self.columns, chunk)?;
+        let (groups, factors) = select_rows(groups, &factors, find_non_null_rows(&factors.columns));
+        match (&factors.columns[0].data, &factors.columns[1].data) {
+            (ColumnData::Float(left), ColumnData::Float(right)) => {
+                self.sums.add_products(&groups, self.group_count, left, right)
+            }
+            _ => Ok(false),
+        }
+    }
+}
+
+/// `selection` is `None` for all rows.
+fn select_rows<'a>(
+    groups: &'a [u32],
+    chunk: &'a Batch,
+    selection: Option<Vec<u32>>,
+) -> (Cow<'a, [u32]>, Cow<'a, Batch>) {
+    match selection.filter(|rows| rows.len() < groups.len()) {
+        Some(rows) => (take_indexes(groups, &rows).into(), Cow::Owned(chunk.take(&rows))),
+        None => (groups.into(), Cow::Borrowed(chunk)),
+    }
+}
