@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use cutwise_encoding::{decode_batch, decode_integer_set};
-use cutwise_types::{Column, ColumnData, Error, Result};
+use cutwise_encoding::{IntegerMapping, decode_batch, decode_integer_set};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers};
@@ -44,9 +45,23 @@ impl<'a> ColumnReader<'a> {
         let bitmap_length = if block.zone.null_count == 0 { 0 } else { row_count.div_ceil(8) };
         let (bitmap, packed) =
             bytes.split_at_checked(bitmap_length).ok_or_else(create_format_error)?;
-        let nulls = (!bitmap.is_empty())
-            .then(|| (0..row_count).map(|row| bitmap[row / 8] >> (row % 8) & 1 == 1).collect());
+        let nulls = (!bitmap.is_empty()).then(|| expand_bitmap(bitmap, row_count));
         Ok(Column { data: self.unpack_values(packing, packed, row_count)?, nulls })
+    }
+
+    /// Returns false if the column has a dictionary that lacks `value`.
+    pub fn may_contain(&self, value: &Value) -> bool {
+        match (&self.layout.format, &self.dictionary, value) {
+            (
+                ColumnFormat::IntegerDictionary(IntegerMapping::Integer, _),
+                Some(Dictionary::Integers(entries)),
+                Value::Integer(value),
+            ) => entries.binary_search(value).is_ok(),
+            (_, Some(Dictionary::Texts(texts)), Value::Text(text)) => {
+                texts.binary_search(text).is_ok()
+            }
+            _ => true,
+        }
     }
 
     fn unpack_values(&self, packing: Packing, bytes: &[u8], count: usize) -> Result<ColumnData> {
@@ -70,6 +85,13 @@ impl<'a> ColumnReader<'a> {
             _ => return Err(create_format_error()),
         })
     }
+}
+
+fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
+    let expand_byte = |byte: u8| std::array::from_fn::<_, 8, _>(|index| byte >> index & 1 == 1);
+    let mut flags = map_slice(bitmap, expand_byte).into_flattened();
+    flags.truncate(bit_count);
+    flags
 }
 
 /// Returns the dictionary of a column, if it has one, with its size in memory.

@@ -170,6 +170,9 @@ impl SumEvaluator<'_> {
             }
             _ => {
                 let values = evaluate_all([expr], self.columns, chunk)?;
+                if self.sums.try_add_nullable(groups, self.group_count, &values.columns[0])? {
+                    return Ok(());
+                }
                 let (groups, values) =
                     select_rows(groups, &values, find_non_null_rows(&values.columns));
                 if groups.is_empty() {

@@ -115,9 +115,13 @@ impl<T: Mantissa> FixedPointSums<T> {
         Ok(())
     }
 
+    pub fn has_all_groups(&self, group_count: usize) -> bool {
+        self.first_empty_group >= group_count
+    }
+
     /// Does no work per row once every group has a value.
     fn mark_groups(&mut self, groups: &[u32], group_count: usize) {
-        if self.first_empty_group < group_count {
+        if !self.has_all_groups(group_count) {
             self.resize_groups(group_count);
             let is_empty = self.is_empty.as_mut_slice();
             groups.iter().for_each(|&group| is_empty[group as usize] = false);

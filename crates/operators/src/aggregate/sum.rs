@@ -61,6 +61,30 @@ impl SumAccumulator {
         Ok(())
     }
 
+    /// Adds decimals with zeros for their NULLs, which is faster than removing those rows. Returns
+    /// false, and adds nothing, unless every group already has a value with their scale.
+    pub fn try_add_nullable(
+        &mut self,
+        groups: &[u32],
+        group_count: usize,
+        values: &Column,
+    ) -> Result<bool> {
+        let (mantissas, scale, nulls) = match (&values.data, &values.nulls) {
+            (ColumnData::Integer(values), Some(nulls)) => (values, 0, nulls),
+            (ColumnData::Decimal { scale, mantissas }, Some(nulls)) => (mantissas, *scale, nulls),
+            _ => return Ok(false),
+        };
+        let is_full = |sums: &FixedPointSums<i64>| {
+            sums.unit == i32::from(scale) && sums.has_all_groups(group_count)
+        };
+        if !self.decimal_sums.iter().any(is_full) {
+            return Ok(false);
+        }
+        let addends =
+            map_pairs(mantissas, nulls, |mantissa, is_null| if is_null { 0 } else { mantissa });
+        self.add_decimals(groups, group_count, &addends, scale).map(|()| true)
+    }
+
     /// Adds the exact products of `left` and `right`. Returns false, and adds nothing, if a product
     /// is not the sum of two doubles.
     pub fn add_products(

@@ -10,7 +10,7 @@ use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
 use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, Segment, Zone};
 use cutwise_types::{Batch, Column, ColumnData, Result};
 
-use super::pruning::simplify_conjuncts;
+use super::pruning::{is_excluded_by_dictionary, simplify_conjuncts};
 use super::{ROW_ID_COLUMN, list_columns};
 use crate::LocalContext;
 use crate::relation::take_indexes;
@@ -31,7 +31,12 @@ pub(super) struct PartScan<'a> {
 impl<'a> PartScan<'a> {
     pub fn stream(&self, part: &Part, sink: &mut Sink<'_>) -> Result<Flow> {
         let segment = get_segment(part);
-        let Some(conjuncts) = self.simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
+        let is_excluded = |conjunct: &&Expr| {
+            segment.is_some_and(|segment| is_excluded_by_dictionary(conjunct, segment))
+        };
+        let Some(conjuncts) = self
+            .simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
+            .filter(|conjuncts| !conjuncts.iter().any(is_excluded))
         else {
             return Ok(Flow::Continue(()));
         };

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Function, evaluate};
-use cutwise_segment::Zone;
+use cutwise_segment::{Segment, Zone};
 use cutwise_types::{Batch, Column, Value};
 
 /// For which rows of a zone a predicate is true.
@@ -36,6 +36,18 @@ pub(super) fn simplify_conjuncts<'a, 'z>(
         }
     }
     Some(undecided)
+}
+
+/// Whether `predicate` requires a column to equal values that its dictionary lacks.
+pub(super) fn is_excluded_by_dictionary(predicate: &Expr, segment: &Segment) -> bool {
+    let Some((Function::Equal | Function::InList, [Expr::Column(field), items @ ..])) =
+        predicate.as_call()
+    else {
+        return false;
+    };
+    // The scan reports an unreadable dictionary.
+    let Ok(Some(reader)) = segment.open_column(field.id.0 as usize) else { return false };
+    items.iter().all(|item| item.as_literal().is_some_and(|value| !reader.may_contain(value)))
 }
 
 fn try_decide<'a>(
