@@ -7,12 +7,13 @@ use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState, Value};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use crate::copy_decoder::{check_field_count, check_value, take_batch};
-use crate::csv_header::{CsvLayout, detect_layout};
+use crate::csv_header::{CsvLayout, FieldUse, detect_layout};
 use crate::csv_value::{CsvOptions, parse_csv_value};
 use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
 use crate::record::{Field, Record};
 
 const READ_BYTES: usize = 1 << 20;
+const TOTAL_LABELS: [&str; 4] = ["total", "total:", "totals", "grand total"];
 
 /// The decoded bytes of a file.
 struct Input {
@@ -42,6 +43,8 @@ pub struct CsvReader {
     columns: Vec<ColumnSchema>,
     record: Record,
     line_number: usize,
+    /// The line of the latest row, if it looks like a spreadsheet's total.
+    total_line_number: Option<usize>,
 }
 
 impl CsvReader {
@@ -58,6 +61,7 @@ impl CsvReader {
             columns: layout.column_indexes.iter().map(|&index| columns[index].clone()).collect(),
             line_number: layout.data_line_number,
             record: Record::default(),
+            total_line_number: None,
             input,
             file_bytes,
             layout,
@@ -78,6 +82,9 @@ impl CsvReader {
         };
         if !self.record.iter_fields().all(|field| is_blank(&field) && !field.is_literal) {
             self.parse_record(column_values)?;
+            let is_total =
+                self.line_number > self.layout.data_line_number && has_total_label(&self.record);
+            self.total_line_number = is_total.then_some(self.line_number);
         }
         self.line_number += self.record.count_lines();
         Ok(true)
@@ -86,12 +93,13 @@ impl CsvReader {
     fn parse_record(&self, column_values: &mut [Vec<Value>]) -> Result<()> {
         let mut column_index = 0;
         for (field_index, field) in self.record.iter_fields().enumerate() {
-            if self.layout.is_named.get(field_index) == Some(&true) {
+            let field_use = *self.layout.field_uses.get(field_index).unwrap_or(&FieldUse::Unnamed);
+            if field_use == FieldUse::Loaded {
                 let column = &self.columns[column_index];
                 column_values[column_index]
                     .push(check_value(self.parse_field(&field, column), column)?);
                 column_index += 1;
-            } else if !is_blank(&field) {
+            } else if !is_blank(&field) && field_use != FieldUse::Ignored {
                 let message = format!(
                     "field {} (\"{}\") has no column in the header",
                     field_index + 1,
@@ -115,6 +123,14 @@ impl CsvReader {
     }
 }
 
+fn has_total_label(record: &Record) -> bool {
+    record.iter_fields().find(|field| !is_blank(field)).is_some_and(|field| {
+        TOTAL_LABELS
+            .iter()
+            .any(|label| field.bytes.trim_ascii().eq_ignore_ascii_case(label.as_bytes()))
+    })
+}
+
 fn is_blank(field: &Field) -> bool {
     field.bytes.trim_ascii().is_empty()
 }
@@ -129,7 +145,13 @@ impl FormatReader for CsvReader {
         while column_values[0].len() < BATCH_ROW_COUNT {
             match self.read_record(&mut column_values) {
                 Ok(true) => {}
-                Ok(false) => break,
+                Ok(false) => {
+                    let Some(line_number) = self.total_line_number else { break };
+                    let message = format!(
+                        "line {line_number}: the last row looks like a total; remove it, or move it up if it is data"
+                    );
+                    return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+                }
                 Err(error) => {
                     return Err(error.add_context(format_args!("line {}", self.line_number)));
                 }

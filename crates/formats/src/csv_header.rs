@@ -9,12 +9,19 @@ use crate::record::{CsvDialect, Record};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_LINE_NUMBER: usize = 20;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FieldUse {
+    Loaded,
+    Ignored,
+    /// Spreadsheets add such fields. They must stay empty.
+    Unnamed,
+}
+
 pub struct CsvLayout {
     pub dialect: CsvDialect,
-    /// The table's column index for each named field.
+    /// The table's column index for each loaded field.
     pub column_indexes: Vec<usize>,
-    /// Whether each field has a name. Spreadsheets add unnamed fields, which must stay empty.
-    pub is_named: Vec<bool>,
+    pub field_uses: Vec<FieldUse>,
     /// Whether a space follows each delimiter of the header, and so is not part of a value.
     pub has_padding: bool,
     pub data_offset: usize,
@@ -38,7 +45,7 @@ pub fn detect_layout(
         return Ok(CsvLayout {
             dialect: CsvDialect::for_file(options.delimiter.unwrap_or(b',')),
             column_indexes: (0..columns.len()).collect(),
-            is_named: vec![true; columns.len()],
+            field_uses: vec![FieldUse::Loaded; columns.len()],
             has_padding: false,
             data_offset: 0,
             data_line_number: 1,
@@ -59,11 +66,17 @@ pub fn detect_layout(
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
     };
     let names = header.names.iter().map(|name| name.trim());
+    let classify_field = |name: &str| match find_column(name, columns) {
+        _ if name.is_empty() => FieldUse::Unnamed,
+        None if options.ignores_extra_columns => FieldUse::Ignored,
+        _ => FieldUse::Loaded,
+    };
+    let loaded_names = names.clone().filter(|name| classify_field(name) == FieldUse::Loaded);
     Ok(CsvLayout {
         dialect: header.dialect,
-        column_indexes: match_columns(names.clone().filter(|name| !name.is_empty()), columns)
+        column_indexes: match_columns(loaded_names, columns)
             .map_err(|error| error.add_context(format_args!("line {}", header.line_number)))?,
-        is_named: names.map(|name| !name.is_empty()).collect(),
+        field_uses: names.map(classify_field).collect(),
         has_padding: header.names.len() > 1
             && header.names[1..].iter().all(|name| name.starts_with(' ')),
         data_offset: header.end_offset,

@@ -11,6 +11,8 @@ pub struct CsvOptions {
     pub delimiter: Option<u8>,
     /// Whether the fields are the table's columns in order, with no header.
     pub is_headerless: bool,
+    /// Whether a header may have columns that the table lacks.
+    pub ignores_extra_columns: bool,
     /// Whether numbers are written as `1.234,5`.
     pub has_decimal_comma: bool,
     pub date_order: Option<DateOrder>,
@@ -54,7 +56,9 @@ fn normalize_number(text: &str, has_decimal_comma: bool) -> Result<Cow<'_, str>>
     let (decimal_separator, group_separator) =
         if has_decimal_comma { (',', '.') } else { ('.', ',') };
     let group_separators = [group_separator, ' ', '\u{a0}', '\u{202f}'];
-    if !has_decimal_comma && !text.contains(group_separators) {
+    if (!has_decimal_comma && !text.contains(group_separators))
+        || text.starts_with(char::is_alphabetic)
+    {
         return Ok(text.into());
     }
     let (whole, fraction) = match text.split_once(decimal_separator) {

@@ -37,7 +37,7 @@ impl<'a> Field<'a> {
             Ok(text) if !self.bytes.contains(&0) => Ok(text),
             _ => Err(Error::new(
                 SqlState::CHARACTER_NOT_IN_REPERTOIRE,
-                format!("\"{}\" is not UTF-8 text", self.bytes.escape_ascii()),
+                format!("\"{}\" is not UTF-8 text, or contains NUL", self.bytes.escape_ascii()),
             )),
         }
     }

@@ -30,6 +30,9 @@ pub struct Arguments {
     /// The CSV files have no header, and have the table's columns in order.
     #[arg(long)]
     no_header: bool,
+    /// Skip the CSV columns that the table lacks.
+    #[arg(long)]
+    ignore_extra_columns: bool,
     /// CSV numbers are written as 1.234,5.
     #[arg(long)]
     decimal_comma: bool,
@@ -45,6 +48,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = CsvOptions {
         delimiter: arguments.delimiter,
         is_headerless: arguments.no_header,
+        ignores_extra_columns: arguments.ignore_extra_columns,
         has_decimal_comma: arguments.decimal_comma,
         date_order: arguments.date_order,
     };

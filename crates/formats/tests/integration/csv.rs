@@ -55,6 +55,11 @@ fn ambiguous_spellings_need_an_option() {
     let defaults = CsvOptions::default();
     let cases = [
         (
+            CLEAN.replace('\n', ",remark\n"),
+            "\"remark\" is not in the table",
+            CsvOptions { ignores_extra_columns: true, ..defaults },
+        ),
+        (
             CLEAN.replace("1234.5", "\"1234,5\""),
             "--decimal-comma",
             CsvOptions { has_decimal_comma: true, ..defaults },
@@ -75,8 +80,8 @@ fn ambiguous_spellings_need_an_option() {
             CsvOptions { is_headerless: true, ..defaults },
         ),
     ];
-    for (content, option_name, options) in cases {
-        assert_error(read_csv(&content, defaults), option_name);
+    for (content, expected_text, options) in cases {
+        assert_error(read_csv(&content, defaults), expected_text);
         assert_eq!(read_csv(&content, options).unwrap(), EXPECTED);
     }
 }
@@ -92,6 +97,7 @@ fn errors_name_the_file_line_column_and_value() {
         (CLEAN.replace(",1234.5", ""), "line 2: expected 4 fields, found 3"),
         (CLEAN.replace("kwh", "mwh"), "line 1: column \"mwh\" is not in the table"),
         (CLEAN.replace("kwh", "DAY"), "column \"DAY\" appears more than once"),
+        ("name,kwh\nnorth,1\nTotal,1\n".into(), "line 3: the last row looks like a total"),
         (String::new(), "the file is empty"),
     ];
     for (content, expected_text) in cases {
