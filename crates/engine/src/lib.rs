@@ -8,6 +8,7 @@ mod dml;
 mod genesis;
 mod node;
 mod query;
+mod replica_controller;
 mod result;
 mod retention;
 mod roles;

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
 use cutwise_execution::{Executor, ExecutorConfig};
 use cutwise_operators::NodeResources;
-use cutwise_storage::{Disk, Store, StoreConfiguration};
+use cutwise_storage::{Disk, Store};
 use cutwise_transport::{Connector, Mesh, MeshConfig};
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::sync::Semaphore;
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
+use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
 use crate::roles::create_decoy_verifier;
 
@@ -116,7 +117,7 @@ impl Node {
             shutdown,
             query_permits,
         };
-        node.spawn_task(node.clone().follow_catalog());
+        node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         Ok(node)
@@ -157,28 +158,6 @@ impl Node {
 
     /// Runs `task` until the node shuts down.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
-    }
-
-    async fn follow_catalog(self) {
-        let mut snapshots = self.catalog.watch_snapshot();
-        loop {
-            let snapshot = snapshots.borrow_and_update().clone();
-            self.store.set_configuration(build_store_configuration(&snapshot));
-            if snapshots.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-}
-
-fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfiguration {
-    StoreConfiguration {
-        version: catalog.version,
-        candidates: catalog.candidates.clone(),
-        seals: Default::default(),
-        is_synchronized: true,
-        tables: catalog.tables.values().map(|table| table.id).collect(),
-        next_table_id: catalog.next_table_id,
+        cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use cutwise_catalog::{CatalogSnapshot, Role};
+use cutwise_runtime::PauseSwitch;
 use cutwise_storage::MemoryDisk;
 use cutwise_topology::Topology;
 use cutwise_transport::MemoryNetwork;
@@ -35,6 +36,7 @@ struct Machine {
     disk: Arc<MemoryDisk>,
     clock_offset: Arc<AtomicI64>,
     start_count: u64,
+    pause_switch: PauseSwitch,
     process: Option<(Node, DropGuard)>,
 }
 
@@ -98,9 +100,15 @@ impl TestCluster {
         (self.configure)(&mut config);
         let shutdown = CancellationToken::new();
         let guard = shutdown.clone().drop_guard();
-        let process =
-            Node::start(config, self.network.create_connector(node), self.get_disk(node), shutdown)
-                .await?;
+        let process = self
+            .get_pause_switch(node)
+            .control_future(Node::start(
+                config,
+                self.network.create_connector(node),
+                self.get_disk(node),
+                shutdown,
+            ))
+            .await?;
         self.access_machine(node, |machine| machine.process = Some((process, guard)));
         Ok(())
     }
@@ -109,6 +117,13 @@ impl TestCluster {
     /// and make its disk lose unsynced writes afterwards.
     pub fn crash_node(&self, node: NodeId) {
         self.access_machine(node, |machine| machine.process = None);
+        self.get_pause_switch(node).set_paused(false);
+    }
+
+    /// Pauses the tasks of `node` as SIGSTOP does. A session's statements run on the caller's task, so
+    /// the caller subjects them to the switch.
+    pub fn get_pause_switch(&self, node: NodeId) -> PauseSwitch {
+        self.access_machine(node, |machine| machine.pause_switch.clone())
     }
 
     /// Waits until each running node reaches all the others and knows that they are readable.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::Communicator;
 use cutwise_operators::combine_batches;
+use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, hash_rows, mix_bits};
 use futures::future::try_join_all;
@@ -93,6 +94,12 @@ impl Stage<'_> {
                 try_join_all(stripes.into_iter().map(Stripe::collect_rows).collect::<Vec<_>>())
                     .await?
                     .concat();
+            if is_fault_planted(PlantedFault::DuplicatePartial) {
+                batches.extend(batches.first().cloned());
+            }
+            if is_fault_planted(PlantedFault::DroppedPartial) {
+                batches.pop();
+            }
             batches.push(rows);
             return Ok(self.combine_batches(combine, batches).await?);
         }

@@ -1,0 +1,114 @@
+//! Checks a history against the promises.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cutwise_types::SqlState;
+
+use crate::clients::{History, QueryRecord, Time, WriteRecord};
+use crate::model::{Database, Row, WRITE_ROW_TAG};
+
+/// An isolated home may leave out an unacknowledged write that is at least this old.
+const IN_DOUBT_AGE: Duration = Duration::from_millis(1500);
+
+/// `repair_time` is when the cluster had recovered from the last fault.
+pub fn check_history(history: &History, repair_time: Option<Time>) -> Result<(), String> {
+    // When a finished query first held each write. The queries are in the order of their ends.
+    let mut read_times: Vec<Option<Time>> = vec![None; history.writes.len()];
+    for query in &history.queries {
+        let QueryRecord { node, shape, start_time, end_time, .. } = query;
+        let check_answer = |rows: &[Row]| {
+            let snapshot = check_rows(history, query, rows)?;
+            let is_repaired = repair_time.is_some_and(|time| time < *start_time);
+            check_snapshot(history, query, &snapshot, &read_times, is_repaired).map(|()| snapshot)
+        };
+        let snapshot = match &query.result {
+            Ok(rows) => check_answer(rows),
+            Err(error) if error.state == SqlState::UNAVAILABLE => continue,
+            Err(error) => Err(format!("failed with {:?}: {error}", error.state)),
+        }
+        .map_err(|cause| {
+            format!("{shape:?} on {node:?} from {start_time:?} to {end_time:?} {cause}")
+        })?;
+        for number in snapshot {
+            read_times[number].get_or_insert(*end_time);
+        }
+    }
+    history.writes.iter().try_for_each(|write| match &write.reply {
+        Some((_, Err(error))) if !is_expected_write_error(error.state) => {
+            Err(format!("unexpected error: {write:?}"))
+        }
+        _ => Ok(()),
+    })
+}
+
+fn is_expected_write_error(state: SqlState) -> bool {
+    [SqlState::UNAVAILABLE, SqlState::OUTCOME_UNKNOWN, SqlState::DISK_FULL, SqlState::IO_ERROR]
+        .contains(&state)
+}
+
+/// Checks that `rows` equal the model's answer over the writes that they name, and returns those.
+fn check_rows(
+    history: &History,
+    query: &QueryRecord,
+    rows: &[Row],
+) -> Result<BTreeSet<usize>, String> {
+    let (write_rows, mut answer): (Vec<Row>, Vec<Row>) =
+        rows.iter().partition(|row| row[0] == WRITE_ROW_TAG);
+    let snapshot: BTreeSet<usize> = write_rows.iter().map(|row| row[1] as usize).collect();
+    if snapshot.len() != write_rows.len() {
+        return Err("has a wrong answer: it holds a write twice".to_owned());
+    }
+    let mut database = Database::default();
+    for &number in &snapshot {
+        let is_possible = |write: &&WriteRecord| {
+            !write.is_refused() && write.start_time < query.end_time && is_in_scope(query, write)
+        };
+        let write = history.writes.get(number).filter(is_possible);
+        let write =
+            write.ok_or_else(|| format!("holds write {number}, which it cannot have read"))?;
+        database.apply_change(write.writer, write.change);
+    }
+    answer.sort();
+    let expected = database.evaluate_query(query.shape);
+    if answer != expected {
+        return Err(format!("has a wrong answer: {answer:?}, expected {expected:?}"));
+    }
+    Ok(snapshot)
+}
+
+/// Checks that nothing obliged the query to read a write that it left out.
+fn check_snapshot(
+    history: &History,
+    query: &QueryRecord,
+    snapshot: &BTreeSet<usize>,
+    read_times: &[Option<Time>],
+    is_repaired: bool,
+) -> Result<(), String> {
+    let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
+    for (number, write) in history.writes.iter().enumerate() {
+        if snapshot.contains(&number) || !is_in_scope(query, write) {
+            continue;
+        }
+        let may_be_in_doubt =
+            !is_repaired && write.start_time.elapsed + IN_DOUBT_AGE <= query.end_time.elapsed;
+        let violation = match write.get_acknowledgement_time() {
+            Some(time) if time < query.start_time => "lacks acknowledged write",
+            Some(time) if Some(time) < last_start_time => {
+                "is not one snapshot: it holds a write that began after the acknowledgement of absent write"
+            }
+            _ if !may_be_in_doubt
+                && read_times[number].is_some_and(|time| time < query.start_time) =>
+            {
+                "lacks previously read write"
+            }
+            _ => continue,
+        };
+        return Err(format!("{violation} {number}: {write:?}"));
+    }
+    Ok(())
+}
+
+fn is_in_scope(query: &QueryRecord, write: &WriteRecord) -> bool {
+    !query.is_local || write.node == query.node
+}

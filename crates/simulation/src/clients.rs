@@ -1,0 +1,153 @@
+//! Clients that record what they send and receive.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_engine::{StatementResult, TestCluster};
+use cutwise_types::{NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::model::{Change, QueryShape, Row};
+
+/// A simulated time. `event_index` orders the events of one instant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time {
+    pub elapsed: Duration,
+    pub event_index: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    /// Indexed by the number of the write.
+    pub writes: Vec<WriteRecord>,
+    pub queries: Vec<QueryRecord>,
+    event_count: u64,
+    busy_writers: BTreeSet<usize>,
+}
+
+#[derive(Debug)]
+pub struct WriteRecord {
+    pub node: NodeId,
+    pub writer: usize,
+    pub change: Change,
+    pub start_time: Time,
+    /// `None` if the node crashed first.
+    pub reply: Option<(Time, Result<()>)>,
+}
+
+#[derive(Debug)]
+pub struct QueryRecord {
+    pub node: NodeId,
+    pub shape: QueryShape,
+    pub is_local: bool,
+    pub start_time: Time,
+    pub end_time: Time,
+    pub result: Result<Vec<Row>>,
+}
+
+impl std::fmt::Debug for Time {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.elapsed.fmt(formatter)
+    }
+}
+
+impl WriteRecord {
+    pub fn get_acknowledgement_time(&self) -> Option<Time> {
+        self.reply.as_ref().and_then(|(time, result)| result.is_ok().then_some(*time))
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(&self.reply, Some((_, Err(error))) if error.state != SqlState::OUTCOME_UNKNOWN)
+    }
+}
+
+#[derive(Clone)]
+pub struct Clients {
+    pub cluster: Arc<TestCluster>,
+    pub history: Arc<Mutex<History>>,
+    start_instant: Instant,
+}
+
+impl Clients {
+    pub fn new(cluster: Arc<TestCluster>) -> Self {
+        Self { cluster, history: Arc::default(), start_instant: Instant::now() }
+    }
+
+    pub fn record_time(&self) -> Time {
+        let mut history = self.history.lock();
+        history.event_count += 1;
+        Time { elapsed: self.start_instant.elapsed(), event_index: history.event_count }
+    }
+
+    /// Returns `None` if the node is down or crashes, or the writer awaits an earlier reply.
+    pub async fn run_write(
+        &self,
+        node: NodeId,
+        writer: usize,
+        change: Change,
+    ) -> Option<Result<()>> {
+        self.cluster.get_node(node)?;
+        let start_time = self.record_time();
+        let number = {
+            let mut history = self.history.lock();
+            history.busy_writers.insert(writer).then_some(())?;
+            history.writes.push(WriteRecord { node, writer, change, start_time, reply: None });
+            history.writes.len() - 1
+        };
+        let result = self.run_sql(node, &change.format_sql(writer, number)).await;
+        let (end_time, result) = (self.record_time(), result.map(|result| result.map(drop)));
+        let mut history = self.history.lock();
+        history.busy_writers.remove(&writer);
+        history.writes[number].reply = result.clone().map(|result| (end_time, result));
+        tracing::info!("{end_time:?} write {number}: {:?}", history.writes[number]);
+        result
+    }
+
+    /// Returns `None` if the node is down or crashes.
+    pub async fn run_query(
+        &self,
+        node: NodeId,
+        shape: QueryShape,
+        is_local: bool,
+    ) -> Option<Result<()>> {
+        let start_time = self.record_time();
+        let prefix = if is_local { "SET cutwise.scope = 'local'; " } else { "" };
+        let result = self.run_sql(node, &format!("{prefix}{}", shape.format_sql())).await?;
+        let (end_time, status) =
+            (self.record_time(), result.as_ref().map(drop).map_err(Clone::clone));
+        tracing::info!(
+            "{end_time:?} {prefix}{shape:?} on {node:?} from {start_time:?}: {status:?}"
+        );
+        let result = result.map(convert_rows);
+        self.history.lock().queries.push(QueryRecord {
+            node,
+            shape,
+            is_local,
+            start_time,
+            end_time,
+            result,
+        });
+        Some(status)
+    }
+
+    async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
+        let shutdown = self.cluster.get_node(node)?.shutdown;
+        let statement = self.cluster.run_sql(node, text);
+        tokio::select! {
+            biased;
+            () = shutdown.cancelled() => None,
+            result = self.cluster.get_pause_switch(node).control_future(statement) => Some(result),
+        }
+    }
+}
+
+/// A NULL becomes a value that the model never produces.
+fn convert_rows(result: StatementResult) -> Vec<Row> {
+    let rows = result.rows.expect("a query returns rows").batch.to_rows();
+    let convert_row = |row: &Vec<cutwise_types::Value>| {
+        [0, 1, 2].map(|index| row[index].as_integer().unwrap_or(i64::MIN))
+    };
+    rows.iter().map(convert_row).collect()
+}

@@ -1,0 +1,25 @@
+//! Runs or replays simulation seeds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// Simulates clusters under faults and checks the promises. Set RUST_LOG=info to trace a seed.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 1)]
+    seed_count: u64,
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, seed_count } = Arguments::parse();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().init();
+    let (summary, failures) = cutwise_simulation::run_seeds(first_seed..first_seed + seed_count);
+    failures.iter().for_each(|failure| println!("{failure}"));
+    println!("{} of {seed_count} seeds failed; the others: {summary:?}", failures.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
