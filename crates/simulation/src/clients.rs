@@ -1,6 +1,6 @@
 //! Clients that record what they send and receive.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +24,9 @@ pub struct History {
     pub writes: Vec<WriteRecord>,
     pub queries: Vec<QueryRecord>,
     event_count: u64,
-    busy_writers: BTreeSet<usize>,
+    /// The writers that may start a write. A write with an unknown outcome may take effect at any
+    /// later time, so its writer never writes again.
+    idle_writers: BTreeMap<NodeId, Vec<usize>>,
 }
 
 #[derive(Debug)]
@@ -67,7 +69,7 @@ impl WriteRecord {
 pub struct Clients {
     pub cluster: Arc<TestCluster>,
     pub history: Arc<Mutex<History>>,
-    start_instant: Instant,
+    pub start_instant: Instant,
 }
 
 impl Clients {
@@ -81,26 +83,25 @@ impl Clients {
         Time { elapsed: self.start_instant.elapsed(), event_index: history.event_count }
     }
 
-    /// Returns `None` if the node is down or crashes, or the writer awaits an earlier reply.
-    pub async fn run_write(
-        &self,
-        node: NodeId,
-        writer: usize,
-        change: Change,
-    ) -> Option<Result<()>> {
+    /// Returns `None` if the node is down or crashes.
+    pub async fn run_write(&self, node: NodeId, change: Change) -> Option<Result<()>> {
         self.cluster.get_node(node)?;
         let start_time = self.record_time();
-        let number = {
+        let (number, writer) = {
             let mut history = self.history.lock();
-            history.busy_writers.insert(writer).then_some(())?;
+            let number = history.writes.len();
+            let writer = history.idle_writers.entry(node).or_default().pop().unwrap_or(number);
             history.writes.push(WriteRecord { node, writer, change, start_time, reply: None });
-            history.writes.len() - 1
+            (number, writer)
         };
         let result = self.run_sql(node, &change.format_sql(writer, number)).await;
         let (end_time, result) = (self.record_time(), result.map(|result| result.map(drop)));
         let mut history = self.history.lock();
-        history.busy_writers.remove(&writer);
+
         history.writes[number].reply = result.clone().map(|result| (end_time, result));
+        if result == Some(Ok(())) || history.writes[number].is_refused() {
+            history.idle_writers.entry(node).or_default().push(writer);
+        }
         tracing::info!("{end_time:?} write {number}: {:?}", history.writes[number]);
         result
     }
@@ -130,6 +131,15 @@ impl Clients {
             result,
         });
         Some(status)
+    }
+
+    /// Changes the catalog under the other statements. No answer depends on its outcome.
+    pub async fn add_column(&self, node: NodeId) {
+        let index = self.record_time().event_index;
+        let result = self
+            .run_sql(node, &format!("ALTER TABLE readings ADD COLUMN extra_{index} TEXT"))
+            .await;
+        tracing::info!("{:?} ADD COLUMN on {node:?}: {result:?}", self.start_instant.elapsed());
     }
 
     async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {

@@ -78,7 +78,8 @@ impl Change {
         };
         let statement = match self {
             Self::InsertReadings { meter, amount, row_count } => format!(
-                "INSERT INTO readings SELECT {writer}, {number}, {meter} + i % 3, {amount} + i \
+                "INSERT INTO readings (writer, number, meter, amount) \
+                 SELECT {writer}, {number}, {meter} + i % 3, {amount} + i \
                  FROM generate_series(0, {row_count} - 1) AS series (i)"
             ),
             Self::MoveReadings { remainder, meter } => format!(

@@ -26,7 +26,6 @@ use crate::model::{Change, QueryShape, format_schema};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// Through one crash that leaves the mesh connected, every query must answer within this time.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
-const WRITERS_PER_NODE: usize = 2;
 
 struct Scenario {
     random: ChaCha8Rng,
@@ -165,14 +164,14 @@ impl Scenario {
 
     async fn inject_fault(&mut self, fault: &Fault) {
         self.start_burst().await;
-        tracing::info!("{:?} FAULT {fault:?}", self.clients.record_time());
+        tracing::info!("{:?} FAULT {fault:?}", self.clients.start_instant.elapsed());
         self.fault_count += 1;
         fault.inject_fault(&self.clients.cluster, &mut self.random, &self.backups);
     }
 
     async fn repair_fault(&mut self, fault: &Fault) -> Result<(), String> {
         self.start_burst().await;
-        tracing::info!("{:?} REPAIR {fault:?}", self.clients.record_time());
+        tracing::info!("{:?} REPAIR {fault:?}", self.clients.start_instant.elapsed());
         fault.repair_fault(&self.clients.cluster).await
     }
 
@@ -181,13 +180,12 @@ impl Scenario {
         let nodes = self.topology.list_nodes();
         for _ in 0..4 {
             let (node, clients) = (choose_node(&mut self.random, &nodes), self.clients.clone());
-            let writer =
-                node.index() * WRITERS_PER_NODE + self.random.random_range(0..WRITERS_PER_NODE);
+
             let steps = [(); 3].map(|()| (self.choose_delay(0..60), self.generate_change(node)));
             self.statements.spawn(async move {
                 for (delay, change) in steps {
                     sleep(delay).await;
-                    clients.run_write(node, writer, change).await;
+                    clients.run_write(node, change).await;
                 }
             });
         }
@@ -199,6 +197,10 @@ impl Scenario {
                 sleep(delay).await;
                 clients.run_query(node, shape, is_local).await;
             });
+        }
+        if self.random.random_bool(0.08) {
+            let (node, clients) = (choose_node(&mut self.random, &nodes), self.clients.clone());
+            self.statements.spawn(async move { clients.add_column(node).await });
         }
         self.sleep_randomly(0..200).await;
         for node in nodes.iter() {
@@ -223,9 +225,7 @@ impl Scenario {
             nodes.iter().filter(|&node| clients.cluster.get_node(node).is_some()).collect();
         try_join_all(nodes.iter().map(|node| {
             let change = self.generate_change(node);
-            retry_statement(move || {
-                clients.run_write(node, node.index() * WRITERS_PER_NODE, change)
-            })
+            retry_statement(move || clients.run_write(node, change))
         }))
         .await?;
         for _ in 0..2 {
