@@ -1,5 +1,6 @@
 //! Tests of SQL sessions on an in-process cluster.
 
+mod exchanges;
 mod harness;
 mod sessions;
 mod system_tables;
