@@ -197,31 +197,28 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<ObservedSize> {
+    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<&ObservedSize> {
         let observed_sizes = Some(self.context.observed_sizes).filter(|sizes| !sizes.is_empty())?;
-        let observed = *observed_sizes.get(&candidate.get_fingerprint())?;
-        // A sender that alone exceeds the limit reports only its own rows.
-        let is_one_sender = observed.byte_count == observed.merged_byte_count;
-        let share = if is_one_sender { candidate.profile.largest_share } else { 1.0 };
-        let scale = |count: u64| (count as f64 / share) as u64;
-        Some(ObservedSize {
-            row_count: scale(observed.row_count),
-            byte_count: scale(observed.byte_count),
-            ..observed
-        })
+        observed_sizes.get(&candidate.get_fingerprint())
     }
 
     /// Replaces the estimates of `candidate` by what an earlier attempt measured.
     pub fn finish_candidate(&self, mut candidate: Candidate) -> Rc<Candidate> {
         if let Some(observed) = self.find_observed_size(&candidate) {
             let profile = &mut candidate.profile;
-            profile.correct_row_count(observed.row_count as f64);
+            let row_count = observed.row_count as f64;
+            let is_partial_report = observed.is_from_one_sender() && candidate.nodes.len() > 1;
+            profile.correct_row_count(if is_partial_report {
+                profile.row_count.max(row_count / profile.largest_share)
+            } else {
+                row_count
+            });
             profile.known_row_count = match &candidate.combine {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
-                    .filter(|key| key.origin != Origin::Unknown)
-                    .map(|key| key.estimate.distinct_count)
-                    .fold(profile.row_count / candidate.nodes.len() as f64, f64::max),
-                _ => profile.row_count,
+                    .filter(|key| key.origin.is_stored_column())
+                    .map(|key| key.estimate.distinct_count.min(row_count))
+                    .fold(row_count / candidate.nodes.len() as f64, f64::max),
+                _ => row_count,
             };
         }
         Rc::new(candidate)

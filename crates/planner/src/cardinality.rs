@@ -142,8 +142,10 @@ impl Profile {
         let occupancy = keys().map(|key| key.estimate.local_distinct_count).fold(1.0, f64::min);
         let row_count =
             (local_group_count * occupancy * self.node_count).clamp(1.0, self.row_count);
-        let is_stored = |key: &&ColumnProfile| matches!(&key.origin, Origin::Stored { key, .. } if key.as_column().is_some());
-        let known_counts = keys().filter(is_stored).map(|key| key.estimate.distinct_count);
+
+        let known_counts = keys()
+            .filter(|key| key.origin.is_stored_column())
+            .map(|key| key.estimate.distinct_count);
         profile.known_row_count = known_counts.fold(0.0, f64::max).min(self.known_row_count);
         let group_size = self.row_count / row_count;
         profile.columns.extend(aggregate.calls.iter().map(|(id, call)| {
@@ -190,7 +192,15 @@ impl Profile {
         let right_match_fraction = (left_key_count.min(self.row_count) / domain_size).min(1.0);
         let mut profile = self.clone();
         match join.kind {
-            JoinKind::Semi => profile.sample_rows(left_match_fraction),
+            JoinKind::Semi => {
+                profile.sample_rows(left_match_fraction);
+                for (key, (_, right_estimate)) in join.keys.iter().zip(&estimates) {
+                    if let Some(column) = profile.find_column_mut(&key.left) {
+                        column.estimate.intersect(right_estimate);
+                    }
+                }
+                profile.limit_distinct_counts();
+            }
             JoinKind::Anti => profile.sample_rows((1.0 - left_match_fraction).max(0.05)),
             JoinKind::Mark(id) => {
                 profile.columns.push(ColumnProfile::guess(Field::new(id, DataType::Boolean), 2.0));
@@ -254,11 +264,7 @@ impl Profile {
     fn equate_columns(&mut self, source: &Expr, target: &Expr) {
         let (source_estimate, origin) = (self.estimate_expr(source), self.get_origin(source));
         let Some(column) = self.find_column_mut(target) else { return };
-        let estimate = &mut column.estimate;
-        estimate.domain_size = estimate.domain_size.min(source_estimate.domain_size);
-        estimate.distinct_count = estimate.distinct_count.min(source_estimate.distinct_count);
-        estimate.local_distinct_count =
-            estimate.local_distinct_count.min(source_estimate.local_distinct_count);
+        column.estimate.intersect(&source_estimate);
         if column.origin == Origin::Unknown {
             column.origin = origin;
         }

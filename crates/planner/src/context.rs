@@ -40,6 +40,13 @@ pub struct ObservedSize {
     pub merged_byte_count: u64,
 }
 
+impl ObservedSize {
+    /// A sender that alone exceeds the limit of an exchange may report only what it would send.
+    pub(crate) fn is_from_one_sender(&self) -> bool {
+        self.byte_count == self.merged_byte_count
+    }
+}
+
 /// Switches for measurements and tests. No option changes an answer. journal/planner-search.md has
 /// the gain of each technique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -89,7 +89,9 @@ impl EdgeCollector<'_> {
 }
 
 pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
-    let own = candidate.trace.iter().map(|trace| {
+    // A scalar or `EXISTS` subquery in the select list is a block without variables.
+    let own = candidate.trace.iter().filter(|trace| !trace.description.variables.is_empty());
+    let own = own.map(|trace| {
         let hypergraph = &trace.description.hypergraph;
         let mut collector =
             EdgeCollector { hypergraph, edges: Vec::new(), bag_nodes: BTreeMap::new() };
@@ -107,7 +109,9 @@ pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
             bag_nodes: collector.bag_nodes,
         }
     });
-    own.chain(candidate.inputs.iter().flat_map(|input| list_decompositions(input))).collect()
+    // A recursive step occurs several times in one plan.
+    let nested = candidate.inputs.iter().flat_map(|input| list_decompositions(input));
+    own.chain(nested).unique_by(|mapped| mapped.description.variables.clone()).collect()
 }
 
 struct ExplainWriter<'a> {
@@ -199,7 +203,7 @@ impl ExplainWriter<'_> {
     }
 
     fn get_column_name(&self, id: ColumnId) -> String {
-        self.column_names.get(&id).cloned().unwrap_or_else(|| id.to_string())
+        format!("{}{id}", self.column_names.get(&id).map_or("", String::as_str))
     }
 
     fn format_nodes(&self, nodes: &NodeSet) -> String {
@@ -211,10 +215,7 @@ impl ExplainWriter<'_> {
     }
 
     fn format_scan(&self, scan: &Scan) -> String {
-        let mut columns = scan
-            .columns
-            .iter()
-            .map(|(_, field)| format!("{}={}", field.id, self.get_column_name(field.id)));
+        let mut columns = scan.columns.iter().map(|(_, field)| self.get_column_name(field.id));
         format!(
             "{} [{}] on {}",
             self.get_table_name(scan.table),

@@ -11,6 +11,8 @@ use crate::network::Transfer;
 
 /// The number of queries that are expected to share the cost of an index or a cached slice.
 pub const AMORTIZATION_QUERY_COUNT: f64 = 100.0;
+/// How often a key that is newer than an index proves to be shared, so that the plan runs twice.
+const RERUN_PROBABILITY: f64 = 0.05;
 /// The assumed share of keys that a second node holds, when each key seems to have one holder.
 const MIN_SHARED_FRACTION: f64 = 0.03;
 /// A key with more holders than this is assumed to be widespread.
@@ -114,21 +116,23 @@ impl Planner<'_> {
         let max_hop_count = f64::from(holders.max_hop_count);
         let busiest_bytes = (routed_bytes
             * network.estimate_busiest_share(max_hop_count / 2.0, node_count))
-        .max(shared_bytes * sender.profile.largest_share);
-        // Keys newer than the index travel up and down the control tree before any row is sent.
-        let pending_key_seconds =
-            (3.0 * span.latency_seconds - sender.cost.latency_seconds).max(0.0);
+        .max(shared_bytes * sender.profile.largest_share)
+        .max(size.one_sender_bytes);
+
         let widespread_seconds =
             if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };
         let transfer = Transfer {
             collective: None,
-            total_bytes: routed_bytes + widespread_bytes,
+            total_bytes: (routed_bytes + widespread_bytes).max(busiest_bytes),
             known_share: size.known_share,
-            latency_seconds: pending_key_seconds
-                + widespread_seconds.max(max_hop_count * network.round_seconds),
+            latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
             busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
         };
-        Some(HolderCost { transfer, overhead_seconds: build_seconds / AMORTIZATION_QUERY_COUNT })
+        let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
+        Some(HolderCost {
+            transfer,
+            overhead_seconds: build_seconds / AMORTIZATION_QUERY_COUNT + rerun_seconds,
+        })
     }
 
     /// Guesses the statistics of an index that is not built yet, and the bytes to build it.

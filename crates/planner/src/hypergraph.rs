@@ -9,10 +9,10 @@ use itertools::Itertools;
 
 /// A set of atom indexes below [`AtomSet::CAPACITY`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct AtomSet(u64);
+pub struct AtomSet(u128);
 
 impl AtomSet {
-    pub const CAPACITY: usize = u64::BITS as usize;
+    pub const CAPACITY: usize = u128::BITS as usize;
 
     pub fn single(atom: usize) -> Self {
         Self(1 << atom)

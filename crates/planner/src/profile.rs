@@ -84,12 +84,26 @@ impl ColumnEstimate {
         }
     }
 
+    /// Restricts the column to values that `other` also has.
+    pub fn intersect(&mut self, other: &Self) {
+        self.domain_size = self.domain_size.min(other.domain_size);
+        self.distinct_count = self.distinct_count.min(other.distinct_count);
+        self.local_distinct_count = self.local_distinct_count.min(other.local_distinct_count);
+    }
+
     /// The smaller of the plain and the dictionary encoding.
     fn estimate_bytes(&self, row_count: f64) -> f64 {
         let distinct_count = self.distinct_count.min(row_count).max(1.0);
         let dictionary_bytes =
             distinct_count * self.value_bytes + row_count * distinct_count.log2() / 8.0;
         dictionary_bytes.min(row_count * self.value_bytes)
+    }
+}
+
+impl Origin {
+    /// Whether the statistics describe the value itself, and not an argument of it.
+    pub fn is_stored_column(&self) -> bool {
+        matches!(self, Self::Stored { key, .. } if key.as_column().is_some())
     }
 }
 

@@ -4,16 +4,22 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Recursive, RelationId, pass_fields};
-use cutwise_types::Result;
+use cutwise_algebra::{
+    ExchangeKind, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, pass_fields,
+};
+use cutwise_expression::Field;
+use cutwise_types::{DataType, Result};
 
 use crate::block_search::PartialAggregate;
 use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
 use crate::cost::Cost;
+use crate::join_placement::create_join;
 use crate::profile::{Origin, Profile};
 
 /// The assumed number of iterations.
 const ITERATION_COUNT: f64 = 12.0;
+/// The assumed number of iterations when each reaches a fixpoint on every node.
+const BORDER_CROSSING_COUNT: f64 = 4.0;
 
 impl Planner<'_> {
     pub fn plan_recursive(&self, recursive: &Recursive) -> Result<Candidates> {
@@ -80,7 +86,7 @@ impl Planner<'_> {
         base: &Rc<Candidate>,
     ) -> Result<Rc<Candidate>> {
         let step = self.gather_cheapest(&self.plan_step(recursive, step, base)?)?;
-        Ok(self.create_recursive(recursive, base, step))
+        Ok(self.create_recursive(recursive, base, step, ITERATION_COUNT))
     }
 
     /// Plans one iteration over new rows that are placed as `base` is.
@@ -115,7 +121,10 @@ impl Planner<'_> {
             else {
                 continue;
             };
-            let later_rows = self.create_recursive(recursive, &first_rows, step);
+            let later_rows =
+                self.nest_local_fixpoints(recursive, &first_rows, &step).unwrap_or_else(|| {
+                    self.create_recursive(recursive, &first_rows, step, ITERATION_COUNT)
+                });
             let all_rows =
                 self.create_union(vec![base_rows.clone(), later_rows], &recursive.fields);
             let all_rows = self.create_let(recursive.id, base, &all_rows);
@@ -130,17 +139,89 @@ impl Planner<'_> {
         Ok(candidates)
     }
 
+    /// Iterates on each node until it has no new rows, and only then exchanges them. So the number of
+    /// exchanges is the number of times that a path changes nodes, and not its length.
+    fn nest_local_fixpoints(
+        &self,
+        recursive: &Recursive,
+        first_rows: &Rc<Candidate>,
+        step: &Rc<Candidate>,
+    ) -> Option<Rc<Candidate>> {
+        let path = find_linear_path(step, recursive.id)?;
+        let exchange = path
+            .into_iter()
+            .find(|operator| operator.transfer.is_some())
+            .filter(|_| count_transfers(step) == 1)?;
+        let local_step = replace_subtree(step, exchange, &exchange.inputs[0]);
+        let remote_step = replace_subtree(step, exchange, &self.send_to_other_holders(exchange)?);
+        let iterate_locally =
+            |rows| self.create_recursive(recursive, rows, local_step.clone(), 0.0);
+        let base = Rc::new(Candidate {
+            profile: first_rows.profile.clone(),
+            ..Rc::unwrap_or_clone(iterate_locally(first_rows))
+        });
+        Some(self.create_recursive(
+            recursive,
+            &base,
+            iterate_locally(&remote_step),
+            BORDER_CROSSING_COUNT,
+        ))
+    }
+
+    /// Returns the rows of the `ToHolders` exchange `original` that came from another node. A node
+    /// that has rows holds their keys, so a scan of the keys' table gives its name.
+    fn send_to_other_holders(&self, original: &Candidate) -> Option<Rc<Candidate>> {
+        let Plan::Exchange(exchange) = &original.operator else { return None };
+        let ExchangeKind::ToHolders { source, .. } = &exchange.kind else { return None };
+        let input = &original.inputs[0];
+        let scan_name = |field: &Field| {
+            let scan = Scan {
+                table: source.table,
+                columns: vec![(ScanColumn::HomeName, field.clone())],
+                homes: (*input.nodes).clone(),
+            };
+            self.aggregate_partially(
+                &self.create_scan(&scan),
+                pass_fields([field.clone()]),
+                Vec::new(),
+            )
+        };
+        let [sender, receiver] = [(); 2].map(|()| self.allocate_field(DataType::Text));
+        let tagged = self.apply_join(
+            &create_join(JoinKind::Inner, Vec::new(), None),
+            input,
+            &scan_name(&sender),
+        );
+        let mut profile = tagged.profile.clone();
+        profile.clear_placement();
+        let received = self.create_exchange(
+            &tagged,
+            exchange.kind.clone(),
+            original.nodes.clone(),
+            profile,
+            original.transfer.clone()?,
+        );
+        let key = JoinKey { left: sender.to_expr(), right: receiver.to_expr(), nulls_equal: false };
+        let foreign = self.apply_join(
+            &create_join(JoinKind::Anti, vec![key], None),
+            &Rc::new(received),
+            &scan_name(&receiver),
+        );
+        Some(self.select_fields(&foreign, input.profile.list_fields()))
+    }
+
     fn create_recursive(
         &self,
         recursive: &Recursive,
         base: &Rc<Candidate>,
         step: Rc<Candidate>,
+        iteration_count: f64,
     ) -> Rc<Candidate> {
         let mut profile =
             Profile::guess(&recursive.fields, base.profile.row_count * ITERATION_COUNT);
         profile.redistribute(base.profile.node_count);
         let latency_seconds = (step.cost.latency_seconds - base.cost.latency_seconds).max(0.0);
-        let cost = base.cost.add_repeated(Cost { latency_seconds, ..step.cost }, ITERATION_COUNT);
+        let cost = base.cost.add_repeated(Cost { latency_seconds, ..step.cost }, iteration_count);
         let operator = Recursive {
             base: Plan::default(),
             step: Plan::default(),
@@ -155,6 +236,39 @@ impl Planner<'_> {
         );
         self.finish_candidate(Candidate { cost, ..candidate })
     }
+}
+
+/// Lists the operators from the reference to `id` up to `root`, if each maps a union of inputs to
+/// the union of their outputs.
+fn find_linear_path(root: &Rc<Candidate>, id: RelationId) -> Option<Vec<&Rc<Candidate>>> {
+    let linear_inputs = match &root.operator {
+        Plan::Reference { id: found, .. } if *found == id => return Some(vec![root]),
+        Plan::Join(join) if join.kind == JoinKind::Inner => &root.inputs[..],
+        Plan::Join(join) if join.kind != JoinKind::Full => &root.inputs[..1],
+        Plan::Filter { .. } | Plan::Project { .. } | Plan::Exchange(_) => &root.inputs[..],
+        _ => return None,
+    };
+    let mut path = linear_inputs.iter().find_map(|input| find_linear_path(input, id))?;
+    path.push(root);
+    Some(path)
+}
+
+fn count_transfers(root: &Candidate) -> usize {
+    usize::from(root.transfer.is_some())
+        + root.inputs.iter().map(|input| count_transfers(input)).sum::<usize>()
+}
+
+/// `replacement` must have the columns of `target`. Estimates and costs stay as they are.
+fn replace_subtree(
+    root: &Rc<Candidate>,
+    target: &Rc<Candidate>,
+    replacement: &Rc<Candidate>,
+) -> Rc<Candidate> {
+    if Rc::ptr_eq(root, target) {
+        return replacement.clone();
+    }
+    let inputs = root.inputs.iter().map(|input| replace_subtree(input, target, replacement));
+    Rc::new(Candidate { inputs: inputs.collect(), ..Candidate::clone(root) })
 }
 
 /// Whether every origin that the step assumed of its `input` also holds for its `output`.

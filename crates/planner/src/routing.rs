@@ -23,7 +23,8 @@ pub struct RoutedPlan {
 /// An exchange or a lookup, with the prediction for its route.
 pub struct Stage {
     pub transfer: Transfer,
-    pub senders: NodeSet,
+    /// The senders or the receivers, whichever are fewer.
+    pub endpoints: NodeSet,
     pub row_count: f64,
     pub busy_seconds: f64,
     pub busiest_link_bytes: f64,
@@ -89,12 +90,12 @@ impl Planner<'_> {
         let Some(Collective { root, terminals, direction, terminal_bytes, total_bytes }) =
             &stage.transfer.collective
         else {
-            // Routed messages have no root, so this reports the links of the sender with the fewest.
-            let sender =
-                stage.senders.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
-            let sender: NodeSet = sender.into_iter().collect();
-            let cut = graph.find_min_cut(&sender, &graph.get_nodes().difference(&sender));
-            return (cut, stage.transfer.total_bytes / stage.senders.len() as f64);
+            // Routed messages have no root, so this reports the endpoint with the fewest links.
+            let endpoint =
+                stage.endpoints.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
+            let endpoint: NodeSet = endpoint.into_iter().collect();
+            let cut = graph.find_min_cut(&graph.get_nodes().difference(&endpoint), &endpoint);
+            return (cut, stage.busiest_link_bytes);
         };
         let find_cut = |terminals: &NodeSet| match direction {
             Direction::ToRoot => graph.find_min_cut(terminals, &NodeSet::single(*root)),
@@ -118,7 +119,7 @@ impl Router<'_> {
         let mut input_nodes = &*candidate.nodes;
         if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
             input_nodes = &input.nodes;
-            let route_index = self.add_stage(transfer, input)?;
+            let route_index = self.add_stage(transfer, input, &candidate.nodes)?;
             fill_transfer(&mut plan, transfer, input, route_index);
         }
         for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
@@ -131,10 +132,15 @@ impl Router<'_> {
         Ok(Plan::At { nodes: NodeSet::clone(&candidate.nodes), input: Box::new(plan) })
     }
 
-    fn add_stage(&mut self, transfer: &Transfer, input: &Candidate) -> Result<RouteIndex> {
+    fn add_stage(
+        &mut self,
+        transfer: &Transfer,
+        input: &Candidate,
+        receivers: &NodeSet,
+    ) -> Result<RouteIndex> {
         let mut stage = Stage {
             transfer: transfer.clone(),
-            senders: NodeSet::clone(&input.nodes),
+            endpoints: std::cmp::min_by_key(&*input.nodes, receivers, |nodes| nodes.len()).clone(),
             row_count: input.count_combined_rows(),
             busy_seconds: transfer.busy_seconds,
             busiest_link_bytes: (transfer.busy_seconds * self.planner.network.link_rate)
