@@ -19,6 +19,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "cutwise", version)]
 enum Command {
+    /// Answer three example queries on a small temporary grid.
+    Demo(commands::demo::Arguments),
     /// Run one node.
     Node(commands::node::Arguments),
     /// Run a whole cluster on this machine.
@@ -38,10 +40,18 @@ enum Command {
     Backup(commands::backup::BackupArguments),
     /// Replace the connected node's fragment of a table with a backup.
     Restore(commands::backup::RestoreArguments),
+    /// Generate a topology or a grid workload.
+    #[command(subcommand)]
+    Generate(commands::generate::Arguments),
+    /// Replay a bundle against a running cluster, and check every answer.
+    Bench(commands::bench::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo(arguments) => commands::demo::run(arguments),
+        Command::Generate(arguments) => commands::generate::run(arguments),
+        Command::Bench(arguments) => commands::bench::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Cluster(arguments) => commands::cluster::run(arguments),
         Command::Credentials(arguments) => commands::credentials::run(arguments),

@@ -2,8 +2,8 @@
 //!
 //! An *ear* is a path of new nodes between two attached nodes. One tree enters it from each end, so
 //! the two use opposite directions of its links. Short ears near the root come first, which keeps
-//! the trees shallow. Repricing alone rarely finds such a pair on hundreds of nodes, and one shared
-//! edge cancels the whole gain of a merging demand.
+//! the trees shallow. Repricing alone finds deeper pairs and sometimes leaves a shared edge, which
+//! cancels the whole gain of a merging demand.
 
 use std::collections::VecDeque;
 
