@@ -4,6 +4,8 @@
 //! a weight `w` is between `w` and `w * (1 + n * 2^(2 - p))`. A probability is returned only if both
 //! ends of its interval round to one double, so it does not depend on the order of operations.
 
+use std::hint::select_unpredictable;
+
 use cutwise_types::{FloatFormat, decompose_float};
 use dashu_base::BitTest;
 use dashu_int::{IBig, UBig};
@@ -67,8 +69,10 @@ impl Weight for FastWeight {
             return Self::default();
         }
         let is_normalized = high >> 127 == 1;
-        let (mantissa, discarded) =
-            if is_normalized { (high, low) } else { (high << 1 | low >> 127, low << 1) };
+        let (mantissa, discarded) = (
+            select_unpredictable(is_normalized, high, high << 1 | low >> 127),
+            select_unpredictable(is_normalized, low, low << 1),
+        );
         Self {
             mantissa,
             exponent: self.exponent + other.exponent + 127 + i64::from(is_normalized),
@@ -83,15 +87,18 @@ impl Weight for FastWeight {
         if self.is_zero() || other.is_zero() {
             return if self.is_zero() { *other } else { *self };
         }
-        let (large, small) =
-            if self.exponent >= other.exponent { (self, other) } else { (other, self) };
-        let shift = (large.exponent - small.exponent).min(128) as u32;
-        let (sum, has_carry) = large.mantissa.overflowing_add(small.mantissa.unbounded_shr(shift));
-        let is_truncated = small.mantissa.trailing_zeros() < shift || has_carry && sum & 1 == 1;
+        let is_larger = self.exponent >= other.exponent;
+        let (large, small) = (
+            select_unpredictable(is_larger, self.mantissa, other.mantissa),
+            select_unpredictable(is_larger, other.mantissa, self.mantissa),
+        );
+        let shift = self.exponent.abs_diff(other.exponent).min(128) as u32;
+        let (sum, has_carry) = large.overflowing_add(small.unbounded_shr(shift));
+        let is_truncated = (small.trailing_zeros() < shift) | (has_carry & (sum & 1 == 1));
         Self {
-            mantissa: if has_carry { 1 << 127 | sum >> 1 } else { sum },
-            exponent: large.exponent + i64::from(has_carry),
-            truncation_count: large.truncation_count.max(small.truncation_count)
+            mantissa: select_unpredictable(has_carry, 1 << 127 | sum >> 1, sum),
+            exponent: self.exponent.max(other.exponent) + i64::from(has_carry),
+            truncation_count: self.truncation_count.max(other.truncation_count)
                 + u64::from(is_truncated),
         }
     }
