@@ -2,7 +2,7 @@
 # Generates the reference workload, starts its cluster on this machine, runs `cutwise bench` and
 # stops the cluster. Arguments after the first two go to `cutwise bench`.
 #
-# Usage: benchmarks/reference.sh [NODE_COUNT [READING_COUNT [BENCH_OPTION...]]]
+# Usage: benchmarks/reference.sh [NODES [READINGS [BENCH_OPTION...]]]
 #
 # Environment:
 #   CUTWISE         the binary under test (default: target/release/cutwise)
