@@ -59,24 +59,31 @@ pub(crate) fn aggregate_pipeline(
         return aggregate_parts(&scan, &aggregation, parts);
     }
     cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
+    merge_partials(&scan, &aggregation, parts)
+}
 
-    let (partial_aggregation, merge_aggregation) = split_aggregation(&aggregation);
+fn merge_partials(scan: &PartScan<'_>, aggregation: &Aggregation, parts: &[Part]) -> Result<Batch> {
+    let (partial_aggregation, merge_aggregation) = split_aggregation(aggregation);
     let partial_columns = list_positions(0..aggregation.keys.len() + aggregation.calls.len());
-    let mut merger = Aggregator::new(&merge_aggregation, &context.resources.memory);
+    let mut merger = Aggregator::new(&merge_aggregation, &scan.context.resources.memory);
     let mut scanned_parts = Vec::new();
+    // The partial of an unfiltered fragment of one segment is already the result.
+    let needs_merge =
+        parts.len() > 1 || !scan.conjuncts.is_empty() || partial_aggregation != *aggregation;
     for part in parts {
-        context.check_cancellation()?;
-        match find_partial(&scan, &partial_aggregation, part)? {
-            Some(partial) => merger.add_chunk(&partial_columns, &partial)?,
+        scan.context.check_cancellation()?;
+        match find_partial(scan, &partial_aggregation, part)? {
+            Some(partial) if needs_merge => merger.add_chunk(&partial_columns, &partial)?,
+            Some(partial) => return Ok(partial),
             None => scanned_parts.push(part),
         }
     }
     if scanned_parts.len() == parts.len() {
-        return aggregate_parts(&scan, &aggregation, parts);
+        return aggregate_parts(scan, aggregation, parts);
     }
     merger.add_chunk(
         &partial_columns,
-        &aggregate_parts(&scan, &partial_aggregation, scanned_parts)?,
+        &aggregate_parts(scan, &partial_aggregation, scanned_parts)?,
     )?;
     merger.finish()
 }
