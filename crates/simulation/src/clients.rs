@@ -69,7 +69,7 @@ impl WriteRecord {
 pub struct Clients {
     pub cluster: Arc<TestCluster>,
     pub history: Arc<Mutex<History>>,
-    pub start_instant: Instant,
+    start_instant: Instant,
 }
 
 impl Clients {
@@ -102,7 +102,7 @@ impl Clients {
         if result == Some(Ok(())) || history.writes[number].is_refused() {
             history.idle_writers.entry(node).or_default().push(writer);
         }
-        tracing::info!("{end_time:?} write {number}: {:?}", history.writes[number]);
+        tracing::info!("write {number}: {:?}", history.writes[number]);
         result
     }
 
@@ -115,12 +115,11 @@ impl Clients {
     ) -> Option<Result<()>> {
         let start_time = self.record_time();
         let prefix = if is_local { "SET cutwise.scope = 'local'; " } else { "" };
+        tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let result = self.run_sql(node, &format!("{prefix}{}", shape.format_sql())).await?;
         let (end_time, status) =
             (self.record_time(), result.as_ref().map(drop).map_err(Clone::clone));
-        tracing::info!(
-            "{end_time:?} {prefix}{shape:?} on {node:?} from {start_time:?}: {status:?}"
-        );
+        tracing::info!("{prefix}{shape:?} on {node:?} from {start_time:?}: {status:?}");
         let result = result.map(convert_rows);
         self.history.lock().queries.push(QueryRecord {
             node,
@@ -139,7 +138,7 @@ impl Clients {
         let result = self
             .run_sql(node, &format!("ALTER TABLE readings ADD COLUMN extra_{index} TEXT"))
             .await;
-        tracing::info!("{:?} ADD COLUMN on {node:?}: {result:?}", self.start_instant.elapsed());
+        tracing::info!("ADD COLUMN on {node:?}: {result:?}");
     }
 
     async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {

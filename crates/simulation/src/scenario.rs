@@ -164,14 +164,14 @@ impl Scenario {
 
     async fn inject_fault(&mut self, fault: &Fault) {
         self.start_burst().await;
-        tracing::info!("{:?} FAULT {fault:?}", self.clients.start_instant.elapsed());
+        tracing::info!("FAULT {fault:?}");
         self.fault_count += 1;
         fault.inject_fault(&self.clients.cluster, &mut self.random, &self.backups);
     }
 
     async fn repair_fault(&mut self, fault: &Fault) -> Result<(), String> {
         self.start_burst().await;
-        tracing::info!("{:?} REPAIR {fault:?}", self.clients.start_instant.elapsed());
+        tracing::info!("REPAIR {fault:?}");
         fault.repair_fault(&self.clients.cluster).await
     }
 

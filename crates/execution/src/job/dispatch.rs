@@ -62,6 +62,7 @@ fn handle_event(node: &Arc<NodeState>, event: MeshEvent) {
 
 /// Tells the coordinator of `job` that it cannot finish.
 pub(super) fn report_failure(node: &Arc<NodeState>, job: JobId, failure: Failure) {
+    tracing::debug!(?job, reporter = ?node.id, ?failure, "reporting a failure");
     let coordinator = job.get_coordinator();
     if coordinator == node.id {
         return node.registry.fail_coordinated_job(job, failure);

@@ -141,6 +141,7 @@ pub(super) fn start_rank(
     root: Option<RootInput>,
 ) {
     let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
+    tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
     let task =
         RankTask { node: node.clone(), job, rank, header, started_children: Mutex::default() };
