@@ -7,7 +7,7 @@ use cutwise_types::{Error, Result};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::expression::{get_operator_name, strip_parentheses};
-use super::{Binder, create_syntax_error};
+use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::predicate::{build_is_null, build_is_true, build_not, negate_if};
 
@@ -15,7 +15,7 @@ use crate::predicate::{build_is_null, build_is_true, build_not, negate_if};
 /// if it may be a parameter.
 pub type Row<'a> = Vec<(Option<&'a ast::Expr>, Operand)>;
 
-fn list_row_elements(syntax: &ast::Expr) -> Vec<&ast::Expr> {
+pub fn list_row_elements(syntax: &ast::Expr) -> Vec<&ast::Expr> {
     match strip_parentheses(syntax) {
         ast::Expr::Tuple(elements) if !elements.is_empty() => elements.iter().collect(),
         _ => match match_keyword_call(syntax, &["row"]) {
@@ -26,7 +26,10 @@ fn list_row_elements(syntax: &ast::Expr) -> Vec<&ast::Expr> {
 }
 
 /// Returns the arguments of a construct that sqlparser reads as a call of one of `keywords`.
-fn match_keyword_call<'a>(syntax: &'a ast::Expr, keywords: &[&str]) -> Option<Vec<&'a ast::Expr>> {
+pub fn match_keyword_call<'a>(
+    syntax: &'a ast::Expr,
+    keywords: &[&str],
+) -> Option<Vec<&'a ast::Expr>> {
     let ast::Expr::Function(function) = strip_parentheses(syntax) else { return None };
     let call = super::function::Call::parse(function).ok()?;
     keywords.contains(&call.name.as_str()).then_some(call.arguments)
@@ -44,6 +47,8 @@ impl Binder<'_> {
         operator: &BinaryOperator,
         right: &ast::Expr,
     ) -> Result<Expr> {
+        let is_misparsed = has_misparsed_prefix(left, operator, right);
+        reject_features(&[(is_misparsed, "a prefix operator in arithmetic without parentheses")])?;
         self.bind_operator(left, &get_operator_name(operator), right)
     }
 
@@ -205,6 +210,24 @@ impl Binder<'_> {
         self.infer_parameter_type(right, &signature.parameter_types[1]);
         resolve_quantified(operator, is_all, value, array)
     }
+}
+
+/// Whether sqlparser grouped a prefix operator differently than PostgreSQL does, for which
+/// `@ a - b` is `@ (a - b)` and `a ^ -b ^ c` is `(a ^ -b) ^ c`.
+fn has_misparsed_prefix(
+    mut left: &ast::Expr,
+    operator: &BinaryOperator,
+    right: &ast::Expr,
+) -> bool {
+    use BinaryOperator::{Divide, Minus, Modulo, Multiply, PGExp, Plus};
+    use ast::Expr::{BinaryOp, UnaryOp};
+    while let BinaryOp { right: last, .. }
+    | UnaryOp { op: ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, expr: last } = left
+    {
+        left = last;
+    }
+    matches!((left, operator), (UnaryOp { .. }, Plus | Minus | Multiply | Divide | Modulo | PGExp))
+        || matches!((operator, right), (PGExp, UnaryOp { expr, .. }) if matches!(**expr, BinaryOp { .. }))
 }
 
 fn is_negated(predicate: &ast::Expr) -> bool {

@@ -9,11 +9,12 @@ use sqlparser::ast::{self, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::data_type::bind_data_type;
 use super::naming::{get_unqualified_name, split_object_name};
+use super::scope::Scope;
 use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
 use super::{Binder, HOME_COLUMN_NAME, create_syntax_error, reject_features};
 use crate::Statement;
-use crate::parser::{create_limit_error, fold_identifier, parse_query};
+use crate::parser::{create_limit_error, fold_identifier, format_expression, parse_query};
 
 /// Returns the name of a table or view in the only user schema.
 pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
@@ -81,7 +82,13 @@ impl Binder<'_> {
                 ColumnOption::Null | ColumnOption::ForeignKey(_) => {}
                 ColumnOption::Collation(name) if get_unqualified_name(name)? == "C" => {}
                 ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => column.is_nullable = false,
-                ColumnOption::Default(expr) => column.default_sql = Some(expr.to_string()),
+                ColumnOption::Default(expr) => {
+                    // Binding checks the nesting limit, on which formatting relies.
+                    self.enter_row_level(Scope::default(), "DEFAULT", |binder| {
+                        binder.bind_operand(expr)
+                    })?;
+                    column.default_sql = Some(format_expression(expr)?);
+                }
                 other => return Err(Error::unsupported(format_args!("the column option {other}"))),
             }
         }
@@ -279,13 +286,17 @@ impl Binder<'_> {
         Ok(Statement::CreateIndex)
     }
 
-    pub(super) fn bind_create_view(&mut self, create: &ast::CreateView) -> Result<Statement> {
+    pub(super) fn bind_create_view(
+        &mut self,
+        create: &ast::CreateView,
+        query_text: &str,
+    ) -> Result<Statement> {
         reject_features(&[
             (create.materialized, "a materialized view"),
             (create.temporary, "a temporary view"),
             (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
         ])?;
-        let mut sql = create.query.to_string();
+        let mut sql = query_text.to_string();
         if !create.columns.is_empty() {
             let names = create.columns.iter().map(|column| &column.name).join(", ");
             sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");

@@ -8,6 +8,7 @@ use cutwise_types::{DataType, Error, Result, SqlState};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::comparison::{list_row_elements, match_keyword_call};
 use super::expression::strip_parentheses;
 use super::literal::build_integer;
 use super::scope::{Clause, Level};
@@ -69,9 +70,7 @@ impl Binder<'_> {
             let sets = self.enter_clause(Clause::Scalar("GROUP BY"), |binder| {
                 binder.bind_grouping_element(element, items, &mut grouping)
             })?;
-            if grouping.sets.len() * sets.len() > MAX_GROUPING_SETS {
-                return Err(create_limit_error("grouping sets", MAX_GROUPING_SETS));
-            }
+            check_set_count(grouping.sets.len() * sets.len())?;
             let pairs = grouping.sets.iter().cartesian_product(&sets);
             grouping.sets = pairs.map(|(first, second)| first | second).collect();
         }
@@ -84,28 +83,53 @@ impl Binder<'_> {
         items: &[OutputItem],
         grouping: &mut Grouping,
     ) -> Result<Vec<GroupingSet>> {
-        use ast::Expr::{Cube, GroupingSets, Rollup, Tuple};
-        let lists: Vec<&[ast::Expr]> = match element {
-            GroupingSets(lists) | Cube(lists) | Rollup(lists) => {
-                lists.iter().map(Vec::as_slice).collect()
+        if let ast::Expr::GroupingSets(lists) = element {
+            let mut sets = Vec::new();
+            for list in lists {
+                sets.extend(match &list[..] {
+                    [nested] => self.bind_grouping_element(nested, items, grouping)?,
+                    _ => {
+                        vec![self.bind_grouping_set(&list.iter().collect_vec(), items, grouping)?]
+                    }
+                });
+                check_set_count(sets.len())?;
             }
-            Tuple(list) => vec![list],
-            _ => vec![std::slice::from_ref(element)],
-        };
-        let mut sets: Vec<GroupingSet> = Vec::new();
-        for list in lists {
-            let indexes =
-                list.iter().map(|key| Ok(grouping.add_key(self.bind_group_key(key, items)?)));
-            sets.push(indexes.collect::<Result<_>>()?);
+            return Ok(sets);
         }
+        // Inside `GROUPING SETS`, sqlparser reads `CUBE` and `ROLLUP` as calls.
+        let lists: Vec<Vec<&ast::Expr>> =
+            match (element, match_keyword_call(element, &["cube", "rollup"])) {
+                (ast::Expr::Cube(lists) | ast::Expr::Rollup(lists), _) => {
+                    lists.iter().map(|list| list.iter().collect()).collect()
+                }
+                (_, Some(arguments)) => arguments.into_iter().map(list_row_elements).collect(),
+                (ast::Expr::Tuple(keys), _) if keys.is_empty() => Vec::new(),
+                _ => {
+                    return Ok(vec![self.bind_grouping_set(
+                        &list_row_elements(element),
+                        items,
+                        grouping,
+                    )?]);
+                }
+            };
+        check_set_count(lists.len())?;
+        let sets: Vec<GroupingSet> =
+            lists.iter().map(|keys| self.bind_grouping_set(keys, items, grouping)).try_collect()?;
         let unite = |sets: Vec<&GroupingSet>| sets.into_iter().flatten().copied().collect();
-        Ok(match element {
-            Cube(_) => sets.iter().powerset().take(MAX_GROUPING_SETS + 1).map(unite).collect(),
-            Rollup(_) => {
-                (0..=sets.len()).rev().map(|count| unite(sets[..count].iter().collect())).collect()
-            }
-            _ => sets,
-        })
+        if matches!(element, ast::Expr::Cube(_)) || match_keyword_call(element, &["cube"]).is_some()
+        {
+            return Ok(sets.iter().powerset().take(MAX_GROUPING_SETS + 1).map(unite).collect());
+        }
+        Ok((0..=sets.len()).rev().map(|count| unite(sets[..count].iter().collect())).collect())
+    }
+
+    fn bind_grouping_set(
+        &mut self,
+        keys: &[&ast::Expr],
+        items: &[OutputItem],
+        grouping: &mut Grouping,
+    ) -> Result<GroupingSet> {
+        keys.iter().map(|key| Ok(grouping.add_key(self.bind_group_key(key, items)?))).collect()
     }
 
     /// Unlike in `ORDER BY`, an input column takes precedence over an output column's name.
@@ -272,6 +296,13 @@ impl Binder<'_> {
         aggregate.input = Plan::Reference { id, fields };
         Ok(Some((id, value)))
     }
+}
+
+fn check_set_count(count: usize) -> Result<()> {
+    if count > MAX_GROUPING_SETS {
+        return Err(create_limit_error("grouping sets", MAX_GROUPING_SETS));
+    }
+    Ok(())
 }
 
 /// Returns the value of `GROUPING(arguments)` in the rows of `set`.

@@ -140,7 +140,7 @@ impl Binder<'_> {
             scan.columns.iter().any(|(column, _)| *column == ScanColumn::RowId)
                 && scan.homes.iter().any(|home| home != current_node)
         });
-        if !is_unconfined {
+        if !is_unconfined || self.is_describing() {
             return Ok(());
         }
         let homes = table

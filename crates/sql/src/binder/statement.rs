@@ -13,6 +13,7 @@ impl Binder<'_> {
     pub(super) fn bind_statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         match syntax {
             Syntax::General(statement) => self.bind_general(statement),
+            Syntax::CreateView { create, query_text } => self.bind_create_view(create, query_text),
             Syntax::Copy(copy) => self.bind_copy(copy),
             Syntax::Command(command) => Ok(Statement::clone(command)),
         }
@@ -45,7 +46,7 @@ impl Binder<'_> {
             ast::Statement::CreateTable(create) => self.bind_create_table(create),
             ast::Statement::CreateIndex(create) => self.bind_create_index(create),
             ast::Statement::AlterTable(alter) => self.bind_alter_table(alter),
-            ast::Statement::CreateView(create) => self.bind_create_view(create),
+
             &ast::Statement::Drop {
                 object_type,
                 if_exists,

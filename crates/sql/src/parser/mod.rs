@@ -4,6 +4,7 @@ mod command;
 mod copy;
 mod limits;
 mod subquery_marker;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::Token;
 
 use crate::Statement;
 pub(crate) use copy::{Copy, CopySource};
@@ -28,6 +29,10 @@ pub struct ParsedStatement {
 pub(crate) enum Syntax {
     General(Box<ast::Statement>),
     Copy(Copy),
+    CreateView {
+        create: Box<ast::CreateView>,
+        query_text: String,
+    },
     /// A statement that needs no binding.
     Command(Box<Statement>),
 }
@@ -63,6 +68,17 @@ pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
 
 pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
     parse_text(text, |parser| Ok(parser.parse_expr()?))
+}
+
+/// Returns text that parses to `expr` again.
+pub(crate) fn format_expression(expr: &ast::Expr) -> Result<String> {
+    if let ast::Expr::Value(literal) = expr
+        && let ast::Value::SingleQuotedString(text) = &literal.value
+    {
+        return Ok(tokens::format_token(&Token::SingleQuotedString(text.clone())));
+    }
+    let text = Some(expr.to_string()).filter(|text| parse_expression(text).as_ref() == Ok(expr));
+    text.ok_or_else(|| Error::unsupported(format_args!("storing the expression {expr}")))
 }
 
 pub(crate) fn parse_object_name(text: &str) -> Result<ast::ObjectName> {
@@ -110,10 +126,8 @@ fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) 
         return Err(create_limit_error("bytes", MAX_STATEMENT_BYTES));
     }
     let dialect = PostgreSqlDialect {};
-    let mut tokens = Tokenizer::new(&dialect, text.trim_start_matches('\u{feff}'))
-        .tokenize_with_location()
-        .map_err(|error| ParseError::from(ParserError::from(error)).0)?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let tokens =
+        tokens::tokenize_text(text.trim_start_matches('\u{feff}')).map_err(|error| error.0)?;
     limits::check_tree_depth(&tokens)?;
     let tokens = subquery_marker::mark_subqueries(tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
@@ -124,9 +138,21 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
     if parser.parse_keyword(Keyword::COPY) {
         return Ok(Syntax::Copy(copy::parse_copy(parser)?));
     }
-    Ok(match command::parse_command(parser)? {
-        Some(command) => Syntax::Command(Box::new(command)),
-        None => Syntax::General(Box::new(parser.parse_statement()?)),
+    if let Some(command) = command::parse_command(parser)? {
+        return Ok(Syntax::Command(Box::new(command)));
+    }
+    let start_index = parser.index();
+    Ok(match parser.parse_statement()? {
+        ast::Statement::CreateView(create) => {
+            let statement = (start_index..parser.index()).map(|index| parser.token_at(index));
+            let query =
+                statement.skip_while(|token| tokens::get_keyword(token) != Keyword::AS).skip(1);
+            Syntax::CreateView {
+                create: Box::new(create),
+                query_text: tokens::format_tokens(query),
+            }
+        }
+        statement => Syntax::General(Box::new(statement)),
     })
 }
 

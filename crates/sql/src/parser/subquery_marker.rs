@@ -5,9 +5,7 @@
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-fn get_keyword(token: &Token) -> Keyword {
-    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
-}
+use super::tokens::get_keyword;
 
 /// `tokens` has no whitespace.
 pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
@@ -44,10 +42,10 @@ fn find_parenthesized_operands(tokens: &[TokenWithSpan]) -> Vec<usize> {
             open_indexes.push(index);
         } else if pair[0] == Token::RParen
             && let Some(start @ 2..) = open_indexes.pop()
-            && let UNION | EXCEPT | INTERSECT | ORDER | LIMIT | OFFSET | FETCH = get_keyword(&pair[1].token)
+            && let UNION | EXCEPT | INTERSECT | ORDER | LIMIT | OFFSET | FETCH = get_keyword(&pair[1])
             && tokens[start - 1] == Token::LParen
             && let Some(first) = tokens[start..].iter().find(|token| **token != Token::LParen)
-            && let SELECT | VALUES | WITH = get_keyword(&first.token)
+            && let SELECT | VALUES | WITH = get_keyword(first)
             // An aggregate's argument may be followed by `ORDER BY` too.
             && !tokens[start - 2].to_string().to_ascii_lowercase().ends_with("_agg")
         {
