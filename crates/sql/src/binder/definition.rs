@@ -159,7 +159,10 @@ impl Binder<'_> {
             .then(|| self.find_table(&key.foreign_table))
             .transpose()?;
         let referenced = other_table.as_deref().unwrap_or(schema);
-        let names = key.referred_columns.iter().map(fold_identifier).collect_vec();
+        let mut names = key.referred_columns.iter().map(fold_identifier).collect_vec();
+        if names.is_empty() && referenced.primary_key.is_empty() {
+            names = columns.iter().map(|&index| schema.columns[index].name.clone()).collect();
+        }
         let referenced_columns = if names.is_empty() {
             referenced.primary_key.clone()
         } else {

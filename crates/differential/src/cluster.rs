@@ -1,0 +1,74 @@
+//! The system under test: a cluster on in-memory links and disks, with a paused clock.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use cutwise_engine::{Session, TestCluster};
+use cutwise_topology::{Topology, TopologyKind};
+use cutwise_types::{Error, NodeId, Result};
+use tokio::runtime::Runtime;
+
+use crate::{Answer, Database};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterShape {
+    pub kind: TopologyKind,
+    pub node_count: u16,
+    pub seed: u64,
+}
+
+impl std::fmt::Display for ClusterShape {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} {} {}", self.kind.get_name(), self.node_count, self.seed)
+    }
+}
+
+impl std::str::FromStr for ClusterShape {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let [kind, node_count, seed] = text.split(' ').collect::<Vec<_>>()[..] else {
+            anyhow::bail!("\"{text}\" is not a topology kind, a node count and a seed");
+        };
+        Ok(Self { kind: kind.parse()?, node_count: node_count.parse()?, seed: seed.parse()? })
+    }
+}
+
+pub struct Cluster {
+    /// One for each node.
+    sessions: Vec<Session>,
+    _nodes: TestCluster,
+    runtime: Runtime,
+}
+
+impl Cluster {
+    pub fn start(ClusterShape { kind, node_count, seed }: ClusterShape) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without I/O starts");
+        let topology =
+            Topology::generate(kind, node_count.into(), seed).expect("the shape is valid");
+        let (sessions, nodes) = runtime.block_on(async {
+            let nodes = TestCluster::start(topology, "", seed).await.expect("the nodes start");
+            ((0..node_count).map(|node| nodes.open_session(NodeId(node))).collect(), nodes)
+        });
+        Self { sessions, _nodes: nodes, runtime }
+    }
+}
+
+impl Database for Cluster {
+    fn run_statement(&mut self, node: NodeId, sql: &str) -> Result<Answer> {
+        let run = || self.runtime.block_on(self.sessions[node.index()].run_sql(sql));
+        let result = catch_unwind(AssertUnwindSafe(run))
+            .map_err(|_| Error::internal("the statement panicked"))??;
+        let row_count = result.tag.rsplit(' ').next().and_then(|count| count.parse().ok());
+        let mut answer = Answer { row_count: row_count.unwrap_or(0), ..Answer::default() };
+        if let Some(rows) = result.rows {
+            answer.rows = rows.to_text_rows();
+            let columns = rows.columns.into_iter();
+            answer.columns = columns
+                .map(|column| (column.name, column.data_type.strip_modifiers().to_string()))
+                .collect();
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,115 @@
+//! Runs a scenario on both databases and classifies each pair of results.
+
+use std::collections::BTreeMap;
+
+use cutwise_types::{Result, SqlState};
+
+use crate::generator::Step;
+use crate::{Answer, Cluster, Database, Postgres, Scenario};
+
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub query_count: usize,
+    /// Equal answers that have at least one row.
+    pub nonempty_count: usize,
+    pub write_count: usize,
+    pub wrong_count: usize,
+    /// The statements that PostgreSQL rejected, by SQLSTATE. They are not compared.
+    pub rejections: BTreeMap<String, usize>,
+    /// The statements that only the cluster failed, by SQLSTATE.
+    pub refusals: BTreeMap<String, usize>,
+}
+
+impl Tally {
+    pub fn merge(&mut self, other: Self) {
+        self.query_count += other.query_count;
+        self.nonempty_count += other.nonempty_count;
+        self.write_count += other.write_count;
+        self.wrong_count += other.wrong_count;
+        for (counts, added) in
+            [(&mut self.rejections, other.rejections), (&mut self.refusals, other.refusals)]
+        {
+            added.into_iter().for_each(|(state, count)| *counts.entry(state).or_default() += count);
+        }
+    }
+
+    /// Whether no answer is wrong, no error is internal, and under 1% of queries are refused.
+    pub fn is_acceptable(&self) -> bool {
+        self.wrong_count == 0
+            && !self.refusals.keys().any(|state| state.starts_with("XX"))
+            && 100 * self.refusals.values().sum::<usize>() < self.query_count
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Difference {
+    pub step_index: usize,
+    pub expected: Answer,
+    pub actual: Result<Answer>,
+}
+
+impl Difference {
+    /// Returns `None` for a wrong answer.
+    pub fn get_error_state(&self) -> Option<SqlState> {
+        self.actual.as_ref().err().map(|error| error.state)
+    }
+}
+
+/// Stops at the first write that differs, because the databases have diverged.
+pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<Difference>) {
+    let (mut tally, mut differences) = (Tally::default(), Vec::new());
+    let mut cluster = Cluster::start(scenario.shape);
+    oracle.drop_tables();
+    for (step_index, step) in scenario.steps.iter().enumerate() {
+        let expected = match run_step(oracle, step) {
+            Ok(answer) => answer,
+            Err(error) => {
+                *tally.rejections.entry(error.state.as_str().into()).or_default() += 1;
+                continue;
+            }
+        };
+        let actual = run_step(&mut cluster, step);
+        *(if step.query.is_some() { &mut tally.query_count } else { &mut tally.write_count }) += 1;
+        match &actual {
+            Ok(answer) if *answer == expected => {
+                tally.nonempty_count += usize::from(!answer.rows.is_empty());
+                continue;
+            }
+            Ok(_) => tally.wrong_count += 1,
+            Err(error) => *tally.refusals.entry(error.state.as_str().into()).or_default() += 1,
+        }
+        differences.push(Difference { step_index, expected, actual });
+        if step.query.is_none() {
+            break;
+        }
+    }
+    (tally, differences)
+}
+
+/// Removes what SQL leaves undefined: the order of unordered rows, and which of the equal values
+/// `0` and `-0` represents a group.
+fn run_step(database: &mut impl Database, step: &Step) -> Result<Answer> {
+    if let Some(query) = &step.query {
+        database.run_statement(step.node, &query.planner_setting)?;
+    }
+    let mut answer = database.run_statement(step.node, &step.sql)?;
+    for value in answer.rows.iter_mut().flatten().flatten().filter(|value| *value == "-0") {
+        value.remove(0);
+    }
+    if step.query.as_ref().is_some_and(|query| query.is_ordered) {
+        let ties = answer.rows.chunk_by_mut(|left, right| trim_scales(left).eq(trim_scales(right)));
+        ties.for_each(<[_]>::sort);
+    } else {
+        answer.rows.sort();
+    }
+    Ok(answer)
+}
+
+/// `1.50` and `1.5000` tie in an `ORDER BY`.
+fn trim_scales(row: &[Option<String>]) -> impl Iterator<Item = Option<&str>> {
+    row.iter().map(|value| {
+        value
+            .as_deref()
+            .map(|text| if text.contains('.') { text.trim_end_matches('0') } else { text })
+    })
+}

@@ -1,0 +1,207 @@
+//! Generates scenarios: a topology, tables with their placements, and interleaved writes and
+//! queries. Every generated query has exactly one correct answer.
+
+mod choices;
+mod expression;
+mod from;
+mod query;
+mod schema;
+mod templates;
+
+use std::collections::BTreeSet;
+
+use cutwise_topology::TopologyKind;
+use cutwise_types::NodeId;
+use itertools::Itertools;
+
+use crate::ClusterShape;
+use choices::Choices;
+use query::QueryGenerator;
+use schema::Table;
+
+const QUERIES_PER_SCENARIO: usize = 200;
+const BULK_ROW_COUNT: usize = 5000;
+const ROW_SEPARATOR: &str = ",\n  ";
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub shape: ClusterShape,
+    pub steps: Vec<Step>,
+    tables: Vec<Table>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub node: NodeId,
+    pub sql: String,
+    /// `None` for a statement that changes the database.
+    pub query: Option<QuerySource>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct QuerySource {
+    pub is_ordered: bool,
+    /// The `SET` statement that precedes the query.
+    pub planner_setting: String,
+    seed: u64,
+    simplified_parts: BTreeSet<u64>,
+    parts: Vec<u64>,
+}
+
+impl Step {
+    /// Splits an `INSERT` into one for each row.
+    pub fn split_rows(&self) -> Vec<Self> {
+        let Some((prefix, rows)) = self.sql.split_once("VALUES\n  ") else {
+            return vec![self.clone()];
+        };
+        rows.split(ROW_SEPARATOR)
+            .map(|row| Self { sql: format!("{prefix}VALUES {row}"), ..self.clone() })
+            .collect()
+    }
+}
+
+impl Scenario {
+    pub fn generate(seed: u64) -> Self {
+        use TopologyKind::*;
+        let choices = &mut Choices::new(seed, BTreeSet::new());
+        let kind = choices.draw_item(&[Line, Ring, Grid, Tree, Clique, Mesh, TwoMeshes]);
+        let node_count = if kind == TwoMeshes { 6 } else { 3 } + choices.draw_skewed_index(10);
+        let tables = (0..3 + choices.draw_index(3))
+            .map(|index| Table::generate(choices, index, node_count))
+            .collect_vec();
+        let shape = ClusterShape { kind, node_count: node_count as u16, seed };
+        let mut scenario = Self { shape, steps: Vec::new(), tables: tables.clone() };
+        let mut next_ids = vec![0; tables.len()];
+        for (table, next_id) in tables.iter().zip(&mut next_ids) {
+            scenario.add_statement(table.homes[0], table.format_definition());
+            for _ in 0..choices.draw_item(&[1, 3, 5, 8, 10]) {
+                scenario.add_insert(choices, table, next_id);
+            }
+            if choices.draw_boolean(40) {
+                scenario.add_bulk_insert(choices, table, next_id);
+            }
+        }
+        for _ in 0..QUERIES_PER_SCENARIO {
+            let node = NodeId(choices.draw_index(node_count) as u16);
+            let index = choices.draw_index(tables.len());
+            match choices.draw_index(100) {
+                0..8 => scenario.add_insert(choices, &tables[index], &mut next_ids[index]),
+                8..14 => scenario.add_modification(choices, &tables[index]),
+                14 => scenario.add_statement(node, "ANALYZE".into()),
+                _ => {}
+            }
+            // A repeated query meets the caches and indexes of its earlier run, and newer rows.
+            let earlier =
+                choices.draw_item(&scenario.steps).query.filter(|_| choices.draw_boolean(10));
+            let seed = earlier.map_or(choices.draw_index(usize::MAX) as u64, |query| query.seed);
+            let source = QuerySource {
+                seed,
+                planner_setting: draw_planner_setting(choices),
+                ..QuerySource::default()
+            };
+            scenario.steps.push(scenario.build_query(node, source));
+        }
+        scenario
+    }
+
+    /// Returns the last step with one more part simplified, or `None` if it has no such part.
+    pub fn simplify_last_query(&self, part_index: usize) -> Option<Step> {
+        let step = self.steps.last()?;
+        let mut source = step.query.clone()?;
+        source.simplified_parts.insert(*source.parts.get(part_index)?);
+        Some(self.build_query(step.node, source))
+    }
+
+    fn build_query(&self, node: NodeId, source: QuerySource) -> Step {
+        let mut choices = Choices::new(source.seed, source.simplified_parts.clone());
+        let (sql, is_ordered) =
+            QueryGenerator::new(&self.tables, &mut choices).generate_statement();
+        Step { node, sql, query: Some(QuerySource { is_ordered, parts: choices.parts, ..source }) }
+    }
+
+    fn add_statement(&mut self, node: NodeId, sql: String) {
+        self.steps.push(Step { node, sql, query: None });
+    }
+
+    fn add_insert(&mut self, choices: &mut Choices, table: &Table, next_id: &mut usize) {
+        let node = table.homes[choices.draw_skewed_index(table.homes.len())];
+        let ids = *next_id..*next_id + 1 + choices.draw_index(6);
+        *next_id = ids.end;
+        let mut rows = ids.map(|id| {
+            format!(
+                "({id}, {})",
+                table.columns.iter().map(|column| column.draw_value(choices, node)).join(", ")
+            )
+        });
+        self.add_statement(
+            node,
+            format!("INSERT INTO {} VALUES\n  {}", table.name, rows.join(ROW_SEPARATOR)),
+        );
+    }
+
+    /// Inserts enough rows to make a segment, and deletes all but a few, so that joins stay small.
+    fn add_bulk_insert(&mut self, choices: &mut Choices, table: &Table, next_id: &mut usize) {
+        let node = table.homes[choices.draw_skewed_index(table.homes.len())];
+        let mut values = table.columns.iter().zip(3..).map(|(column, count)| {
+            let mut elements = (1..count)
+                .map(|_| column.draw_value(choices, node))
+                .enumerate()
+                .map(|(index, value)| format!("WHEN {index} THEN {value}"));
+            format!(
+                "CASE id % {count} {} ELSE {} END",
+                elements.join(" "),
+                column.family.format_literal(0)
+            )
+        });
+        let (name, first_id) = (&table.name, *next_id);
+        *next_id += BULK_ROW_COUNT;
+        let rows = format!(
+            "SELECT id, {} FROM generate_series({first_id}, {next_id} - 1) id",
+            values.join(", ")
+        );
+        self.add_statement(node, format!("INSERT INTO {name} {rows}"));
+        let surplus =
+            format!("cutwise_node = current_node() AND id >= {first_id} AND id % 601 > 0");
+        self.add_statement(node, format!("DELETE FROM {name} WHERE {surplus}"));
+    }
+
+    fn add_modification(&mut self, choices: &mut Choices, table: &Table) {
+        let node = table.homes[choices.draw_skewed_index(table.homes.len())];
+        let command = if choices.draw_boolean(35) {
+            format!("DELETE FROM {}", table.name)
+        } else {
+            let column = choices.draw_item(&table.columns);
+            format!(
+                "UPDATE {} SET {} = {}",
+                table.name,
+                column.name,
+                column.draw_value(choices, node)
+            )
+        };
+        let predicate = QueryGenerator::new(&self.tables, choices).generate_row_filter(table);
+        self.add_statement(
+            node,
+            format!("{command} WHERE cutwise_node = current_node() AND {predicate}"),
+        );
+    }
+}
+
+/// With tables this small, gathering is always cheapest, so most queries get random exchange costs.
+fn draw_planner_setting(choices: &mut Choices) -> String {
+    const SWITCHES: [&str; 6] = [
+        "decomposition_search",
+        "eager_aggregation",
+        "holder_index",
+        "in_network_merging",
+        "lookup",
+        "semijoin_reduction",
+    ];
+    let mut sql = "RESET ALL".to_string();
+    if choices.draw_boolean(85) {
+        sql += &format!("; SET cutwise.perturbation_seed = {}", choices.draw_index(1000));
+    }
+    if choices.draw_boolean(15) {
+        sql += &format!("; SET cutwise.{} = off", choices.draw_item(&SWITCHES));
+    }
+    sql
+}

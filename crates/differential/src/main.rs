@@ -1,0 +1,123 @@
+//! The command line of the differential test. `scripts/differential` also starts PostgreSQL.
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use clap::{Args, Parser, Subcommand};
+use cutwise_differential::{
+    Postgres, Scenario, Tally, complete_logic_test, format_logic_test, run_cases, run_logic_test,
+    run_scenario, shrink_difference,
+};
+
+#[derive(Parser)]
+#[command(about)]
+struct Arguments {
+    /// A PostgreSQL server with the C collation.
+    #[arg(long, env = "POSTGRES_DSN")]
+    dsn: String,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Compares generated scenarios with PostgreSQL.
+    Run(RunOptions),
+    /// Rewrites the expected results of sqllogictest files with PostgreSQL's.
+    Complete { files: Vec<PathBuf> },
+    /// Runs sqllogictest files on a cluster.
+    Replay { files: Vec<PathBuf> },
+    /// Runs the cases of a JSON Lines file from every node.
+    Cases { file: PathBuf },
+}
+
+#[derive(Args)]
+struct RunOptions {
+    /// The number of queries that PostgreSQL must answer.
+    #[arg(long, default_value_t = 100_000)]
+    queries: usize,
+    /// The seed of the first scenario. The default is random.
+    #[arg(long)]
+    seed: Option<u64>,
+    #[arg(long, default_value_t = 4)]
+    threads: usize,
+    /// Receives a sqllogictest file for each shrunk difference.
+    #[arg(long, default_value = "target/differential")]
+    output_directory: PathBuf,
+    /// The number of differences to shrink.
+    #[arg(long, default_value_t = 10)]
+    max_files: usize,
+}
+
+struct Run {
+    options: RunOptions,
+    next_seed: AtomicU64,
+    file_count: AtomicUsize,
+    tally: Mutex<Tally>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let Arguments { dsn, command } = Arguments::parse();
+    match command {
+        Command::Run(options) => compare_scenarios(&dsn, options),
+        Command::Complete { files } => {
+            files.iter().try_for_each(|file| complete_logic_test(file, Postgres::connect(&dsn)?))
+        }
+        Command::Cases { file } => run_cases(&file).map(|count| println!("{count} cases passed")),
+        Command::Replay { files } => files.iter().try_for_each(|file| run_logic_test(file)),
+    }
+}
+
+fn compare_scenarios(dsn: &str, options: RunOptions) -> anyhow::Result<()> {
+    let first_seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    println!("first seed: {first_seed}");
+    std::fs::create_dir_all(&options.output_directory)?;
+    let run = Run {
+        options,
+        next_seed: first_seed.into(),
+        file_count: 0.into(),
+        tally: Mutex::default(),
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> =
+            (0..run.options.threads).map(|_| scope.spawn(|| run_worker(dsn, &run))).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("the worker did not panic"))
+    })?;
+    let tally = run.tally.into_inner()?;
+    println!("{} scenarios: {tally:#?}", run.next_seed.into_inner() - first_seed);
+    anyhow::ensure!(
+        tally.is_acceptable(),
+        "see the files in {}",
+        run.options.output_directory.display()
+    );
+    Ok(())
+}
+
+fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
+    let mut oracle = Postgres::connect(dsn)?;
+    let lock_tally = || run.tally.lock().expect("no worker panicked");
+    while lock_tally().query_count < run.options.queries {
+        let seed = run.next_seed.fetch_add(1, Ordering::Relaxed);
+        let scenario = Scenario::generate(seed);
+        let (tally, differences) = run_scenario(&scenario, &mut oracle);
+        anyhow::ensure!(
+            tally.query_count > 0,
+            "seed {seed} failed before its first query: {differences:?}"
+        );
+        lock_tally().merge(tally);
+        for difference in differences {
+            let name = format!("seed-{seed}-step-{}", difference.step_index);
+            match &difference.actual {
+                Ok(_) => println!("{name}: wrong answer"),
+                Err(error) => println!("{name}: {:?} {error}", error.state),
+            }
+            if run.file_count.fetch_add(1, Ordering::Relaxed) < run.options.max_files {
+                let (scenario, difference) = shrink_difference(&scenario, difference, &mut oracle);
+                let path = run.options.output_directory.join(name + ".slt");
+                std::fs::write(path, format_logic_test(&scenario, &difference))?;
+            }
+        }
+    }
+    Ok(())
+}
