@@ -32,20 +32,19 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
     let frame = find_frame(values);
     let run_count = 1 + values.windows(2).filter(|pair| pair[0] != pair[1]).count();
     let run_bytes = RUN_BYTES * run_count;
-    if let Ok(max_offset) = u32::try_from(frame.max_offset) {
+    if frame.max_offset <= u32::MAX.into() {
         let mut offsets: Vec<u32> =
             values.iter().map(|&value| frame.get_offset(value) as u32).collect();
         let last_offset = offsets.last().copied().unwrap_or(0);
         offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), last_offset);
         let is_delta = offsets.is_sorted();
-        let max_packed = if is_delta {
-            offsets.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
-        } else {
-            max_offset
-        };
+        if is_delta {
+            (1..offsets.len()).rev().for_each(|index| offsets[index] -= offsets[index - 1]);
+        }
+        let max_packed = offsets.iter().copied().max().unwrap_or(0);
         let width = (u32::BITS - max_packed.leading_zeros()) as u8;
         if offsets.len() * usize::from(width) / 8 <= run_bytes.min(8 * values.len()) {
-            pack_offsets(&offsets, width, is_delta, output);
+            pack_offsets(&offsets, width, output);
             return Packing::Bits { base: frame.base, step: frame.step, width, is_delta };
         }
     }
@@ -60,17 +59,12 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
     Packing::Runs
 }
 
-fn pack_offsets(offsets: &[u32], width: u8, is_delta: bool, output: &mut Vec<u8>) {
+fn pack_offsets(offsets: &[u32], width: u8, output: &mut Vec<u8>) {
     let packer = BitPacker8x::new();
     let mut buffer = [0; 4 * GROUP_LENGTH];
-    let mut previous = 0;
+
     for group in offsets.chunks_exact(GROUP_LENGTH) {
-        let length = if is_delta {
-            packer.compress_sorted(previous, group, &mut buffer, width)
-        } else {
-            packer.compress(group, &mut buffer, width)
-        };
-        previous = group[GROUP_LENGTH - 1];
+        let length = packer.compress(group, &mut buffer, width);
         output.extend_from_slice(&buffer[..length]);
     }
 }
@@ -90,10 +84,14 @@ pub(crate) fn unpack_integers<T: Copy>(
             let packer = BitPacker8x::new();
             let mut offsets = [0; GROUP_LENGTH];
             for group in bytes.chunks_exact(GROUP_LENGTH * usize::from(width) / 8) {
+                let mut sum: u32 = offsets[GROUP_LENGTH - 1];
+                packer.decompress(group, &mut offsets, width);
                 if is_delta {
-                    packer.decompress_sorted(offsets[GROUP_LENGTH - 1], group, &mut offsets, width);
-                } else {
-                    packer.decompress(group, &mut offsets, width);
+                    // This is faster than `decompress_sorted`, whose intrinsics are not inlined.
+                    for offset in &mut offsets {
+                        sum = sum.wrapping_add(*offset);
+                        *offset = sum;
+                    }
                 }
                 let offsets = &offsets[..GROUP_LENGTH.min(row_count - values.len())];
                 extend_mapped(&mut values, offsets, move |offset| {
