@@ -24,6 +24,8 @@ pub enum Function {
     Cast,
     /// Converts text to the call's `VARCHAR(n)` type, with an error where `Cast` would truncate.
     CheckLength,
+    /// Returns its float or `ExactFloat` argument, or raises SQLSTATE 22P01 if that is not finite.
+    CheckFinite,
     /// The arguments are pairs of a condition and a result, followed by the `ELSE` result.
     Case,
     Coalesce,

@@ -142,6 +142,7 @@ impl Block<'_> {
 
     /// Unless `is_safe`, no factor is evaluated before all atoms are joined.
     fn build_measure(&mut self, function: AggregateFunction, term: Term, is_safe: bool) -> Measure {
+        let checks_operands = self.planner.options.eager_aggregation && term.values.len() > 1;
         let filters = term.filters.into_iter().unique().map(|filter| (filter, true));
         let build_factor = |(expr, is_filter): (Expr, bool)| {
             let atoms =
@@ -163,6 +164,7 @@ impl Block<'_> {
             operator: Function::Multiply,
             factors,
             data_type: DataType::Numeric(None),
+            checks_operands,
         }
     }
 

@@ -21,6 +21,9 @@ pub struct Measure {
     pub factors: Vec<Factor>,
     /// For `Min` and `Max`: the type of the whole product.
     pub data_type: DataType,
+    /// Whether an operand that is not finite raises an error, on which the executor runs the query
+    /// without eager aggregation: `inf * (2 - 1)` is `inf`, but `inf * 2 - inf * 1` is NaN.
+    pub checks_operands: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -157,12 +160,23 @@ impl Measure {
             product.values.extend_from_slice(values);
             return;
         }
+        let check_operand = |operand: &Expr| {
+            let data_type = operand.get_type().clone();
+            let needs_check =
+                self.checks_operands && get_sum_type(&data_type) == DataType::ExactFloat;
+            if needs_check {
+                Expr::call(Function::CheckFinite, vec![operand.clone()], data_type)
+            } else {
+                operand.clone()
+            }
+        };
         let combine = |(left, right): (&Expr, &Expr)| {
+            let [left, right] = [left, right].map(check_operand);
             if self.is_idempotent() && self.data_type.is_float() {
                 // Rounding is monotonic, so the rounded operator distributes over `Min` and `Max`.
-                Expr::call(self.operator, vec![left.clone(), right.clone()], self.data_type.clone())
+                Expr::call(self.operator, vec![left, right], self.data_type.clone())
             } else {
-                combine_exactly(self.operator, left.clone(), right.clone())
+                combine_exactly(self.operator, left, right)
             }
         };
         product.values = product.values.iter().cartesian_product(values).map(combine).collect();

@@ -1,6 +1,7 @@
 //! Tests of SQL sessions on an in-process cluster.
 
 mod exchanges;
+mod factoring;
 mod harness;
 mod sessions;
 mod system_tables;

@@ -96,6 +96,13 @@ impl<'a> QueryRun<'a> {
             loop {
                 match self.run_attempt(mode).await {
                     Ok(output) => return Ok(output),
+                    // A product does not distribute over a sum with an infinite operand.
+                    Err(Failure::Error(error))
+                        if error.state == SqlState::FLOATING_POINT_EXCEPTION
+                            && self.request.options.planner.eager_aggregation =>
+                    {
+                        self.request.options.planner.eager_aggregation = false;
+                    }
                     Err(failure) => self.retry.handle_failure(self.node, failure).await?,
                 }
             }

@@ -68,6 +68,16 @@ pub fn cast_value(value: &Value, source: &DataType, target: &DataType) -> Result
     })
 }
 
+/// See [`Function::CheckFinite`](crate::Function::CheckFinite).
+pub fn check_finite(value: &Value) -> Result<Value> {
+    let is_finite = value.as_float().is_none_or(f64::is_finite)
+        && value.as_exact_float().is_none_or(|exact| exact.is_finite());
+    let message = "an operand of a factored aggregate is not finite";
+    is_finite
+        .then(|| value.clone())
+        .ok_or_else(|| Error::new(SqlState::FLOATING_POINT_EXCEPTION, message))
+}
+
 /// See [`Function::CheckLength`](crate::Function::CheckLength).
 pub fn check_length(value: &Value, target: &DataType) -> Result<Value> {
     match (value, target) {

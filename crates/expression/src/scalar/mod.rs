@@ -65,6 +65,7 @@ impl<'a> Call<'a> {
             }
             (Cast, [value]) => cast_value(value, self.get_argument_type(0), self.result_type),
             (CheckLength, [value]) => cast::check_length(value, self.result_type),
+            (CheckFinite, [value]) => cast::check_finite(value),
             (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
                 arithmetic::apply_operator(self, left, right)
             }
