@@ -1,8 +1,10 @@
 //! Plans SQL text, and checks the plans' answers, shapes and costs.
 
+mod decomposition;
 mod equivalence;
 mod fixture;
 mod golden;
 mod grid;
 mod query_generator;
+mod search;
 mod simulator;

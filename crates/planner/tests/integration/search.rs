@@ -1,0 +1,163 @@
+//! The quality and the time of the search, and its refusals.
+
+use std::time::Instant;
+
+use cutwise_algebra::{Exchange, Plan};
+use cutwise_planner::{ObservedSize, PlannerOptions};
+use cutwise_topology::TopologyKind;
+use cutwise_types::{NodeId, SqlState};
+use itertools::Itertools;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::Fixture;
+use crate::grid::{EVERYWHERE, LOCAL};
+
+/// Replaces the tables of `fixture` by random ones, and returns a random join of them.
+fn generate_case(fixture: &mut Fixture, table_count: usize, seed: u64) -> Plan {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let node_count = fixture.topology.get_node_count() as u16;
+    (fixture.schemas, fixture.statistics, fixture.needs_explanation) = Default::default();
+    fixture.coordinator = NodeId(random.random_range(0..node_count));
+    let mut clauses = "FROM t0".to_owned();
+    for table in 0..table_count {
+        let home = random.random_bool(0.5).then(|| random.random_range(0..node_count));
+        let row_count = 10u64.pow(random.random_range(2..7));
+        let columns = ["a", "b", "c"].map(|name| {
+            let holder_count = *[LOCAL, LOCAL, 4.0, EVERYWHERE].choose(random).unwrap();
+            (name, 10u64.pow(random.random_range(1..7)), holder_count)
+        });
+        fixture.model_table(&format!("t{table}"), home, row_count, &columns);
+        if table > 0 {
+            let (parent, column) =
+                (random.random_range(0..table), ["a", "b"].choose(random).unwrap());
+            clauses += &format!(" JOIN t{table} ON t{table}.a = t{parent}.{column}");
+        }
+    }
+    if random.random_bool(0.25) {
+        clauses += &format!(" WHERE t0.c = t{}.b", table_count - 1);
+    }
+    let [key_table, value_table] = [(); 2].map(|()| random.random_range(0..table_count));
+    fixture.time_budget = std::time::Duration::MAX;
+    fixture.bind_query(&format!(
+        "SELECT t{key_table}.c % 100, sum(t{value_table}.c) {clauses} GROUP BY 1"
+    ))
+}
+
+/// Returns the sorted ratios of the default search's cost to the exhaustive search's.
+fn compare_with_exhaustive_search(case_count: u64, table_counts: &[usize]) -> Vec<f64> {
+    let kinds = [TopologyKind::Mesh, TopologyKind::Grid, TopologyKind::Tree, TopologyKind::Line];
+    let compare = |seed: u64| {
+        let mut fixture = Fixture::new(kinds[seed as usize % kinds.len()], 32, seed);
+        let plan = generate_case(
+            &mut fixture,
+            table_counts[seed as usize / kinds.len() % table_counts.len()],
+            seed,
+        );
+        let [default, exhaustive] = [false, true].map(|exhaustive_search| {
+            let options = PlannerOptions {
+                exhaustive_search,
+                tree_packing: false,
+                ..PlannerOptions::default()
+            };
+            fixture.plan_query(&plan, options).unwrap().prediction.search_cost
+        });
+        default / exhaustive
+    };
+    (0..case_count).map(compare).sorted_by(f64::total_cmp).collect()
+}
+
+#[test]
+fn default_search_is_close_to_exhaustive_search() {
+    let ratios = compare_with_exhaustive_search(100, &[3, 4, 5]);
+    assert!(ratios[94] <= 1.2, "{ratios:?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_search_quality() {
+    for table_counts in [&[2, 3, 4, 5, 6][..], &[7, 8]] {
+        let ratios = compare_with_exhaustive_search(1000, table_counts);
+        let close_count = ratios.partition_point(|&ratio| ratio <= 1.2);
+        println!(
+            "{table_counts:?} tables: {close_count} of 1000 within 1.2x; p95 {:.3}, worst {:.3}",
+            ratios[949], ratios[999]
+        );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_planning_time() {
+    let mut fixture = Fixture::new(TopologyKind::Mesh, 1000, 1);
+    let measure_case = |seed| {
+        let plan = generate_case(&mut fixture, 10, seed);
+        let measure_run = |_| {
+            fixture.graph = cutwise_topology::Graph::new(&fixture.topology);
+            let start_time = Instant::now();
+            fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+            start_time.elapsed()
+        };
+        (0..5).map(measure_run).min().unwrap()
+    };
+    let times = (0..100).map(measure_case).sorted().collect_vec();
+    println!(
+        "10 tables, 1,000 nodes, empty caches, best of 5: median {:?}, worst {:?}",
+        times[50], times[99]
+    );
+}
+
+/// Two tables of 10 billion rows on either side of a 3-link cut.
+fn create_separated_tables() -> Fixture {
+    let mut fixture = Fixture::new(TopologyKind::Clique, 4, 1);
+    for (name, home) in [("east", 0), ("west", 1)] {
+        let columns = [("region", 100, 1.0), ("signature", 1 << 60, 1.0), ("amount", 1 << 40, 1.0)];
+        fixture.model_table(name, Some(home), 10_000_000_000, &columns);
+    }
+    fixture
+}
+
+#[test]
+fn factoring_replaces_gigabytes_by_one_small_message() {
+    let fixture = create_separated_tables();
+    let plan = fixture.bind_query("SELECT sum(east.amount + west.amount), max(east.signature), max(west.signature) FROM east JOIN west USING (region)");
+    let naive_options = PlannerOptions { eager_aggregation: false, ..PlannerOptions::default() };
+    let error = fixture.plan_query(&plan, naive_options).unwrap_err();
+    let naive_bytes = error.message.split(' ').find_map(|word| word.parse::<f64>().ok()).unwrap();
+    assert!(
+        error.state == SqlState::LIMIT_EXCEEDED
+            && error.message.contains("3-link cut")
+            && naive_bytes > 40e9,
+        "{error}"
+    );
+    assert!(
+        fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.busiest_link_bytes
+            < 5000.0
+    );
+}
+
+#[test]
+fn guessed_size_is_measured_before_it_is_refused() {
+    let mut fixture = create_separated_tables();
+    let plan = fixture.bind_query("SELECT count(*) FROM east JOIN west USING (signature) WHERE east.amount % 7 = 0 AND west.amount % 7 = 0");
+    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    let mut exchanges: Vec<&Exchange> = Vec::new();
+    planned.plan.root.visit_operators(&mut |operator| {
+        if let Plan::Exchange(exchange) = operator {
+            exchanges.push(exchange);
+        }
+    });
+    let [exchange] = exchanges[..] else {
+        panic!("expected one exchange in\n{}", planned.plan.root)
+    };
+    assert_eq!(exchange.estimated_bytes, 1);
+
+    let mut plan_after_measuring = |byte_count| {
+        let size =
+            ObservedSize { row_count: byte_count / 5, byte_count, merged_byte_count: byte_count };
+        fixture.observed_sizes.insert(exchange.fingerprint, size);
+        fixture.plan_query(&plan, PlannerOptions::default()).map(drop).map_err(|error| error.state)
+    };
+    assert_eq!(plan_after_measuring(1_000_000), Ok(()));
+    assert_eq!(plan_after_measuring(1_000_000_000), Err(SqlState::LIMIT_EXCEEDED));
+}
