@@ -422,11 +422,10 @@ impl<'a> BlockSearch<'a> {
                         .iter()
                         .any(|factor| *factor.expr.get_type() == DataType::Interval)
             });
-        let has_unique_key = (sub_plan.candidate.profile.columns.iter())
-            .any(|column| column.estimate.is_nearly_unique && keys.contains(&column.field.id));
+
         let reduces_rows = match self.planner.options.perturbation_seed {
             Some(seed) => !crate::candidate::compute_hash((seed, atoms)).is_multiple_of(4),
-            None => !has_unique_key,
+            None => !sub_plan.candidate.profile.is_nearly_unique(keys, atoms.len() == 1),
         };
         self.is_aggregated
             && self.planner.options.eager_aggregation

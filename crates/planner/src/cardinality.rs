@@ -1,5 +1,6 @@
 //! Derives the [`Profile`] of each local operator from the profiles of its inputs.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use cutwise_algebra::{
@@ -116,6 +117,20 @@ impl Profile {
                 .and_then(|ids| ids.iter().map(find_new_id).collect()),
             ..*self
         }
+    }
+
+    /// Whether grouping by `keys` would remove few rows. A wrong `true` can make a later join explode,
+    /// so the product of several distinct counts is trusted only for a large input that `is_atom`.
+    pub fn is_nearly_unique(&self, keys: &BTreeSet<ColumnId>, is_atom: bool) -> bool {
+        const MIN_COSTLY_ROW_COUNT: f64 = 200_000.0;
+        let mut keys = self.columns.iter().filter(|column| keys.contains(&column.field.id));
+        let local_group_count: f64 =
+            keys.clone().map(|key| key.estimate.local_distinct_count).product();
+        keys.any(|key| key.estimate.is_nearly_unique)
+            || is_atom
+                && self.node_count > 1.0
+                && self.get_largest_row_count() > MIN_COSTLY_ROW_COUNT
+                && local_group_count * self.node_count > UNIQUE_RATIO * self.row_count
     }
 
     /// Estimates the groups of the first `key_count` columns over all nodes.

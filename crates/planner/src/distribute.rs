@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey, Window, pass_fields};
+use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey, pass_fields};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, NodeSet, Result};
 use itertools::Itertools;
@@ -31,6 +31,9 @@ impl Planner<'_> {
             _ if is_join_tree(plan, false) => self.plan_join_rows(plan)?,
             Plan::Scan(scan) => vec![self.create_scan(scan)],
             Plan::Values { rows, .. } => vec![self.create_leaf(plan.clone(), rows.len() as f64)],
+            Plan::Filter { input, predicate } if let Plan::Window(window) = &**input => {
+                self.plan_window(window, predicate)?
+            }
             Plan::Filter { input, predicate } => {
                 apply_to_input(Plan::default().filter(predicate.clone()), input)?
             }
@@ -55,17 +58,7 @@ impl Planner<'_> {
                 pairs.flat_map(|(left, right)| self.join_elsewhere(&join, &left, &right)).collect()
             }
             Plan::Aggregate(aggregate) => self.plan_aggregate(aggregate)?,
-            Plan::Window(window) => {
-                let operator = Plan::Window(Box::new(Window {
-                    input: Plan::default(),
-                    ..Window::clone(window)
-                }));
-                self.apply_to_partitions(
-                    &operator,
-                    &self.distribute(&window.input)?,
-                    &window.partition_by,
-                )
-            }
+            Plan::Window(window) => self.plan_window(window, &Expr::boolean(true))?,
             Plan::Sort { input, keys, offset, limit } => {
                 self.plan_sort(input, keys, *offset, *limit)?
             }

@@ -27,6 +27,7 @@ mod routing;
 mod selectivity;
 mod simplify;
 mod top_groups;
+mod window;
 
 use cutwise_algebra::Plan;
 use cutwise_types::{NodeSet, Result};

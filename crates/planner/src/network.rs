@@ -119,9 +119,16 @@ impl<'a> Network<'a> {
     ) -> Transfer {
         let Collective { root, total_bytes, .. } = collective;
         let span = self.get_span(root, &collective.terminals);
-        let total_rate = self.graph.get_cut_capacity(root, &collective.terminals);
-        let terminal_rate =
-            self.graph.get_cut_capacity(root, &NodeSet::single(span.farthest_terminal));
+        let get_rate = |terminals: &NodeSet| {
+            // One frame takes one path.
+            if total_bytes <= FRAME_BYTES {
+                self.link_rate
+            } else {
+                self.graph.get_cut_capacity(root, terminals)
+            }
+        };
+        let total_rate = get_rate(&collective.terminals);
+        let terminal_rate = get_rate(&NodeSet::single(span.farthest_terminal));
         // Among many terminals, one is likely to be behind a bridge.
         let terminal_rate = if collective.terminals.len() > 8 {
             terminal_rate.min(1.5 * self.link_rate)

@@ -101,6 +101,9 @@ const QUERIES: &[&str] = &[
     "SELECT @.x, count(*) {} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2 OFFSET 1",
     "SELECT @.x, max(@.d) {} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2",
     "SELECT @.a {} UNION SELECT x FROM t1",
+    "SELECT DISTINCT ON (1) @.a, @.x {} ORDER BY 1, 2 DESC",
+    "SELECT * FROM (SELECT @.d, rank() OVER w n, dense_rank() OVER w {} \
+     WINDOW w AS (PARTITION BY @.s ORDER BY @.x)) u WHERE n <= 3",
     "SELECT @.a {} EXCEPT ALL SELECT a FROM t2",
     "SELECT k, count(*), sum(v) FROM (SELECT @.a k, @.d v {} UNION ALL SELECT x, d FROM t3) u GROUP BY k",
     "SELECT u.k, count(t0.a) FROM (SELECT @.a k {}) u FULL JOIN t0 ON t0.b = u.k GROUP BY 1",

@@ -90,21 +90,22 @@ fn measure_search_quality() {
 #[ignore = "a measurement"]
 fn measure_planning_time() {
     let mut fixture = Fixture::new(TopologyKind::Mesh, 1000, 1);
-    let measure_case = |seed| {
-        let plan = generate_case(&mut fixture, 10, seed);
-        let measure_run = |_| {
-            fixture.graph = cutwise_topology::Graph::new(&fixture.topology);
-            let start_time = Instant::now();
-            fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
-            start_time.elapsed()
+    for clears_caches in [false, true] {
+        let measure_case = |seed| {
+            let plan = generate_case(&mut fixture, 10, seed);
+            let measure_run = |_| {
+                if clears_caches {
+                    fixture.graph = cutwise_topology::Graph::new(&fixture.topology);
+                }
+                let start_time = Instant::now();
+                fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+                start_time.elapsed()
+            };
+            (0..5).map(measure_run).min().unwrap()
         };
-        (0..5).map(measure_run).min().unwrap()
-    };
-    let times = (0..100).map(measure_case).sorted().collect_vec();
-    println!(
-        "10 tables, 1,000 nodes, empty caches, best of 5: median {:?}, worst {:?}",
-        times[50], times[99]
-    );
+        let times = (0..100).map(measure_case).sorted().collect_vec();
+        println!("clears_caches={clears_caches}: median {:?}, worst {:?}", times[50], times[99]);
+    }
 }
 
 /// Two tables of 10 billion rows on either side of a 3-link cut.

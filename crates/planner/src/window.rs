@@ -1,0 +1,80 @@
+//! Places window functions, and keeps only the first rows of each partition before they move.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Plan, Window, WindowFunction};
+use cutwise_expression::{Expr, Function};
+use cutwise_types::Result;
+
+use crate::candidate::{Candidate, Candidates, Planner};
+
+/// Returns a number that the rank of each row that satisfies `conjunct` does not exceed, and the
+/// index of the call that computes the rank.
+fn find_rank_limit(window: &Window, conjunct: &Expr) -> Option<(i64, usize)> {
+    let (Function::Equal | Function::Less | Function::LessOrEqual, [rank, limit]) =
+        conjunct.as_call()?
+    else {
+        return None;
+    };
+    let call_index = window.calls.iter().position(|(id, _)| rank.as_column() == Some(*id))?;
+    Some((limit.as_literal()?.as_integer()?, call_index))
+}
+
+impl Planner<'_> {
+    /// Plans `window` followed by a filter on `predicate`.
+    pub fn plan_window(&self, window: &Window, predicate: &Expr) -> Result<Candidates> {
+        use WindowFunction::{DenseRank, Rank, RowNumber};
+        let mut inputs = self.distribute(&window.input)?;
+        let window = Window { input: Plan::default(), ..window.clone() };
+        // These depend on earlier rows only, and a row's rank on its node is at most its true rank.
+        let has_only_ranks = window
+            .calls
+            .iter()
+            .all(|(_, call)| matches!(call.function, RowNumber | Rank | DenseRank));
+        let rank_limit = predicate
+            .clone()
+            .split_conjuncts()
+            .iter()
+            .find_map(|conjunct| find_rank_limit(&window, conjunct));
+        if let Some((limit, call_index)) = rank_limit.filter(|_| has_only_ranks) {
+            for input in
+                inputs.iter_mut().filter(|input| !input.is_partitioned_by(&window.partition_by))
+            {
+                *input = self.keep_first_rows(input, &window, call_index, limit);
+            }
+        }
+        let keys = window.partition_by.clone();
+        let results = self.apply_to_partitions(&Plan::Window(Box::new(window)), &inputs, &keys);
+        Ok(results.iter().map(|result| self.apply_filter(result, predicate.clone())).collect())
+    }
+
+    fn keep_first_rows(
+        &self,
+        input: &Rc<Candidate>,
+        window: &Window,
+        call_index: usize,
+        limit: i64,
+    ) -> Rc<Candidate> {
+        let (id, call) = window.calls[call_index].clone();
+        let is_kept = Expr::predicate(
+            Function::LessOrEqual,
+            vec![Expr::column(id, call.data_type.clone()), Expr::bigint(limit)],
+        );
+        let ranked = self.apply_operator(
+            Plan::Window(Box::new(Window { calls: vec![(id, call)], ..window.clone() })),
+            input,
+        );
+        let mut profile = ranked.profile.clone();
+        let partition_count: f64 = window
+            .partition_by
+            .iter()
+            .map(|key| profile.estimate_expr(key).local_distinct_count)
+            .product();
+        profile.sample_rows(
+            (partition_count * profile.node_count * limit.max(1) as f64 / profile.row_count)
+                .min(1.0),
+        );
+        let kept = self.derive_candidate(Plan::default().filter(is_kept), &ranked);
+        self.select_fields(&Rc::new(Candidate { profile, ..kept }), input.profile.list_fields())
+    }
+}
