@@ -90,16 +90,14 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     .map_err(|violation| Failure { seed, violation })
 }
 
-/// Simulates `seeds` on all cores. Returns the sum of the passing runs, and the failures.
-pub fn run_seeds(seeds: Range<u64>) -> (Summary, Vec<Failure>) {
-    let (mut total, mut failures) = (Summary::default(), Vec::new());
-    for result in seeds.into_par_iter().map(run_seed).collect::<Vec<_>>() {
-        match result {
-            Ok(summary) => total.add_summary(summary),
-            Err(failure) => failures.push(failure),
-        }
-    }
-    (total, failures)
+/// Simulates `seeds` on all cores and prints each failure. Returns the sum of the passing runs, and
+/// the number of failures.
+pub fn run_seeds(seeds: Range<u64>) -> (Summary, usize) {
+    let run = |seed| run_seed(seed).inspect_err(|failure| println!("{failure}")).ok();
+    let summaries: Vec<_> = seeds.into_par_iter().map(run).collect();
+    let mut total = Summary::default();
+    summaries.iter().flatten().for_each(|&summary| total.add_summary(summary));
+    (total, summaries.iter().filter(|summary| summary.is_none()).count())
 }
 
 /// The runtime catches the panics of tasks, so only a panic hook sees all of them.
@@ -136,9 +134,8 @@ mod tests {
 
     #[test]
     fn promises_hold_under_faults() {
-        let (summary, failures) = run_seeds(0..200);
-        let descriptions: Vec<String> = failures.iter().map(Failure::to_string).collect();
-        assert!(failures.is_empty(), "{}", descriptions.join("\n"));
+        let (summary, failure_count) = run_seeds(0..200);
+        assert_eq!(failure_count, 0);
         assert!(summary.answered_query_count * 2 > summary.query_count, "{summary:?}");
     }
 

@@ -29,8 +29,8 @@ fn main() -> ExitCode {
         .with_env_filter(filter)
         .with_timer(write_simulated_time as fn(&mut Writer) -> _)
         .init();
-    let (summary, failures) = cutwise_simulation::run_seeds(first_seed..first_seed + seed_count);
-    failures.iter().for_each(|failure| println!("{failure}"));
-    println!("{} of {seed_count} seeds failed; the others: {summary:?}", failures.len());
-    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let (summary, failure_count) =
+        cutwise_simulation::run_seeds(first_seed..first_seed + seed_count);
+    println!("{failure_count} of {seed_count} seeds failed; the others: {summary:?}");
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -250,7 +250,7 @@ impl Store {
                 encode_reply(handlers::close_session(context, copy).await)
             }
             Request::OpenSession { session, is_first } if is_from_home => {
-                encode_reply(handlers::open_session(context, copy, session, is_first)?)
+                encode_reply(handlers::open_session(context, copy, session, is_first).await?)
             }
             Request::Append { session, previous, transfer } if is_from_home => encode_reply(
                 handlers::append_entries(context, copy, session, previous, transfer).await?,

@@ -67,6 +67,8 @@ impl Default for ServiceQueue {
 pub(crate) struct PendingCall {
     pub destination: NodeId,
     pub first_hop: NodeId,
+    /// The link state that the call was routed with, unless it uses the direct link.
+    pub routing_state: Option<Arc<crate::LinkState>>,
     pub reply: oneshot::Sender<Bytes>,
 }
 

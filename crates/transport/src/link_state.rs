@@ -41,6 +41,8 @@ struct ShortestPaths {
     reachable_nodes: NodeSet,
     /// The first hop and the hop count, indexed by destination.
     routes: Vec<Option<(NodeId, u16)>>,
+    /// The time of a full frame on each of those routes.
+    times: Vec<Duration>,
 }
 
 impl LinkState {
@@ -115,6 +117,26 @@ impl LinkState {
         self.get_route(destination).map(|(first_hop, _)| first_hop)
     }
 
+    /// Whether every link of every fastest path to `destination` in `earlier` is still up. A request
+    /// and its reply may each take any of those paths.
+    pub(crate) fn keeps_paths(&self, earlier: &Self, destination: NodeId) -> bool {
+        let times = &earlier.get_paths().times;
+        let (mut frontier, mut visited) = (vec![destination], NodeSet::single(destination));
+        while let Some(node) = frontier.pop() {
+            for (previous, parameters) in list_neighbours(&earlier.topology, node) {
+                if earlier.is_reported_up(previous, node)
+                    && times[previous.index()] + parameters.get_hop_time() == times[node.index()]
+                {
+                    if !self.is_link_up(previous, node) {
+                        return false;
+                    }
+                    frontier.extend(visited.insert(previous).then_some(previous));
+                }
+            }
+        }
+        true
+    }
+
     pub(crate) fn get_known_nodes(&self) -> &NodeSet {
         &self.known_nodes
     }
@@ -174,11 +196,13 @@ impl LinkState {
     /// Runs Dijkstra's algorithm on the live links, weighted by the time of a full frame.
     fn compute_paths(&self) -> ShortestPaths {
         let mut routes = vec![None; self.topology.get_index_count()];
+        let mut times = vec![Duration::ZERO; routes.len()];
         let mut reachable_nodes = NodeSet::single(self.node);
         let mut frontier = BinaryHeap::from([Reverse((Duration::ZERO, self.node, self.node, 0))]);
         while let Some(Reverse((time, node, first_hop, hop_count))) = frontier.pop() {
             let Some(route @ None) = routes.get_mut(node.index()) else { continue };
             *route = Some((first_hop, hop_count));
+            times[node.index()] = time;
             reachable_nodes.insert(node);
             for (neighbour, parameters) in list_neighbours(&self.topology, node) {
                 if !reachable_nodes.contains(neighbour) && self.is_reported_up(node, neighbour) {
@@ -188,7 +212,7 @@ impl LinkState {
                 }
             }
         }
-        ShortestPaths { reachable_nodes, routes }
+        ShortestPaths { reachable_nodes, routes, times }
     }
 }
 

@@ -153,9 +153,14 @@ impl Mesh {
         let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
         let (reply, receiver) = oneshot::channel();
         let _guard = CallGuard { shared: &self.shared, call_id };
+        let link_state = self.get_link_state();
         self.update_router(|router, now| -> Result<()> {
             let first_hop = router.send_message(message, now)?;
-            router.delivery.calls.insert(call_id, PendingCall { destination, first_hop, reply });
+            let routing_state = (first_hop != destination).then_some(link_state);
+            router
+                .delivery
+                .calls
+                .insert(call_id, PendingCall { destination, first_hop, routing_state, reply });
             Ok(())
         })?;
         match tokio::time::timeout(timeout, receiver).await {

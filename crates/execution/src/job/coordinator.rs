@@ -70,6 +70,10 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let id = JobId::new(node.id, node.draw_random());
     let header = job.build_header(node.store.get_max_lease())?;
     let ranks = job.trees[0].list_members();
+    if !job.homes.is_subset(&ranks) {
+        // A host became unreachable between its choice and the planning.
+        return Err(Failure::Disconnected);
+    }
     let program = node.programs.compress_program(&job.program, job.shape, &ranks)?;
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
@@ -85,6 +89,7 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let (mut is_pinned, mut is_answered, mut is_finished) =
         (false, false, !job.waits_for_completion);
     let mut end_time = 0;
+    let lease = header.lease_milliseconds.map(|lease| Duration::from_millis(lease.into()));
     while !(is_pinned && is_answered && is_finished) {
         tokio::select! {
             biased;
@@ -105,6 +110,8 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
                 }
                 RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
             },
+            () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
+                if lease.is_some() && !is_pinned => return Err(Failure::LeaseExpired),
             Ok(()) = link_states.changed() => {
                 if !job.is_connected(&header, &link_states.borrow_and_update()) {
                     return Err(Failure::Disconnected);

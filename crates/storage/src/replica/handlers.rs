@@ -21,18 +21,19 @@ use crate::protocol::{AppendReply, CandidateReport, SessionId};
 pub(crate) const STAGE_REPLY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn close_session(context: &Context, copy: &LocalCopy) -> CandidateReport {
-    copy.wait_until(|_| context.get_configuration().is_synchronized.into()).await;
+    wait_for_catalog(context, copy).await;
     let mut state = copy.lock_state();
     state.replica.session = None;
     create_report(context, copy.home, &state, None)
 }
 
-pub(crate) fn open_session(
+pub(crate) async fn open_session(
     context: &Context,
     copy: &LocalCopy,
     session: SessionId,
     is_first: bool,
 ) -> Result<Position> {
+    wait_for_catalog(context, copy).await;
     let mut state = copy.lock_state();
     check_accepting(context, copy.home, &state)?;
     state.replica.session = Some(session);
@@ -78,10 +79,13 @@ pub(crate) async fn append_entries(
     Ok(copy.wait_until(create_reply).await)
 }
 
+async fn wait_for_catalog(context: &Context, copy: &LocalCopy) {
+    copy.wait_until(|_| context.get_configuration().is_synchronized.into()).await
+}
+
 fn check_accepting(context: &Context, home: NodeId, state: &CopyState) -> Result<()> {
-    let configuration = context.get_configuration();
-    if !configuration.is_synchronized || configuration.seals.contains_key(&home) {
-        return Err(create_refusal("the fragment is sealed, or the catalog is not synchronized"));
+    if context.get_configuration().seals.contains_key(&home) {
+        return Err(create_refusal("the fragment is sealed"));
     }
     state.log.check_health()
 }

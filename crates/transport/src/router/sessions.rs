@@ -184,10 +184,11 @@ impl Router {
                 }
             }
             Urgency::Immediate => {
-                let (state, links) = (self.database.get_state(), &self.links);
+                let state = self.database.get_state();
                 self.delivery.calls.retain(|_, call| {
-                    links.get(&call.destination).is_some_and(Link::is_up)
-                        || state.get_reachable_nodes().contains(call.destination)
+                    call.routing_state
+                        .as_ref()
+                        .is_none_or(|earlier| state.keeps_paths(earlier, call.destination))
                 });
                 // Queued now, it precedes on every link the control messages that react to it.
                 self.flood_advertisements(true, now);
