@@ -7,6 +7,10 @@ use cutwise_types::{Result, SqlState};
 use crate::generator::Step;
 use crate::{Answer, Cluster, Database, Postgres, Scenario};
 
+const STRATEGIES: [&str; 7] =
+    ["Reduce", "Broadcast", "ToHolders", "ToOwner", "Shuffle", "Lookup", "Recursive"];
+const PLAN_SAMPLING_INTERVAL: usize = 10;
+
 #[derive(Debug, Default)]
 pub struct Tally {
     pub query_count: usize,
@@ -18,6 +22,9 @@ pub struct Tally {
     pub rejections: BTreeMap<String, usize>,
     /// The statements that only the cluster failed, by SQLSTATE.
     pub refusals: BTreeMap<String, usize>,
+    /// How many of the sampled plans have each operator in `STRATEGIES`.
+    pub strategies: BTreeMap<String, usize>,
+    pub sampled_plan_count: usize,
 }
 
 impl Tally {
@@ -26,10 +33,22 @@ impl Tally {
         self.nonempty_count += other.nonempty_count;
         self.write_count += other.write_count;
         self.wrong_count += other.wrong_count;
-        for (counts, added) in
-            [(&mut self.rejections, other.rejections), (&mut self.refusals, other.refusals)]
-        {
+        self.sampled_plan_count += other.sampled_plan_count;
+        for (counts, added) in [
+            (&mut self.rejections, other.rejections),
+            (&mut self.refusals, other.refusals),
+            (&mut self.strategies, other.strategies),
+        ] {
             added.into_iter().for_each(|(state, count)| *counts.entry(state).or_default() += count);
+        }
+    }
+
+    fn record_plan(&mut self, explanation: &Answer) {
+        self.sampled_plan_count += 1;
+        for strategy in STRATEGIES {
+            let mut lines = explanation.rows.iter().flatten().flatten();
+            let is_used = lines.any(|line| line.trim_start().starts_with(strategy));
+            *self.strategies.entry(strategy.into()).or_default() += usize::from(is_used);
         }
     }
 
@@ -69,6 +88,13 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
             }
         };
         let actual = run_step(&mut cluster, step);
+        if step.query.is_some()
+            && step_index.is_multiple_of(PLAN_SAMPLING_INTERVAL)
+            && let Ok(explanation) =
+                cluster.run_statement(step.node, &format!("EXPLAIN {}", step.sql))
+        {
+            tally.record_plan(&explanation);
+        }
         *(if step.query.is_some() { &mut tally.query_count } else { &mut tally.write_count }) += 1;
         match &actual {
             Ok(answer) if *answer == expected => {

@@ -9,6 +9,7 @@ use cutwise_differential::{
     Postgres, Scenario, Tally, complete_logic_test, format_logic_test, run_cases, run_logic_test,
     run_scenario, shrink_difference,
 };
+use cutwise_types::SqlState;
 
 #[derive(Parser)]
 #[command(about)]
@@ -45,7 +46,7 @@ struct RunOptions {
     /// Receives a sqllogictest file for each shrunk difference.
     #[arg(long, default_value = "target/differential")]
     output_directory: PathBuf,
-    /// The number of differences to shrink.
+    /// The number of differences to shrink, not counting unsupported SQL.
     #[arg(long, default_value_t = 10)]
     max_files: usize,
 }
@@ -112,7 +113,9 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
                 Ok(_) => println!("{name}: wrong answer"),
                 Err(error) => println!("{name}: {:?} {error}", error.state),
             }
-            if run.file_count.fetch_add(1, Ordering::Relaxed) < run.options.max_files {
+            if difference.get_error_state() != Some(SqlState::UNSUPPORTED)
+                && run.file_count.fetch_add(1, Ordering::Relaxed) < run.options.max_files
+            {
                 let (scenario, difference) = shrink_difference(&scenario, difference, &mut oracle);
                 let path = run.options.output_directory.join(name + ".slt");
                 std::fs::write(path, format_logic_test(&scenario, &difference))?;
