@@ -19,18 +19,18 @@ impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
         let rows = self.evaluate_plan(insert.source).await?;
         let rows = self.insert_rows(&insert.table, rows, insert.on_conflict).await?;
-        build_result("INSERT 0", rows, insert.returning).await
+        self.build_result("INSERT 0", rows, insert.returning).await
     }
 
     pub(crate) async fn execute_update(&mut self, update: Modification) -> Result<StatementResult> {
         let rows = self.delete_matching_rows(&update).await?;
         let rows = self.insert_rows(&update.table, rows, None).await?;
-        build_result("UPDATE", rows, update.returning).await
+        self.build_result("UPDATE", rows, update.returning).await
     }
 
     pub(crate) async fn execute_delete(&mut self, delete: Modification) -> Result<StatementResult> {
         let rows = self.delete_matching_rows(&delete).await?;
-        build_result("DELETE", rows, delete.returning).await
+        self.build_result("DELETE", rows, delete.returning).await
     }
 
     pub(crate) async fn execute_truncate(
@@ -119,6 +119,20 @@ impl Session {
         .await
     }
 
+    async fn build_result(
+        &mut self,
+        command: &str,
+        rows: Batch,
+        returning: Option<Returning>,
+    ) -> Result<StatementResult> {
+        let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
+        if let Some(Returning { exprs, columns }) = returning {
+            let batch = run_compute(move || project_rows(&exprs, &rows)).await?;
+            result.rows = Some(ResultSet::new(columns, batch, &self.node.resources.memory)?);
+        }
+        Ok(result)
+    }
+
     fn get_table_writes(&mut self, table: &Arc<TableSchema>) -> &mut TableWrites {
         let entry = self.transaction.writes.tables.entry(table.id);
         let writes =
@@ -170,19 +184,4 @@ pub fn project_rows(exprs: &[Expr], rows: &Batch) -> Result<Batch> {
     let column_ids: Vec<_> = (0..rows.columns.len() as u32).map(ColumnId).collect();
     let columns = exprs.iter().map(|expr| evaluate(expr, &column_ids, rows));
     Ok(Batch::new(columns.collect::<Result<_>>()?, rows.row_count))
-}
-
-async fn build_result(
-    command: &str,
-    rows: Batch,
-    returning: Option<Returning>,
-) -> Result<StatementResult> {
-    let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
-    if let Some(Returning { exprs, columns }) = returning {
-        result.rows = Some(ResultSet {
-            columns,
-            batch: run_compute(move || project_rows(&exprs, &rows)).await?,
-        });
-    }
-    Ok(result)
 }

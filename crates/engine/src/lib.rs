@@ -5,6 +5,7 @@ mod catalog_barrier;
 mod commit;
 mod ddl;
 mod dml;
+mod export;
 mod genesis;
 mod node;
 mod query;
@@ -20,6 +21,7 @@ mod transaction;
 mod upsert;
 mod write_set;
 
+pub use export::CopyOut;
 pub use genesis::create_genesis;
 pub use node::{Node, NodeConfig, WallClock};
 pub use result::{Outcome, ResultSet, StatementResult};

@@ -32,7 +32,7 @@ impl Session {
         } else {
             self.evaluate_plan(query.plan).await?
         };
-        Ok(ResultSet { columns: query.columns, batch })
+        ResultSet::new(query.columns, batch, &self.node.resources.memory)
     }
 
     pub(crate) async fn explain_query(
@@ -113,7 +113,7 @@ impl Session {
             tokio::time::timeout(timeout, is_readable.wait_for(|&is_readable| is_readable)).await;
     }
 
-    fn build_local_context(
+    pub(crate) fn build_local_context(
         &self,
         tables: &[TableId],
         committed: &BTreeMap<TableId, TableSnapshot>,

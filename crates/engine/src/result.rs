@@ -1,18 +1,19 @@
 //! What a statement returns.
 
-use cutwise_sql::{CopyIn, CopyOptions, OutputColumn};
-use cutwise_types::{Batch, DataType, Value, format_value};
+use std::sync::Arc;
+
+use cutwise_operators::{MemoryBudget, Reservation};
+use cutwise_sql::{CopyIn, OutputColumn};
+use cutwise_types::{Batch, DataType, Result, Value, format_value};
+
+use crate::CopyOut;
 
 /// The result of a statement, or the step that the client protocol must take next.
-#[derive(Debug)]
 pub enum Outcome {
     Complete(StatementResult),
     /// The rows follow through [`Session::copy_rows`](crate::Session::copy_rows).
     CopyIn(CopyIn),
-    CopyOut {
-        rows: ResultSet,
-        options: CopyOptions,
-    },
+    CopyOut(CopyOut),
     /// The prepared statement `name` is to be closed, or all of them if it is `None`.
     Deallocate {
         name: Option<String>,
@@ -31,6 +32,8 @@ pub struct StatementResult {
 pub struct ResultSet {
     pub columns: Vec<OutputColumn>,
     pub batch: Batch,
+    /// Counts the rows against the memory limit while a slow client reads them.
+    _reservation: Option<Arc<Reservation>>,
 }
 
 impl StatementResult {
@@ -48,6 +51,15 @@ impl StatementResult {
 }
 
 impl ResultSet {
+    pub(crate) fn new(
+        columns: Vec<OutputColumn>,
+        batch: Batch,
+        memory: &MemoryBudget,
+    ) -> Result<Self> {
+        let reservation = memory.reserve(batch.estimate_bytes())?;
+        Ok(Self { columns, batch, _reservation: Some(Arc::new(reservation)) })
+    }
+
     pub(crate) fn from_text_rows<const N: usize>(
         names: [&str; N],
         rows: impl IntoIterator<Item = [String; N]>,
@@ -58,6 +70,7 @@ impl ResultSet {
                 .map(|name| OutputColumn { name: name.into(), data_type: DataType::Text })
                 .into(),
             batch: Batch::from_rows(N, &rows),
+            _reservation: None,
         }
     }
 

@@ -201,7 +201,7 @@ impl Session {
                 self.explain_query(query, is_analyze).await?
             }
             Statement::CopyOut { query, options } => {
-                return Ok(Outcome::CopyOut { rows: self.run_query(query).await?, options });
+                return self.begin_export(query, options).await.map(Outcome::CopyOut);
             }
             Statement::Analyze => self.analyze_tables().await?,
             Statement::Begin(modes) => self.begin_block(modes)?,

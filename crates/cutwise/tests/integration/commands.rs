@@ -76,3 +76,22 @@ fn restore_replaces_a_fragment_with_its_backup() {
     home.kill_process();
     assert_eq!(list_ids(), "1 2");
 }
+
+#[test]
+fn fragment_larger_than_the_memory_limit_is_exported() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[1];
+    node.run_sql(
+        "CREATE TABLE ids (id BIGINT); INSERT INTO ids SELECT * FROM generate_series(1, 4000000)",
+    )
+    .unwrap();
+    node.kill_process();
+    let _process = node.restart_process(&["--memory-limit-mib=32"]);
+    assert_failure(node.run_sql("SELECT * FROM ids"), "53200");
+
+    workspace.run_cutwise(&["backup", "--dsn", &node.dsn, "--table=ids", "b.backup"]).unwrap();
+    let output =
+        workspace.run_cutwise(&["restore", "--dsn", &cluster.nodes[2].dsn, "--append", "b.backup"]);
+    assert_eq!(output.unwrap(), "restored 4000000 rows\n");
+}

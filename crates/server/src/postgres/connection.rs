@@ -134,7 +134,7 @@ impl Connection {
         match outcome? {
             Outcome::Complete(result) => Ok(result),
             Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
-            Outcome::CopyOut { rows, options } => self.send_copy(&rows, &options).await,
+            Outcome::CopyOut(copy) => self.send_copy(copy).await,
             Outcome::Deallocate { name, result } => {
                 self.deallocate_statements(name).map(|()| result)
             }

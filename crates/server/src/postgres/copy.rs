@@ -1,10 +1,11 @@
 //! The data transfer of `COPY FROM STDIN` and `COPY TO STDOUT`.
 
-use cutwise_engine::{ResultSet, StatementResult};
+use cutwise_engine::{CopyOut, StatementResult};
 use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect};
 use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyFormat, CopyIn, CopyOptions};
 use cutwise_types::{Error, SqlState};
+use futures::TryStreamExt;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA,
 };
@@ -69,32 +70,32 @@ impl Connection {
         Ok((chunk, false))
     }
 
-    pub async fn send_copy(
-        &mut self,
-        rows: &ResultSet,
-        options: &CopyOptions,
-    ) -> WireResult<StatementResult> {
-        let response = create_response(CopyOutResponse::new, options, rows.columns.len());
+    pub async fn send_copy(&mut self, copy: CopyOut) -> WireResult<StatementResult> {
+        let CopyOut { columns, ref options, mut batches } = copy;
+        let response = create_response(CopyOutResponse::new, options, columns.len());
         self.writer.queue_message(Backend::CopyOutResponse(response))?;
-        let data_types = rows.columns.iter().map(|column| column.data_type.clone());
+        let data_types = columns.iter().map(|column| column.data_type.clone());
         let encoder = CopyEncoder::new(convert_options(options), data_types);
-        let names = options
-            .has_header
-            .then(|| rows.columns.iter().map(|column| column.name.as_str()).collect());
+        let names =
+            options.has_header.then(|| columns.iter().map(|column| column.name.as_str()).collect());
         let mut data = Vec::new();
         encoder.encode_header(names, &mut data);
         // Clients expect one row in each message, and the binary header in that of the first row.
         if options.format != CopyFormat::Binary {
             self.write_copy_data(&mut data).await?;
         }
-        for row in 0..rows.batch.row_count {
-            encoder.encode_row(&rows.batch, row, &mut data);
-            self.write_copy_data(&mut data).await?;
+        let mut row_count = 0;
+        while let Some(batch) = batches.try_next().await? {
+            for row in 0..batch.row_count {
+                encoder.encode_row(&batch, row, &mut data);
+                self.write_copy_data(&mut data).await?;
+            }
+            row_count += batch.row_count;
         }
         encoder.encode_trailer(&mut data);
         self.write_copy_data(&mut data).await?;
         self.writer.queue_message(Backend::CopyDone(CopyDone::new()))?;
-        Ok(StatementResult::from_tag(format!("COPY {}", rows.batch.row_count)))
+        Ok(StatementResult::from_tag(format!("COPY {row_count}")))
     }
 
     /// Sends `data` unless it is empty, and clears it.

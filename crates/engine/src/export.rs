@@ -1,0 +1,71 @@
+//! The rows of `COPY TO`. An export of this node's own fragment is read one segment at a time, so
+//! it may be larger than memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_algebra::{Plan, Scan};
+use cutwise_operators::{LocalContext, execute_local};
+use cutwise_runtime::run_compute;
+use cutwise_segment::TableSnapshot;
+use cutwise_sql::{CopyOptions, OutputColumn, Query};
+use cutwise_types::{Batch, NodeSet, Result, TableId};
+use futures::stream::{self, BoxStream, StreamExt};
+
+use crate::Session;
+
+pub struct CopyOut {
+    pub columns: Vec<OutputColumn>,
+    pub options: CopyOptions,
+    /// The rows of one snapshot.
+    pub batches: BoxStream<'static, Result<Batch>>,
+}
+
+impl Session {
+    pub(crate) async fn begin_export(
+        &mut self,
+        query: Query,
+        options: CopyOptions,
+    ) -> Result<CopyOut> {
+        let columns = query.columns.clone();
+        let is_readable = *self.node.store.watch_readable().borrow();
+        let batches = match find_pipelined_scan(&query.plan) {
+            Some(&Scan { table, ref homes, .. })
+                if is_readable && *homes == NodeSet::single(self.node.get_id()) =>
+            {
+                self.stream_fragment(query.plan, table).await?
+            }
+            _ => {
+                // The closure keeps the result's memory reserved until the stream is dropped.
+                let rows = Arc::new(self.run_query(query).await?);
+                stream::repeat_with(move || Ok(rows.batch.clone())).take(1).boxed()
+            }
+        };
+        Ok(CopyOut { columns, options, batches })
+    }
+
+    async fn stream_fragment(
+        &mut self,
+        plan: Plan,
+        table: TableId,
+    ) -> Result<BoxStream<'static, Result<Batch>>> {
+        let committed = self.read_committed_fragments(&[table]).await?;
+        let context = self.build_local_context(&[table], &committed)?;
+        let parts = stream::iter(context.tables[&table].parts.clone());
+        let evaluate_part = move |part| {
+            let tables = BTreeMap::from([(table, Arc::new(TableSnapshot { parts: vec![part] }))]);
+            let (plan, context) = (plan.clone(), LocalContext { tables, ..context.clone() });
+            run_compute(move || Ok(execute_local(&plan, &context)?.batch))
+        };
+        Ok(parts.then(evaluate_part).boxed())
+    }
+}
+
+/// Returns the scan of a plan that treats each row independently.
+fn find_pipelined_scan(plan: &Plan) -> Option<&Scan> {
+    match plan {
+        Plan::Scan(scan) => Some(scan),
+        Plan::Filter { input, .. } | Plan::Project { input, .. } => find_pipelined_scan(input),
+        _ => None,
+    }
+}
