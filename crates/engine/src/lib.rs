@@ -2,6 +2,7 @@
 
 mod bind_context;
 mod catalog_barrier;
+mod command;
 mod commit;
 mod ddl;
 mod dml;
@@ -21,12 +22,13 @@ mod transaction;
 mod upsert;
 mod write_set;
 
+pub use command::Command;
 pub use export::CopyOut;
 pub use genesis::create_genesis;
 pub use node::{Node, NodeConfig, WallClock};
 pub use result::{Outcome, ResultSet, StatementResult};
 pub use roles::create_verifier;
-pub use session::{CancelHandle, Command, Session};
+pub use session::{CancelHandle, Session};
 pub use test_cluster::TestCluster;
 pub use transaction::TransactionStatus;
 

@@ -18,6 +18,8 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::settings::{MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
 use crate::{ResultSet, Session, StatementResult};
 
+/// Converting fewer constant rows costs less than the switch to another thread.
+const MAX_INLINE_ROW_COUNT: usize = 1000;
 /// Stands for no limit, and still leaves room for arithmetic on instants.
 const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
 
@@ -54,7 +56,9 @@ impl Session {
     }
 
     pub(crate) async fn evaluate_plan(&mut self, plan: Plan) -> Result<Batch> {
-        if let Plan::Values { fields, rows } = &plan {
+        if let Plan::Values { fields, rows } = &plan
+            && rows.len() <= MAX_INLINE_ROW_COUNT
+        {
             return Ok(Batch::from_rows(fields.len(), rows));
         }
         let node = self.node.get_id();

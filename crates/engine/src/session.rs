@@ -7,33 +7,22 @@ use std::time::Duration;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::run_compute;
 use cutwise_sql::{Description, Parameter, ParsedStatement, Statement};
-use cutwise_types::{DataType, Error, Result, SqlState, truncate_text};
+use cutwise_types::{DataType, Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::bind_context::SessionContext;
+use crate::command::{Command, parse_request};
 use crate::settings::{
     CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings, TIME_ZONE,
 };
-use crate::system_tables::rewrite_client_query;
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
-/// Parsing shorter text costs less than the switch to another thread.
-const MAX_INLINE_PARSE_BYTES: usize = 4096;
-const MAX_LOGGED_CHARACTERS: usize = 4096;
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
 const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// A parsed statement. It is bound again at each execution, with that execution's parameters.
-#[derive(Clone)]
-pub struct Command {
-    statement: Arc<ParsedStatement>,
-    /// See [`summarize_request`].
-    text: Arc<str>,
-}
 
 /// Cancels a session's running statement from another task.
 #[derive(Clone, Default)]
@@ -97,14 +86,7 @@ impl Session {
     }
 
     pub async fn parse_commands(&mut self, text: String) -> Result<Vec<Command>> {
-        let is_short = text.len() <= MAX_INLINE_PARSE_BYTES;
-        let parse = move || {
-            let text = rewrite_client_query(text);
-            let statements = cutwise_sql::parse(&text)?.into_iter().map(Arc::new);
-            let text = summarize_request(&text);
-            Ok(statements.map(|statement| Command { statement, text: text.clone() }).collect())
-        };
-        let commands = if is_short { parse() } else { run_compute(parse).await };
+        let commands = parse_request(text, &self.node.resources.memory).await;
         commands.inspect_err(|_| self.fail_transaction())
     }
 
@@ -127,7 +109,7 @@ impl Session {
         parameters: &[Parameter],
         is_last: bool,
     ) -> Result<Outcome> {
-        self.statement_text = command.text.clone();
+        self.statement_text = command.get_summary();
         self.statement_deadline = self
             .get_settings()
             .get_time_limit(STATEMENT_TIMEOUT)
@@ -179,7 +161,7 @@ impl Session {
             outcome = Box::pin(execution) => outcome?,
             error = interruption => return Err(error),
         };
-        if command.statement.ends_transaction()
+        if command.get_statement().ends_transaction()
             || (is_last && !matches!(outcome, Outcome::CopyIn(_)))
         {
             self.commit_implicit_transaction().await?;
@@ -280,7 +262,7 @@ impl Session {
         bind: impl Fn(&ParsedStatement, &SessionContext) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         if self.transaction.status == TransactionStatus::Failed
-            && !command.statement.ends_transaction()
+            && !command.get_statement().ends_transaction()
         {
             let message =
                 "current transaction is aborted, commands ignored until end of transaction block";
@@ -288,10 +270,9 @@ impl Session {
         }
         let bind = Arc::new(bind);
         loop {
-            let (bind, statement, context) =
-                (bind.clone(), command.statement.clone(), self.create_context());
+            let (bind, command, context) = (bind.clone(), command.clone(), self.create_context());
             self.bound_catalog = context.catalog.clone();
-            let error = match run_compute(move || bind(&statement, &context)).await {
+            let error = match run_compute(move || bind(command.get_statement(), &context)).await {
                 Err(error)
                     if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN]
                         .contains(&error.state) =>
@@ -384,10 +365,4 @@ impl Session {
         }
         changes
     }
-}
-
-/// Returns the start of a request for the query log and for errors. It ends before any password.
-fn summarize_request(text: &str) -> Arc<str> {
-    let text = truncate_text(text, MAX_LOGGED_CHARACTERS);
-    text[..text.to_ascii_lowercase().find("password").unwrap_or(text.len())].into()
 }

@@ -57,9 +57,7 @@ impl LocalCluster {
         let manifest_path = directory.get_manifest_path();
         let mut supervisor = Supervisor::default();
         let startup = async {
-            for node in &mut manifest.nodes {
-                node.pid = supervisor.spawn_node(node, directory.get_log_path(&node.id))?;
-            }
+            supervisor.spawn_nodes(&mut manifest.nodes, &directory)?;
             tokio::select! {
                 result = readiness::wait_until_ready(&manifest) => result?,
                 error = supervisor.wait_for_failure() => return Err(error),

@@ -6,14 +6,20 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 use tokio::process::{Child, Command};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::ManifestNode;
+use super::directory::ClusterDirectory;
 use crate::commands::node::DRAIN_TIMEOUT;
 use crate::process::send_signal;
 
+/// A spawn blocks until the child is scheduled, which takes longer with each running node.
+const SPAWN_THREAD_COUNT: usize = 64;
 const KILL_TIMEOUT: Duration = DRAIN_TIMEOUT.saturating_add(Duration::from_secs(2));
 
 #[derive(Default)]
@@ -24,24 +30,33 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Returns the process id.
-    pub fn spawn_node(&mut self, node: &ManifestNode, log_path: PathBuf) -> Result<u32> {
-        let log = File::options()
-            .create(true)
-            .append(true)
-            .open(&log_path)
-            .with_context(|| format!("cannot open {}", log_path.display()))?;
-        let child = Command::new(&node.command[0])
-            .args(&node.command[1..])
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(log)
-            .kill_on_drop(true)
-            .spawn()
-            .with_context(|| format!("cannot start node {}", node.id))?;
-        let process_id = child.id().context("the process has no id")?;
-        self.monitors.spawn(monitor_process(child, node.id.clone(), log_path, self.stop.clone()));
-        Ok(process_id)
+    /// Starts a process for each of `nodes`, and sets its `pid`. Blocking.
+    pub fn spawn_nodes(
+        &mut self,
+        nodes: &mut [ManifestNode],
+        directory: &ClusterDirectory,
+    ) -> Result<()> {
+        let runtime = Handle::current();
+        let spawn_node = |node: &ManifestNode| {
+            let _runtime_guard = runtime.enter();
+            spawn_process(&node.command, &directory.get_log_path(&node.id))
+                .with_context(|| format!("cannot start node {}", node.id))
+        };
+        let pool =
+            ThreadPoolBuilder::new().num_threads(SPAWN_THREAD_COUNT.min(nodes.len())).build()?;
+        let children: Vec<Child> =
+            pool.install(|| nodes.par_iter().map(spawn_node).collect::<Result<_>>())?;
+        for (node, child) in nodes.iter_mut().zip(children) {
+            node.pid = child.id().context("the process has no id")?;
+            let log_path = directory.get_log_path(&node.id);
+            self.monitors.spawn(monitor_process(
+                child,
+                node.id.clone(),
+                log_path,
+                self.stop.clone(),
+            ));
+        }
+        Ok(())
     }
 
     /// Completes when a node exits.
@@ -54,6 +69,16 @@ impl Supervisor {
         self.stop.cancel();
         self.monitors.join_all().await;
     }
+}
+
+fn spawn_process(command: &[String], log_path: &Path) -> std::io::Result<Child> {
+    Command::new(&command[0])
+        .args(&command[1..])
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(File::options().create(true).append(true).open(log_path)?)
+        .kill_on_drop(true)
+        .spawn()
 }
 
 async fn monitor_process(

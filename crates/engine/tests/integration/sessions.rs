@@ -86,7 +86,7 @@ async fn query_for_an_unreachable_table_ends_by_refusal_timeout_or_cancellation(
 }
 
 #[tokio::test(start_paused = true)]
-async fn uncommitted_rows_count_against_the_memory_limit() {
+async fn uncommitted_rows_and_syntax_trees_count_against_the_memory_limit() {
     let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 4 << 20;
     let cluster =
         TestCluster::start_with(build_ring(), "CREATE TABLE ids (id BIGINT)", 1, configure)
@@ -95,5 +95,8 @@ async fn uncommitted_rows_count_against_the_memory_limit() {
     let mut session = cluster.open_session(NodeId(0));
     let inserts = "INSERT INTO ids SELECT * FROM generate_series(1, 5000);".repeat(200);
     assert!(run_statement(&mut session, &inserts).await.starts_with("53200"));
+    let long_insert = format!("INSERT INTO ids VALUES (0){}", ",(1)".repeat(10_000));
+    assert!(run_statement(&mut session, &long_insert).await.starts_with("53200 cannot parse"));
+    sleep(Duration::from_millis(1)).await;
     assert_eq!(cluster.get_node(NodeId(0)).unwrap().resources.memory.get_used_bytes(), 0);
 }

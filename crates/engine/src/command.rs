@@ -1,0 +1,92 @@
+//! Parses a client's request within the node's memory limit.
+
+use std::sync::Arc;
+
+use cutwise_operators::{MemoryBudget, Reservation};
+use cutwise_runtime::{run_blocking, run_compute};
+use cutwise_sql::{MAX_STATEMENT_BYTES, ParsedStatement};
+use cutwise_types::{Result, truncate_text};
+use tokio::runtime::Handle;
+
+use crate::system_tables::rewrite_client_query;
+
+/// Parsing shorter text costs less than the switch to another thread.
+const MAX_INLINE_BYTES: usize = 4096;
+/// The peak memory of parsing and binding a long `VALUES` list (journal/sessions.md).
+const MEMORY_BYTES_PER_SEPARATOR: usize = 350;
+const MAX_LOGGED_CHARACTERS: usize = 4096;
+
+/// A parsed statement. It is bound again at each execution, with that execution's parameters.
+#[derive(Clone)]
+pub struct Command {
+    request: Arc<Request>,
+    index: usize,
+}
+
+struct Request {
+    statements: Vec<ParsedStatement>,
+    summary: Arc<str>,
+    /// `None` for a short request.
+    reservation: Option<Reservation>,
+}
+
+impl Command {
+    pub(crate) fn get_statement(&self) -> &ParsedStatement {
+        &self.request.statements[self.index]
+    }
+
+    /// The start of the request, for the query log and for errors. It ends before any password.
+    pub(crate) fn get_summary(&self) -> Arc<str> {
+        self.request.summary.clone()
+    }
+}
+
+pub async fn parse_request(text: String, memory: &MemoryBudget) -> Result<Vec<Command>> {
+    if text.len() <= MAX_INLINE_BYTES {
+        return build_commands(text, None);
+    }
+    let memory = memory.clone();
+    run_compute(move || {
+        let reservation = memory.reserve(estimate_memory(&text)).map_err(|error| {
+            error.add_context(format_args!(
+                "cannot parse a request of {} bytes; COPY needs less memory",
+                text.len()
+            ))
+        })?;
+        build_commands(text, Some(reservation))
+    })
+    .await
+}
+
+/// Counts the bytes that separate tokens, outside string literals.
+fn estimate_memory(text: &str) -> usize {
+    if text.len() > MAX_STATEMENT_BYTES {
+        // The parser rejects it without reading it.
+        return 0;
+    }
+    let unquoted_bytes = text.split('\'').step_by(2).flat_map(|part| part.bytes().chain(*b"''"));
+    let separator_count = unquoted_bytes.filter(|byte| !byte.is_ascii_alphanumeric()).count();
+    4 * text.len() + MEMORY_BYTES_PER_SEPARATOR * separator_count
+}
+
+fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<Command>> {
+    let text = rewrite_client_query(text);
+    let statements = cutwise_sql::parse(&text)?;
+    let start = truncate_text(&text, MAX_LOGGED_CHARACTERS);
+    let summary =
+        start[..start.to_ascii_lowercase().find("password").unwrap_or(start.len())].into();
+    let request = Arc::new(Request { statements, summary, reservation });
+    Ok((0..request.statements.len())
+        .map(|index| Command { request: request.clone(), index })
+        .collect())
+}
+
+impl Drop for Request {
+    /// Freeing a large syntax tree on the links' thread would delay heartbeats.
+    fn drop(&mut self) {
+        if let (Some(reservation), Ok(runtime)) = (self.reservation.take(), Handle::try_current()) {
+            let statements = std::mem::take(&mut self.statements);
+            runtime.spawn(run_blocking(|| drop((statements, reservation))));
+        }
+    }
+}
