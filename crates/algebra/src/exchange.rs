@@ -49,7 +49,8 @@ pub enum ExchangeKind {
     /// Precondition: `source` has the row's `keys` on the node that the row is on.
     ToHolders { keys: Vec<Expr>, source: KeySource, target: KeySource, receivers: NodeSet },
     /// Moves each row to one sender, the same for all rows with equal `keys`, NULLs included. That
-    /// sender holds the key in `source`. The precondition of `ToHolders` applies.
+    /// sender holds in `source` a key with the same index code, which all keys with a NULL share.
+    /// The precondition of `ToHolders` applies.
     ToOwner { keys: Vec<Expr>, source: KeySource, combine: Combine },
     /// Moves each row to the one of `receivers` that a hash of its `keys` selects.
     Shuffle { keys: Vec<Expr>, receivers: NodeSet },

@@ -28,7 +28,8 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
         match *scan_column {
             ScanColumn::Stored(index) => {
                 let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));
-                column.origin = Origin::Stored { scan_index, table: scan.table, key };
+                column.origin =
+                    Origin::Stored { scan_index, table: scan.table, key, is_code_only: false };
                 if let Some((table, stored)) =
                     statistics.and_then(|table| Some((table, table.columns.get(index)?)))
                 {

@@ -64,8 +64,9 @@ impl Planner<'_> {
             profile.partition_keys = keys.iter().map(Expr::as_column).collect();
             for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
                 column.estimate.local_distinct_count = original.estimate.local_distinct_count;
-                if keys.iter().any(|key| key.as_column() == Some(column.field.id)) {
-                    column.origin = original.origin.clone();
+                // All composite keys with a NULL have one owner, which need not hold their parts.
+                if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
+                    column.origin = original.origin.clone().move_to_owner();
                 }
             }
             profile.limit_distinct_counts();

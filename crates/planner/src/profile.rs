@@ -39,7 +39,10 @@ pub enum Origin {
     NodeName,
     /// The value equals `key` of a row of `table` on that node. Columns with the same `scan_index`
     /// refer to the same stored row.
-    Stored { scan_index: u32, table: TableId, key: Rc<Expr> },
+    ///
+    /// With `is_code_only`, the two only have the same code in the holder index, which says nothing
+    /// about an expression over the value.
+    Stored { scan_index: u32, table: TableId, key: Rc<Expr>, is_code_only: bool },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +104,14 @@ impl ColumnEstimate {
 }
 
 impl Origin {
+    /// Returns the origin of the only key of a `ToOwner` exchange, after that exchange.
+    pub fn move_to_owner(mut self) -> Self {
+        if let Self::Stored { is_code_only, .. } = &mut self {
+            *is_code_only = true;
+        }
+        self
+    }
+
     /// Whether the statistics describe the value itself, and not an argument of it.
     pub fn is_stored_column(&self) -> bool {
         matches!(self, Self::Stored { key, .. } if key.as_column().is_some())
@@ -168,7 +179,11 @@ impl Profile {
             return Origin::Unknown;
         };
         let find_key = |id| match find_origin(id)? {
-            Origin::Stored { scan_index: index, key, .. } if *index == scan_index => Some(&**key),
+            Origin::Stored { scan_index: index, key, is_code_only: false, .. }
+                if *index == scan_index =>
+            {
+                Some(&**key)
+            }
             _ => None,
         };
         // The holder index evaluates a key on all stored rows, including those that filters remove.
@@ -176,7 +191,7 @@ impl Profile {
             return Origin::Unknown;
         }
         let key = expr.clone().substitute_columns(&|id| find_key(id).cloned());
-        Origin::Stored { scan_index, table, key: Rc::new(key) }
+        Origin::Stored { scan_index, table, key: Rc::new(key), is_code_only: false }
     }
 
     /// Returns the stored keys that `exprs` equal, if all belong to one stored row.
@@ -184,7 +199,7 @@ impl Profile {
         let mut scans = Vec::new();
         let mut keys = Vec::new();
         for expr in exprs {
-            let Origin::Stored { scan_index, table, key } = self.get_origin(expr) else {
+            let Origin::Stored { scan_index, table, key, .. } = self.get_origin(expr) else {
                 return None;
             };
             scans.push((scan_index, table));

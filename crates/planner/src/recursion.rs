@@ -278,10 +278,16 @@ fn preserves_origins(input: &Candidate, output: &Candidate) -> bool {
     input.nodes == output.nodes
         && columns.all(|(assumed, actual)| match (&assumed.origin, &actual.origin) {
             (
-                Origin::Stored { scan_index, table, key },
-                Origin::Stored { scan_index: actual_index, table: actual_table, key: actual_key },
+                Origin::Stored { scan_index, table, key, is_code_only },
+                Origin::Stored {
+                    scan_index: actual_index,
+                    table: actual_table,
+                    key: actual_key,
+                    is_code_only: is_actual_code_only,
+                },
             ) => {
                 (table, key) == (actual_table, actual_key)
+                    && (*is_code_only || !is_actual_code_only)
                     && *scan_indexes.entry(scan_index).or_insert(actual_index) == actual_index
             }
             (assumed, actual) => *assumed == Origin::Unknown || assumed == actual,
