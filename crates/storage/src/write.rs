@@ -128,7 +128,7 @@ impl WriteGuard {
                 return Ok(state.get_last_position());
             }
             check_writable(&context, state)?;
-            Ok(state.append_pending(Arc::new(entry), Some(Instant::now())))
+            Ok(state.append_pending(Arc::new(entry)))
         })?;
         writes
             .values_mut()

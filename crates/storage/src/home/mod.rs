@@ -93,19 +93,13 @@ impl HomeState {
 }
 
 impl CopyState {
-    /// Confirms the pending entries that are durable here and on a candidate.
-    ///
-    /// While this disk fails, the candidate's copy is enough to let queries read an entry, but not
-    /// to acknowledge it.
+    /// Confirms the pending entries that a candidate has acknowledged.
     pub fn advance_confirmation(&mut self) {
         let Some(acknowledged) = self.home.peers.iter().map(|peer| peer.acknowledged).max() else {
             return;
         };
-        let confirmable = self.pending.iter().take_while(|pending| {
-            let is_synced = pending.position.sequence <= self.log.synced_sequence;
-            pending.position <= acknowledged
-                && (is_synced || pending.entry.is_configuration() || self.log.error.is_some())
-        });
+        let confirmable =
+            self.pending.iter().take_while(|pending| pending.position <= acknowledged);
         let Some(last) = confirmable.last() else { return };
         let (sequence, is_configuration) = (last.position.sequence, last.entry.is_configuration());
         match self.confirm_entries(sequence) {
@@ -121,7 +115,8 @@ impl CopyState {
     /// No entry follows a configuration until it is confirmed.
     fn append_configuration(&mut self, incarnation: u64, candidates: Vec<NodeId>) {
         let entry = Entry::from(Change::Configure { incarnation, candidates });
-        self.append_pending(Arc::new(entry), Some(Instant::now()));
+        self.append_pending(Arc::new(entry));
+        self.mark_synced_entries();
     }
 }
 
@@ -154,6 +149,15 @@ pub(crate) async fn run_home(
 
 async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex<()>) {
     let candidates = recovery::reconcile_with_candidates(context, copy).await;
+    // The first transfer reconciles a candidate, so it must hold every entry sent in earlier runs.
+    copy.wait_until(|state| {
+        state
+            .pending
+            .back()
+            .is_none_or(|last| last.position.sequence <= state.log.synced_sequence)
+            .into()
+    })
+    .await;
     copy.update_state(|state| {
         let incarnation = state.get_last_position().incarnation + 1;
         tracing::debug!(incarnation, "reconciled with all replica candidates");

@@ -57,7 +57,7 @@ fn find_in_doubt_position(state: &CopyState, tables: &[TableId]) -> Option<Posit
     // The margin covers different clock rates.
     let max_age = REPLICA_READ_DELAY * 9 / 10;
     let in_doubt = state.pending.iter().rfind(|pending| {
-        pending.append_time.is_none_or(|time| time.elapsed() >= max_age)
+        pending.sync_time.is_some_and(|time| time.elapsed() >= max_age)
             && pending.entry.changes_any_table(tables)
     });
     in_doubt.filter(|_| state.is_reconciled).map(|pending| pending.position)

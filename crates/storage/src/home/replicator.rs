@@ -119,13 +119,13 @@ impl Replicator<'_> {
             peer.needs_probe = false;
         }
         let transfer = state.create_transfer(session.position);
-        Readiness::Ready(Step::Append { transfer, last_position: state.get_last_position() })
+        Readiness::Ready(Step::Append { transfer, last_position: state.get_sendable_position() })
     }
 
     fn choose_send_time(&self, state: &CopyState, session: &mut Session) -> Option<Instant> {
         let now = Instant::now();
         let peer = state.home.peers.iter().find(|peer| peer.node == self.node)?;
-        let lacks_entries = session.position != state.get_last_position();
+        let lacks_entries = session.position != state.get_sendable_position();
         if peer.needs_probe || lacks_entries && self.is_urgent(state, session) {
             return Some(now);
         }
@@ -135,8 +135,7 @@ impl Replicator<'_> {
         let batch_time = *session.lag_start_time.get_or_insert(now) + MAX_LAG_TIME;
         let acknowledged = state.home.peers.iter().map(|peer| peer.acknowledged).max()?;
         let waiting = state.pending.iter().find(|pending| pending.position > acknowledged);
-        let hedge_time =
-            waiting.map(|pending| pending.append_time.map_or(now, |time| time + HEDGE_DELAY));
+        let hedge_time = waiting.and_then(|pending| Some(pending.sync_time? + HEDGE_DELAY));
         Some(hedge_time.map_or(batch_time, |time| time.min(batch_time)))
     }
 

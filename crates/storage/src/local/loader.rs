@@ -85,7 +85,7 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>, is_home: bool) ->
             }
             Record::Entry(entry) => {
                 let is_confirmed = !is_home || entry.is_configuration();
-                let position = state.append_pending(entry, None);
+                let position = state.append_pending(entry);
                 if is_confirmed {
                     state.confirm_entries(position.sequence)?;
                 }

@@ -83,7 +83,7 @@ pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
         let has_failed = result.is_err();
         copy.update_state(|state| {
             record_result(&mut state.log, &batch, result);
-            state.advance_confirmation();
+            state.mark_synced_entries();
         });
         if has_failed {
             tokio::time::sleep(RETRY_INTERVAL).await;

@@ -19,6 +19,7 @@ use crate::replica::ReplicaState;
 
 /// A copy that lags by more catches up from a manifest.
 const MAX_HISTORY_BYTES: usize = 128 << 10;
+const MAX_HISTORY_LENGTH: usize = 1024;
 
 pub(crate) struct CopyState {
     /// On the home, the confirmed entries. On a candidate, every entry that it has.
@@ -43,11 +44,12 @@ pub(crate) struct CopyState {
 pub(crate) struct PendingEntry {
     pub entry: Arc<Entry>,
     pub position: Position,
-    /// `None` if an earlier process appended the entry.
-    pub append_time: Option<Instant>,
+    /// When the entry became durable on the home. Only then is it sent, so that whatever a query
+    /// reads on a candidate is on two disks.
+    pub sync_time: Option<Instant>,
 }
 
-/// Takes a copy from a position that the sender knows to the sender's last entry.
+/// Takes a copy from a position that the sender knows to the sender's last sendable entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Transfer {
     /// The live row ids without their values, if the sender no longer has the entries that follow
@@ -106,13 +108,34 @@ impl CopyState {
     ///
     /// A configuration is logged only once confirmed. Otherwise a restored copy of this disk could
     /// hold an incarnation or a candidate list that no other node knows.
-    pub fn append_pending(&mut self, entry: Arc<Entry>, append_time: Option<Instant>) -> Position {
+    pub fn append_pending(&mut self, entry: Arc<Entry>) -> Position {
         let position = entry.compute_position(self.get_last_position());
         if !entry.is_configuration() {
             self.log.push_entry(entry.clone());
         }
-        self.pending.push_back(PendingEntry { entry, position, append_time });
+        self.pending.push_back(PendingEntry { entry, position, sync_time: None });
         position
+    }
+
+    /// A configuration counts as synced when the entries before it are.
+    pub fn mark_synced_entries(&mut self) {
+        for pending in &mut self.pending {
+            if pending.position.sequence > self.log.synced_sequence
+                && !pending.entry.is_configuration()
+            {
+                break;
+            }
+            pending.sync_time.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn list_sendable_entries(&self) -> impl Iterator<Item = &PendingEntry> {
+        self.pending.iter().take_while(|pending| pending.sync_time.is_some())
+    }
+
+    /// Returns the position at which a transfer ends.
+    pub fn get_sendable_position(&self) -> Position {
+        self.list_sendable_entries().last().map_or(self.fragment.position, |last| last.position)
     }
 
     /// Moves the pending entries up to `sequence` into the fragment.
@@ -157,7 +180,10 @@ impl CopyState {
             // Pending entries travel with their values, because the reply confirms them.
             None => Transfer {
                 manifest: Some(FragmentImage::from_fragment(&self.fragment.strip_rows())),
-                entries: self.pending.iter().map(|pending| pending.entry.clone()).collect(),
+                entries: self
+                    .list_sendable_entries()
+                    .map(|pending| pending.entry.clone())
+                    .collect(),
             },
         }
     }
@@ -221,7 +247,7 @@ impl CopyState {
             Some(pending_count) => self.pending.get(pending_count - 1)?.position,
         };
         let confirmed = self.history.range(index.min(self.history.len())..);
-        let pending = self.pending.range(index.saturating_sub(self.history.len())..);
+        let pending = self.list_sendable_entries().skip(index.saturating_sub(self.history.len()));
         let entries =
             confirmed.map(|(_, entry)| entry).chain(pending.map(|pending| &pending.entry));
         (known_position == position).then_some(entries)
@@ -232,7 +258,7 @@ impl CopyState {
     }
 
     fn push_history(&mut self, previous_position: Position, entry: Arc<Entry>) {
-        while self.history_bytes > MAX_HISTORY_BYTES
+        while (self.history_bytes > MAX_HISTORY_BYTES || self.history.len() >= MAX_HISTORY_LENGTH)
             && let Some((_, oldest)) = self.history.pop_front()
         {
             self.history_bytes -= oldest.encoded_bytes;

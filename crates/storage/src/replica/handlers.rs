@@ -43,8 +43,8 @@ pub(crate) async fn open_session(
     Ok(state.fragment.position)
 }
 
-/// Applies a transfer, which always ends at the home's last entry. The reply waits for the fences,
-/// because a query may be reading this copy although the home is alive.
+/// Applies a transfer, which always ends at the home's last synced entry. The reply waits for the
+/// fences, because a query may be reading this copy although the home is alive.
 pub(crate) async fn append_entries(
     context: &Context,
     copy: &LocalCopy,

@@ -105,12 +105,22 @@ async fn home_sees_an_unconfirmed_write_that_was_read_on_a_candidate() {
 #[tokio::test(start_paused = true)]
 async fn write_that_was_read_on_a_candidate_survives_its_loss_on_the_home() {
     let mut cluster = Cluster::start(3).await;
-    cluster.get_disk(HOME).set_sync_failure(true);
-    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
-    sleep_milliseconds(20).await;
+    cluster.append_keys(TABLE, 0..1).await.unwrap();
+    sleep_milliseconds(8).await;
+    assert!(cluster.get_status(HOME).tables.is_empty());
     cluster.crash_node(HOME).await;
     cluster.assert_keys(FIRST, [0]).await;
-    cluster.get_disk(HOME).set_sync_failure(false);
+    cluster.get_disk(HOME).restore_image(Default::default());
     cluster.start_node(HOME).await;
     cluster.assert_keys(HOME, [0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_is_not_readable_before_it_is_on_two_disks() {
+    let cluster = Cluster::start(2).await;
+    cluster.get_disk(HOME).set_sync_failure(true);
+    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
+    sleep_milliseconds(1000).await;
+    cluster.assert_keys(HOME, []).await;
+    cluster.assert_keys(FIRST, []).await;
 }
