@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_segment::{Part, SegmentId};
-use cutwise_types::{NodeId, Position, Result, TableId};
+use cutwise_types::{Error, NodeId, Position, Result, TableId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,9 @@ impl FragmentImage {
                     Ok(part) => table.parts.push(part),
                     Err(row_ids) => table.missing.insert_set(row_ids),
                 }
+            }
+            if !table.has_valid_layout() {
+                return Err(Error::corrupted(format!("the row ids of table {} overlap", id.0)));
             }
             fragment.tables.insert(id, Arc::new(table));
         }

@@ -51,6 +51,20 @@ impl Table {
         Self { is_dropped: true, ..Self::default() }
     }
 
+    /// Checks the invariants of a deserialized table.
+    pub fn has_valid_layout(&self) -> bool {
+        let mut end = 0;
+        let has_missing_rows = |span| self.missing.intersect_span(span).next().is_some();
+        let has_valid_parts = self.parts.iter().all(|StoredPart { part, .. }| {
+            std::mem::replace(&mut end, get_span(part).end) <= part.first_row_id
+                && part.count_live_rows() > 0
+                && !has_missing_rows(get_span(part))
+        });
+        has_valid_parts
+            && (end..u64::MAX / 2).contains(&self.next_row_id)
+            && !has_missing_rows(self.next_row_id..u64::MAX)
+    }
+
     pub fn create_snapshot(&self) -> TableSnapshot {
         TableSnapshot { parts: self.parts.iter().map(|stored| stored.part.clone()).collect() }
     }

@@ -104,3 +104,66 @@ fn discard_incomplete_entries(state: &mut CopyState) -> bool {
     });
     first_index.inspect(|&index| state.pending.truncate(index)).is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cutwise_disk::MemoryDisk;
+    use cutwise_runtime::{decode_message, encode_message};
+    use cutwise_segment::PartRows;
+    use cutwise_types::{Batch, TableId, Value};
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::fragment::Fragment;
+    use crate::fragment::compaction::{merge_parts, plan_merge};
+    use crate::fragment::entry::{Change, Entry, RowsReference, TableChange};
+    use crate::fragment::image::FragmentImage;
+    use crate::fragment::row_ids::RowIdSet;
+    use crate::local::fences::Fences;
+    use crate::local::segment_files::SegmentFiles;
+
+    fn create_entry(index: u64) -> Entry {
+        let rows = [0, 1, 2].map(|key| [Value::Integer(key), Value::Text("meter".into())]);
+        Entry::from(Change::Write(vec![TableChange {
+            table: TableId(1),
+            deleted: RowIdSet::from_span(index * 2..index * 2 + 1, None),
+            inserted: vec![RowsReference::from_rows(&PartRows::Memory(Batch::from_rows(2, &rows)))],
+        }]))
+    }
+
+    fn replay_and_compact(bytes: &[u8]) -> Result<()> {
+        let segments = SegmentFiles::new(NodeId(0), Arc::new(MemoryDisk::new()));
+        let mut state = CopyState::new(segments, Fences::new(Instant::now()));
+        replay_records(&mut state, decode_message(bytes)?, false)?;
+        state.fragment.strip_rows().reuse_rows(&state.fragment);
+        for table in state.fragment.tables.values() {
+            assert!(table.has_valid_layout());
+            plan_merge(table).map(|run| merge_parts(&table.parts[run])).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Bypasses the checksums. Peers send the same entries and images.
+    #[test]
+    fn mutated_records_give_an_error_or_a_valid_fragment() {
+        let apply_entry =
+            |fragment: Fragment, index| fragment.apply_entry(&create_entry(index), &|_| None);
+        let fragment = (0..3).try_fold(Fragment::default(), apply_entry).unwrap();
+        let mut records = vec![Record::Checkpoint(FragmentImage::from_fragment(&fragment))];
+        records.extend((3..5).map(|index| Record::Entry(Arc::new(create_entry(index)))));
+        let (bytes, mut random) = (encode_message(&records), ChaCha8Rng::seed_from_u64(1));
+        let mut accepted_count = 0;
+        for _ in 0..20_000 {
+            let mut mutated = bytes.to_vec();
+            for _ in 0..random.random_range(1..4) {
+                mutated[random.random_range(0..bytes.len())] = random.random();
+            }
+            accepted_count += usize::from(replay_and_compact(&mutated).is_ok());
+        }
+        assert!((100..19_900).contains(&accepted_count), "{accepted_count}");
+    }
+}
