@@ -20,7 +20,7 @@ struct Case {
     switches: &'static [&'static str],
 }
 
-const CASES: [Case; 7] = [
+const CASES: [Case; 9] = [
     Case {
         description: "Path of three fragmented tables",
         atoms: "local0:ab local1:bc local2:cd",
@@ -40,7 +40,7 @@ const CASES: [Case; 7] = [
         atoms: "common:a",
         group_variable: Some('a'),
         limit: None,
-        switches: &["in_network_merging", "tree_packing"],
+        switches: &["in_network_merging"],
     },
     Case {
         description: "Fragments with a pinned registry",
@@ -57,8 +57,22 @@ const CASES: [Case; 7] = [
         switches: &["decomposition_search", "placement_search"],
     },
     Case {
-        description: "Pinned path with a large fanout",
-        atoms: "dense0:ab dense1:bc dense2:cd",
+        description: "Join of two pinned tables",
+        atoms: "items0:a items1:a",
+        group_variable: None,
+        limit: None,
+        switches: &["tree_packing"],
+    },
+    Case {
+        description: "Anti join with a larger pinned table",
+        atoms: "selection:ab !items0:ab",
+        group_variable: Some('a'),
+        limit: None,
+        switches: &["semijoin_reduction"],
+    },
+    Case {
+        description: "Repeated keys with a pinned table",
+        atoms: "common:a dense:a",
         group_variable: None,
         limit: None,
         switches: &["eager_aggregation"],
@@ -87,9 +101,7 @@ fn generate_tables(generator: &mut Generator, node_count: usize) -> BTreeMap<Str
     ["items0", "items1"]
         .into_iter()
         .for_each(|name| add_pinned_table(name, ITEM_COUNT, [ITEM_COUNT; 2]));
-    ["dense0", "dense1", "dense2"]
-        .into_iter()
-        .for_each(|name| add_pinned_table(name, 100_000, [10_000; 2]));
+    add_pinned_table("dense", 100_000, [10_000; 2]);
     for index in 0..3 {
         tables.insert(format!("local{index}"), generator.generate_local_table(METER_COUNT));
     }

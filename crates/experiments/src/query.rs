@@ -22,6 +22,8 @@ pub struct Atom {
     pub table_name: String,
     /// The variable of each column that is used. A digit selects the rows with that value.
     variables: Vec<char>,
+    /// Whether the atom stands for `NOT EXISTS`. Earlier atoms must bind its variables.
+    is_negated: bool,
 }
 
 type Binding = BTreeMap<char, i64>;
@@ -29,10 +31,11 @@ type Binding = BTreeMap<char, i64>;
 type Counts = BTreeMap<Option<i64>, i64>;
 
 impl Query {
-    /// `atoms` has the form `r:xy s:yz`.
+    /// `atoms` has the form `r:xy s:yz !t:z`.
     pub fn parse(atoms: &str, group_variable: Option<char>) -> Self {
         let parse_atom = |(name, variables): (&str, &str)| Atom {
-            table_name: name.to_owned(),
+            table_name: name.trim_start_matches('!').to_owned(),
+            is_negated: name.starts_with('!'),
             variables: variables.chars().collect(),
         };
         Self {
@@ -49,23 +52,25 @@ impl Query {
     pub fn to_sql(&self) -> String {
         let mut columns: BTreeMap<char, String> =
             ('0'..='9').map(|digit| (digit, digit.into())).collect();
-        let mut conditions = vec!["true".to_owned()];
+        let (mut tables, mut conditions) = (Vec::new(), Vec::new());
         for (index, atom) in self.atoms.iter().enumerate() {
+            let (table, mut condition) =
+                (format!("{} t{index}", atom.table_name), "true".to_owned());
             for (position, &variable) in atom.variables.iter().enumerate() {
                 let column = format!("t{index}.c{position}");
                 let first_column = columns.entry(variable).or_insert(column.clone());
-                conditions.extend(
-                    (*first_column != column).then(|| format!("{column} = {first_column}")),
+                condition.extend(
+                    (*first_column != column).then(|| format!(" AND {column} = {first_column}")),
                 );
             }
+            if atom.is_negated {
+                conditions.push(format!("NOT EXISTS (SELECT 1 FROM {table} WHERE {condition})"));
+            } else {
+                tables.push(table);
+                conditions.push(condition);
+            }
         }
-        let tables = self
-            .atoms
-            .iter()
-            .enumerate()
-            .map(|(index, atom)| format!("{} t{index}", atom.table_name))
-            .join(", ");
-        let body = format!("FROM {tables} WHERE {}", conditions.join(" AND "));
+        let body = format!("FROM {} WHERE {}", tables.join(", "), conditions.join(" AND "));
         let Some(variable) = self.group_variable else { return format!("SELECT count(*) {body}") };
         let limit = self.limit.map_or("ALL".to_owned(), |limit| limit.to_string());
         format!(

@@ -15,7 +15,7 @@ use crate::query::Query;
 
 const INSERT_ROW_COUNT: usize = 50_000;
 /// The pause in which earlier traffic drains and its advertised link loads decay.
-const IDLE_TIME: Duration = Duration::from_secs(5);
+const IDLE_TIME: Duration = Duration::from_secs(3);
 
 pub struct Testbed {
     pub graph: Graph,

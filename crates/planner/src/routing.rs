@@ -14,6 +14,9 @@ const MIN_PACKING_RATIO: f64 = 0.15;
 /// small `estimated_bytes`, so the executor aborts it at once if the guess was right.
 const MAX_GUESSED_SECONDS: f64 = 2.0;
 
+/// Advertised loads are seconds old, so they say little about the life of a longer transfer.
+const LOAD_HORIZON_SECONDS: f64 = 3.0;
+
 pub struct RoutedPlan {
     pub plan: DistributedPlan,
     /// In the order of a preorder traversal of the plan.
@@ -167,7 +170,12 @@ impl Router<'_> {
             return Ok(0);
         }
         let route = if is_packed {
-            let packing = context.graph.pack_trees(&collective.to_demand(), context.seed);
+            let idle_graph =
+                (stage.busy_seconds > LOAD_HORIZON_SECONDS).then(|| context.graph.without_loads());
+            let packing = idle_graph
+                .as_ref()
+                .unwrap_or(context.graph)
+                .pack_trees(&collective.to_demand(), context.seed);
             let (route, cost) = packing.ok_or_else(create_unreachable_error)?;
             stage.busy_seconds =
                 stage.busy_seconds.max(cost.seconds - stage.transfer.latency_seconds);

@@ -152,6 +152,10 @@ impl Graph {
         }
     }
 
+    pub fn without_loads(&self) -> Self {
+        Self { structure: self.structure.clone(), loads: Vec::new() }
+    }
+
     /// Returns the rate that a new transfer can expect on an edge under its load.
     pub fn get_available_rate(&self, edge_index: usize) -> f64 {
         let load = f64::from(self.loads.get(edge_index).copied().unwrap_or(0.0));

@@ -9,6 +9,10 @@ use super::Stage;
 use super::chunks::{decode_rows, encode_rows, estimate_encoded_bytes, split_by_weight};
 use crate::job::JobResult;
 
+/// A broadcast over several trees takes one turn for this much of its byte limit.
+const TURN_BYTE_LIMIT: u64 = 128 << 10;
+const MAX_TURN_COUNT: u64 = 16;
+
 impl Stage<'_> {
     /// Returns the root's `rows` on the ranks that all trees of `route` contain. Each tree carries
     /// a share of the encoded bytes.
@@ -29,10 +33,23 @@ impl Stage<'_> {
                     .await?,
             );
         }
-        let ranges = split_by_weight(route, payload.as_ref().map_or(0, |payload| payload.len()), 0);
+        // The trees take turns, so that those that share a link all start at once.
+        let turn_count = if route.trees.len() > 1 {
+            (self.byte_limit / TURN_BYTE_LIMIT).clamp(1, MAX_TURN_COUNT) as usize
+        } else {
+            1
+        };
+        let byte_count = payload.as_ref().map_or(0, |payload| payload.len());
+        let ranges = (0..turn_count).flat_map(|turn| {
+            let [start, end] = [turn, turn + 1].map(|turn| byte_count * turn / turn_count);
+            split_by_weight(route, end - start, 0)
+                .into_iter()
+                .map(move |range| start + range.start..start + range.end)
+        });
         let stripes = route
             .trees
             .iter()
+            .cycle()
             .zip(ranges)
             .enumerate()
             .filter(|(_, ((tree, _), _))| tree.contains(rank));
@@ -47,7 +64,11 @@ impl Stage<'_> {
         if payload.is_some() {
             return Ok(rows);
         }
-        let bytes = if shares.len() == route.trees.len() { shares.concat() } else { Vec::new() };
+        let bytes = if shares.len() == route.trees.len() * turn_count {
+            shares.concat()
+        } else {
+            Vec::new()
+        };
         Ok(self
             .interpreter
             .compute_rows(bytes.len() / 16, move |_| decode_rows(&bytes, column_count))

@@ -105,8 +105,12 @@ impl Stage<'_> {
         }
         let rows = if contribution.is_truncated { Batch::empty(self.fields.len()) } else { rows };
         let shares = self.split_rows(rows, route, relay_combine, rank).await?;
-        let relays = stripes.into_iter().zip(shares).map(|(stripe, rows)| stripe.relay_rows(rows));
-        try_join_all(relays.collect::<Vec<_>>()).await?;
+        let (leaves, relays): (Vec<_>, Vec<_>) = stripes
+            .into_iter()
+            .zip(shares)
+            .partition(|(stripe, _)| stripe.pending_children.is_empty());
+        let groups = relays.into_iter().map(|relay| vec![relay]).chain([leaves]);
+        try_join_all(groups.map(relay_stripes).collect::<Vec<_>>()).await?;
         Ok(Batch::empty(self.fields.len()))
     }
 
@@ -144,6 +148,27 @@ impl Stage<'_> {
             })
             .await
     }
+}
+
+/// Sends the last chunks of `stripes` interleaved. If one stripe waited for another on a shared
+/// link, the other links of its tree would be idle meanwhile.
+async fn relay_stripes(mut stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
+    let mut queue = Vec::new();
+    for (index, (stripe, rows)) in stripes.iter_mut().enumerate() {
+        let Some(parent) = stripe.tree.get_parent(stripe.channel.rank()) else { continue };
+        let chunks = stripe.relay_rows(parent, std::mem::take(rows)).await?;
+        let chunk_count = chunks.len() as f64;
+        queue.extend(
+            (1..)
+                .zip(chunks)
+                .map(|(number, rows)| (f64::from(number) / chunk_count, index, parent, rows)),
+        );
+    }
+    queue.sort_by(|left, right| left.0.total_cmp(&right.0));
+    for (progress, index, parent, rows) in queue {
+        stripes[index].0.send_chunk(parent, rows, progress == 1.0);
+    }
+    Ok(())
 }
 
 /// A rank's part in one tree of a reduction.
@@ -197,8 +222,8 @@ impl Stripe<'_> {
         Ok(batches)
     }
 
-    async fn relay_rows(mut self, own_rows: Batch) -> Result<()> {
-        let Some(parent) = self.tree.get_parent(self.channel.rank()) else { return Ok(()) };
+    /// Returns the chunks that remain to be sent when all children have finished: at least one.
+    async fn relay_rows(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Bytes>> {
         let last_batches = match self.combine {
             Combine::Merge { key_count, .. } => {
                 self.merge_runs(parent, own_rows, *key_count).await?
@@ -207,10 +232,8 @@ impl Stripe<'_> {
             Combine::Top { .. } => self.forward_chunks(parent, own_rows, false).await?,
         };
         let mut chunks = self.encode_batches(last_batches).await?;
-        let last_rows = chunks.pop().unwrap_or_default();
-        chunks.into_iter().for_each(|rows| self.send_chunk(parent, rows, false));
-        self.send_chunk(parent, last_rows, true);
-        Ok(())
+        chunks.resize(chunks.len().max(1), Bytes::new());
+        Ok(chunks)
     }
 
     /// Sends merged keys as they become complete. Returns the rows that remain at the end.
