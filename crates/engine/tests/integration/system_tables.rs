@@ -13,7 +13,8 @@ async fn operational_tables_show_outages_fragments_and_queries() {
         0: SELECT home, table_name, row_count FROM cutwise.fragments WHERE row_count > 0 => [s000|counters|2]";
     check_script(&cluster, script).await;
     cluster.crash_node(NodeId(1));
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    // After a longer outage, the node is no longer a replica candidate.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     let script = "0: SELECT node, is_readable, hop_count FROM cutwise.nodes ORDER BY 1 => [s000|t|0, s001|f|NULL, s002|t|2, s003|t|1]
         0: SELECT source, target FROM cutwise.links WHERE NOT is_up ORDER BY 1 => [s000|s001, s001|s002]
         0: SELECT node, is_connected FROM cutwise.replicas ORDER BY 1 => [s001|f, s003|t]";
