@@ -104,7 +104,11 @@ impl Numeric {
         if self.is_zero() {
             return 0;
         }
-        self.mantissa.ilog(&UBig::from(10u8)) as i32 + 1 - i32::from(self.scale)
+        let exponent = match i64::try_from(&self.mantissa) {
+            Ok(mantissa) => mantissa.unsigned_abs().ilog10() as i32,
+            Err(_) => self.mantissa.ilog(&UBig::from(10u8)) as i32,
+        };
+        exponent + 1 - i32::from(self.scale)
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {
@@ -177,9 +181,13 @@ impl Numeric {
         if divisor.is_zero() {
             return Err(Error::division_by_zero());
         }
-        let (dividend, divisor, _) = self.align_mantissas(divisor);
-        let dividend = dividend * compute_power_of_ten(scale.into());
-        Ok(Self::new(divide_integers(&dividend, &divisor, rounding), scale))
+        let shift = i32::from(scale) + i32::from(divisor.scale) - i32::from(self.scale);
+        let power = compute_power_of_ten(shift.unsigned_abs());
+        let mantissa = match shift {
+            0.. => divide_integers(&(&self.mantissa * power), &divisor.mantissa, rounding),
+            _ => divide_integers(&self.mantissa, &(&divisor.mantissa * power), rounding),
+        };
+        Ok(Self::new(mantissa, scale))
     }
 
     /// PostgreSQL gives a quotient at least 16 significant digits, estimated in base 10,000.
@@ -198,6 +206,9 @@ impl Numeric {
         }
         let weight = (self.get_magnitude() - 1).div_euclid(4);
         let shift = 4 * weight + i32::from(self.scale);
+        if let (Ok(mantissa), Ok(shift)) = (i64::try_from(&self.mantissa), u32::try_from(shift)) {
+            return (weight, (mantissa.unsigned_abs() / 10u64.pow(shift)).into());
+        }
         let (digits, power) = (self.abs().mantissa, compute_power_of_ten(shift.unsigned_abs()));
         (weight, if shift < 0 { digits * power } else { digits / power })
     }

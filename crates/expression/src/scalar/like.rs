@@ -30,8 +30,13 @@ impl LikePattern {
         }
         literals.push(literal);
         segments.push(literals);
-        if ignores_case {
-            segments.iter_mut().flatten().for_each(|literal| literal.make_ascii_lowercase());
+        for literal in segments.iter_mut().flatten() {
+            // A `String` without capacity has a dangling pointer, on which the masked load of an
+            // AVX-512 `memcmp` is very slow.
+            literal.reserve(1);
+            if ignores_case {
+                literal.make_ascii_lowercase();
+            }
         }
         Ok(Self { segments })
     }

@@ -1,5 +1,7 @@
 //! Kernels for comparisons and `IN` lists.
 
+use std::cmp::Ordering;
+
 use cutwise_types::{Column, ColumnData, Value, compare_floats};
 use foldhash::HashSet;
 
@@ -60,6 +62,17 @@ fn compare_primitives<'a, T: Copy>(
         }
         _ => left.zip_with(right, move |left, right| is_less(left, right) != is_negated),
     }
+}
+
+/// Selects `right` where its order relative to `left` is `direction`. Neither has a NULL.
+pub fn select_extremes(direction: Ordering, left: &Datum, right: &Datum) -> Option<ColumnData> {
+    if let Some((left, right)) = left.as_integers().zip(right.as_integers()) {
+        let select =
+            |left: i64, right: i64| if right.cmp(&left) == direction { right } else { left };
+        return Some(ColumnData::Integer(left.zip_with(&right, select)));
+    }
+    let select = |left, right| if compare_floats(right, left) == direction { right } else { left };
+    Some(ColumnData::Float(left.as_floats()?.zip_with(&right.as_floats()?, select)))
 }
 
 /// Tests each dictionary entry or each row, whichever are fewer.

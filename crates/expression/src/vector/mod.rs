@@ -10,11 +10,13 @@ mod comparison;
 mod datetime;
 mod datum;
 
-use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, Value};
+use std::cmp::Ordering;
+
+use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value};
 
 pub use self::datum::Datum;
 use crate::scalar::Call;
-use crate::{Function, is_identity_cast};
+use crate::{Function, MathFunction, is_identity_cast};
 
 pub fn evaluate_call(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {
     if let Some(values) =
@@ -64,6 +66,22 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         }
         (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
             arithmetic::compute_binary(call, left, right)?
+        }
+        (
+            Math(MathFunction::Round),
+            [Datum::Column(column), Datum::Scalar(Value::Integer(scale))],
+        ) => {
+            let target = DataType::Numeric(Some((u16::MAX, u8::try_from(*scale).ok()?.into())));
+            cast::cast_data(&column.data, call.get_argument_type(0), &target)?
+        }
+        (Greatest | Least, [left, right])
+            if inputs.iter().all(|input| input.get_nulls(row_count).is_none()) =>
+        {
+            comparison::select_extremes(
+                if call.function == Greatest { Ordering::Greater } else { Ordering::Less },
+                left,
+                right,
+            )?
         }
         (Negate | Math(_), [Datum::Column(column)]) => {
             arithmetic::compute_unary(call, &column.data)?

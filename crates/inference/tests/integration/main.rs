@@ -3,6 +3,7 @@
 mod cluster;
 mod errors;
 mod exactness;
+mod mesh;
 mod models;
 mod oracle;
 mod reuse;
