@@ -120,13 +120,20 @@ impl QueryGenerator<'_> {
         })
     }
 
-    pub fn generate_window_function(&mut self, scope: &Scope, family: Family) -> String {
+    /// Two functions that each number duplicate rows could pair their results in several ways, so
+    /// only one in a select list `allows_total_order`.
+    pub fn generate_window_function(
+        &mut self,
+        scope: &Scope,
+        family: Family,
+        allows_total_order: bool,
+    ) -> String {
         let partition = self.generate_optional(70, |generator| {
             format!("PARTITION BY {} ", generator.choices.draw_item(&scope.columns).sql)
         });
         let key = self.draw_column(&scope.columns, Family::Integer).unwrap_or("1 + 1".into());
         let mut order = format!("ORDER BY {key}{}", self.draw_direction());
-        let is_total_order = self.choices.draw_boolean(50);
+        let is_total_order = allows_total_order && self.choices.draw_boolean(50);
         if is_total_order {
             order = format!("{order}, {}", scope.unique_key.join(", "));
         }

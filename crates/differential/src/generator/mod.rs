@@ -9,6 +9,7 @@ mod schema;
 mod templates;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use cutwise_topology::TopologyKind;
 use cutwise_types::NodeId;
@@ -65,7 +66,16 @@ impl Scenario {
         use TopologyKind::*;
         let choices = &mut Choices::new(seed, BTreeSet::new());
         let kind = choices.draw_item(&[Line, Ring, Grid, Tree, Clique, Mesh, TwoMeshes]);
-        let node_count = if kind == TwoMeshes { 6 } else { 3 } + choices.draw_skewed_index(10);
+        // The holder index treats a key with many holders differently.
+        let is_wide = kind != Clique && choices.draw_boolean(5);
+        let min_node_count = if is_wide {
+            20
+        } else if kind == TwoMeshes {
+            6
+        } else {
+            3
+        };
+        let node_count = min_node_count + choices.draw_skewed_index(10);
         let tables = (0..3 + choices.draw_index(3))
             .map(|index| Table::generate(choices, index, node_count))
             .collect_vec();
@@ -76,6 +86,10 @@ impl Scenario {
             scenario.add_statement(table.homes[0], table.format_definition());
             for _ in 0..choices.draw_item(&[1, 3, 5, 8, 10]) {
                 scenario.add_insert(choices, table, next_id);
+            }
+            for &node in table.homes.iter().filter(|_| is_wide) {
+                scenario.add_rows(choices, table, node, *next_id..*next_id + 1);
+                *next_id += 1;
             }
             if choices.draw_boolean(40) {
                 scenario.add_bulk_insert(choices, table, next_id);
@@ -127,6 +141,10 @@ impl Scenario {
         let node = table.homes[choices.draw_skewed_index(table.homes.len())];
         let ids = *next_id..*next_id + 1 + choices.draw_index(6);
         *next_id = ids.end;
+        self.add_rows(choices, table, node, ids);
+    }
+
+    fn add_rows(&mut self, choices: &mut Choices, table: &Table, node: NodeId, ids: Range<usize>) {
         let mut rows = ids.map(|id| {
             format!(
                 "({id}, {})",

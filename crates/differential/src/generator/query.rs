@@ -48,6 +48,10 @@ impl<'a> QueryGenerator<'a> {
 
     /// Returns the query, and whether it orders its rows completely.
     pub fn generate_statement(&mut self) -> (String, bool) {
+        if self.choices.draw_boolean(30) {
+            // Plain joins and aggregates have the most distributed strategies.
+            self.subquery_count = MAX_SUBQUERY_COUNT;
+        }
         let with = self.generate_optional(12, Self::generate_cte);
         let families = self.draw_families();
         let (body, column_count) =
@@ -186,11 +190,16 @@ impl<'a> QueryGenerator<'a> {
 
     fn generate_plain_select(&mut self, outer_columns: &[Column], families: &[Family]) -> String {
         let (source, scope) = self.generate_source(outer_columns);
+        let mut is_first_window = true;
         let distinct = self.generate_optional(15, |_| "DISTINCT ".into());
         let mut items = families.iter().map(|&family| {
             self.generate_part(|generator| {
                 if generator.choices.draw_boolean(8) {
-                    generator.generate_window_function(&scope, family)
+                    generator.generate_window_function(
+                        &scope,
+                        family,
+                        std::mem::take(&mut is_first_window),
+                    )
                 } else {
                     generator.generate_expression(&scope, family, 2)
                 }

@@ -88,7 +88,7 @@ impl TableColumn {
             family,
             type_name: choices.draw_item(family.list_types()),
             null_percent: choices.draw_item(&[0, 5, 10, 40]),
-            value_count: choices.draw_item(&[6, 12, 12, 40]),
+            value_count: choices.draw_item(&[3, 6, 12, 12, 40]),
             is_local: choices.draw_boolean(35),
         }
     }
