@@ -107,9 +107,13 @@ pub(crate) fn choose_voters(
     retired_nodes: &NodeSet,
     current: &NodeSet,
 ) -> NodeSet {
-    let (graph, nodes) = (Graph::new(topology), topology.list_nodes());
+    let nodes = topology.list_nodes();
     let eligible = nodes.difference(retired_nodes);
     let mut voters = current.intersection(&eligible);
+    if voters.len() == MAX_VOTER_COUNT {
+        return voters;
+    }
+    let graph = Graph::new(topology);
     let hop_counts =
         graph.get_hop_counts(graph.find_centre(&nodes).expect("a topology is connected"));
     let mut options: Vec<NodeId> = eligible.difference(&voters).iter().collect();

@@ -36,6 +36,9 @@ enum Command {
     Load(commands::load::Arguments),
     /// Summarize the health of the cluster, as one node sees it.
     Status(commands::status::Arguments),
+    /// Show or change the topology of a running cluster.
+    #[command(subcommand)]
+    Topology(commands::topology::Arguments),
     /// Save one fragment of a table to a file.
     Backup(commands::backup::BackupArguments),
     /// Replace the connected node's fragment of a table with a backup.
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Command::Sql(arguments) => commands::sql::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Topology(arguments) => commands::topology::run(arguments),
         Command::Backup(arguments) => commands::backup::run_backup(arguments),
         Command::Restore(arguments) => commands::backup::run_restore(arguments),
     };

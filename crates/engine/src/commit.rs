@@ -81,7 +81,7 @@ impl Session {
         }
         let mut guard = match self.transaction.write_guard.take() {
             Some(guard) => guard,
-            None => self.node.store.begin_write().await?,
+            None => self.node.begin_write().await?,
         };
         staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
         for writes in self.transaction.writes.tables.values_mut().map(Arc::make_mut) {

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
+use crate::membership::serve_membership_requests;
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
 use crate::roles::create_decoy_verifier;
@@ -67,6 +68,8 @@ pub struct Node {
     pub resources: NodeResources,
     /// Cancelling it stops every task of the node at once, as a crash does.
     pub shutdown: CancellationToken,
+    /// Set while a topology change may remove this node.
+    pub(crate) is_leaving: tokio::sync::watch::Sender<bool>,
     pub(crate) query_permits: Arc<Semaphore>,
 }
 
@@ -115,9 +118,11 @@ impl Node {
             executor,
             resources,
             shutdown,
+            is_leaving: Default::default(),
             query_permits,
         };
         node.spawn_task(run_replica_controller(node.clone()));
+        node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         Ok(node)

@@ -14,9 +14,21 @@ const SALT_BYTES: usize = 16;
 
 /// Derives the SCRAM-SHA-256 keys of `password`, with a salt from `user` and the random `seed`.
 pub fn create_verifier(user: &str, password: &str, seed: u64) -> ScramVerifier {
+    derive_keys(create_decoy_verifier(user, seed), password)
+}
+
+pub fn verify_password(verifier: &ScramVerifier, password: &str) -> bool {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &verifier.server_key);
+    let expected = hmac::sign(&key, &verifier.stored_key);
+    // Unlike a direct comparison of the keys, this takes constant time.
+    hmac::verify(&key, &derive_keys(verifier.clone(), password).stored_key, expected.as_ref())
+        .is_ok()
+}
+
+/// Returns `verifier` with the keys of `password`.
+fn derive_keys(verifier: ScramVerifier, password: &str) -> ScramVerifier {
     // Like PostgreSQL, use a password as it is if SASLprep rejects it.
     let password = stringprep::saslprep(password).unwrap_or(password.into());
-    let verifier = create_decoy_verifier(user, seed);
     let mut salted_password = [0; SHA256_OUTPUT_LEN];
     pbkdf2::derive(
         pbkdf2::PBKDF2_HMAC_SHA256,

@@ -200,6 +200,7 @@ impl Session {
             }
             Statement::Reset(name) => self.reset_settings(name.as_deref())?,
             Statement::Show(name) => self.show_settings(name.as_deref())?,
+            Statement::ShowTopology => self.show_topology(),
             Statement::Deallocate(name) => {
                 return Ok(Outcome::Deallocate {
                     name,
@@ -220,7 +221,7 @@ impl Session {
     async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
         self.check_write_access()?;
         if is_retry {
-            self.transaction.write_guard = Some(self.node.store.begin_write().await?);
+            self.transaction.write_guard = Some(self.node.begin_write().await?);
         }
         Ok(Outcome::Complete(match statement {
             Statement::CopyIn(copy) => return Ok(Outcome::CopyIn(copy)),
@@ -233,6 +234,9 @@ impl Session {
                     "no index was created, because zone maps and join indexes are automatic";
                 self.notices.push(notice.into());
                 StatementResult::from_tag("CREATE INDEX")
+            }
+            Statement::SetTopology { json, is_forced } => {
+                self.set_topology(json, is_forced).await?
             }
             ddl => self.execute_ddl(ddl).await?,
         }))

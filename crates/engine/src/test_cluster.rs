@@ -37,6 +37,8 @@ struct Machine {
     clock_offset: Arc<AtomicI64>,
     start_count: u64,
     pause_switch: PauseSwitch,
+    /// Set on a node that joined the running cluster.
+    genesis: Option<Arc<CatalogSnapshot>>,
     process: Option<(Node, DropGuard)>,
 }
 
@@ -82,9 +84,9 @@ impl TestCluster {
     /// ready.
     pub async fn start_node(&self, node: NodeId) -> Result<()> {
         self.crash_node(node);
-        let (start_count, clock_offset) = self.access_machine(node, |machine| {
+        let (start_count, clock_offset, genesis) = self.access_machine(node, |machine| {
             machine.start_count += 1;
-            (machine.start_count, machine.clock_offset.clone())
+            (machine.start_count, machine.clock_offset.clone(), machine.genesis.clone())
         });
         let start_instant = self.start_instant;
         let seed = combine_hashes(self.seed, start_count << 16 | u64::from(node.0));
@@ -95,7 +97,7 @@ impl TestCluster {
                     + start_instant.elapsed().as_micros() as i64
                     + clock_offset.load(Ordering::Relaxed)
             }),
-            ..NodeConfig::new(node, self.genesis.clone(), seed)
+            ..NodeConfig::new(node, genesis.unwrap_or_else(|| self.genesis.clone()), seed)
         };
         (self.configure)(&mut config);
         let shutdown = CancellationToken::new();
@@ -111,6 +113,14 @@ impl TestCluster {
             .await?;
         self.access_machine(node, |machine| machine.process = Some((process, guard)));
         Ok(())
+    }
+
+    /// Starts a node that `ALTER CLUSTER` has added, with the topology that node 0 has.
+    pub async fn start_joining_node(&self, node: NodeId) -> Result<()> {
+        let topology = self.get_node(NodeId(0)).expect("node 0 is running").mesh.get_topology();
+        let genesis = create_genesis(topology, Vec::new(), "")?;
+        self.access_machine(node, |machine| machine.genesis = Some(genesis));
+        self.start_node(node).await
     }
 
     /// Stops `node` as `kill -9` does. For a power loss, also isolate it in `network` beforehand

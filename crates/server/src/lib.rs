@@ -1,3 +1,4 @@
 //! The PostgreSQL protocol and HTTP front ends.
 
+pub mod http;
 pub mod postgres;

@@ -220,6 +220,7 @@ impl Statement {
             Self::Query(query) => Some(query.columns.clone()),
             Self::Explain { .. } => create_text_columns(&["QUERY PLAN"]),
             Self::Show(Some(name)) => create_text_columns(&[name]),
+            Self::ShowTopology => create_text_columns(&["topology"]),
             Self::Show(None) => create_text_columns(&["name", "setting", "description"]),
             Self::Insert(Insert { returning, .. })
             | Self::Update(Modification { returning, .. })

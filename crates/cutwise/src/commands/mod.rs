@@ -11,3 +11,4 @@ pub mod node;
 pub mod seed;
 pub mod sql;
 pub mod status;
+pub mod topology;

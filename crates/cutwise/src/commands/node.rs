@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cutwise_engine::{Node, NodeConfig};
+use cutwise_server::http::serve_http;
 use cutwise_server::postgres::{PostgresConfig, serve_postgres};
 use cutwise_storage::FileSystemDisk;
 use cutwise_topology::Topology;
@@ -126,6 +127,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
 
     let disk = Arc::new(FileSystemDisk::open(&arguments.data_dir)?);
     let sql_listener = bind_listener(&addresses.sql).await?;
+    let http_listener = bind_listener(&addresses.http).await?;
     let connector = TcpConnector::bind(id, &addresses.mesh, &credentials).await?;
     let connector: Arc<dyn Connector> = match arguments.base_port {
         Some(base_port) => Arc::new(LoopbackConnector { connector, base_port }),
@@ -141,6 +143,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     );
 
     let tls = credentials.build_client_facing_config()?;
+    node.spawn_task(serve_http(http_listener, node.clone(), tls.clone()));
     let postgres_config =
         PostgresConfig { tls: Some(tls), max_connection_count: arguments.max_connections.into() };
     let serve_clients = async {

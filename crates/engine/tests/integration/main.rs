@@ -3,6 +3,7 @@
 mod exchanges;
 mod factoring;
 mod harness;
+mod membership;
 mod sessions;
 mod system_tables;
 mod transactions;

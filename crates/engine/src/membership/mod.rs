@@ -1,0 +1,119 @@
+//! Changes the topology of a running cluster without losing rows.
+
+mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_runtime::{decode_message, encode_message, run_compute};
+use cutwise_topology::{Graph, Outages, Topology};
+use cutwise_transport::{Class, Service};
+use cutwise_types::{Error, NodeId, Result, SqlState};
+
+use self::service::Request;
+pub(crate) use self::service::serve_membership_requests;
+use crate::catalog_barrier::run_catalog_barrier;
+use crate::{Node, ResultSet, Session, StatementResult, TransactionStatus};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl Session {
+    pub(crate) fn show_topology(&self) -> StatementResult {
+        let rows =
+            ResultSet::from_text_rows(["topology"], [[self.get_catalog().topology.to_json()]]);
+        StatementResult { tag: "SHOW".into(), rows: Some(rows) }
+    }
+
+    /// If `is_forced`, a risk of data loss is a notice instead of an error.
+    pub(crate) async fn set_topology(
+        &mut self,
+        json: String,
+        is_forced: bool,
+    ) -> Result<StatementResult> {
+        if self.transaction.status != TransactionStatus::Idle || !self.transaction.writes.is_empty()
+        {
+            return Err(Error::unsupported("ALTER CLUSTER in a transaction"));
+        }
+        let node = &self.node;
+        let previous = node.catalog.refresh().await?;
+        let current = previous.topology.clone();
+        let parse = move || current.apply_file(&Topology::parse_json(&json)?.to_file());
+        let topology = Arc::new(run_compute(parse).await?);
+        check_transition(node.get_id(), &previous.topology, &topology)?;
+        let checks = list_safety_checks(&previous, &topology);
+        let change = CatalogChange::SetTopology {
+            expected_topology_version: previous.topology_version,
+            topology,
+        };
+        previous.apply_change(&change)?;
+
+        // Leaving nodes stop their writes only after every other check has passed.
+        for (target, request) in checks {
+            if let Err(error) = send_request(node, target, request).await {
+                let risk =
+                    error.add_context(format_args!("node {}", previous.topology.get_name(target)));
+                if !is_forced {
+                    return Err(Error::new(
+                        risk.state,
+                        format!("{risk}; FORCE overrides this check"),
+                    ));
+                }
+                self.notices.push(format!("overridden by FORCE: {risk}"));
+            }
+        }
+        let next = node.catalog.propose(change).await?;
+        // Afterwards no reachable node leaves a new node out of its queries.
+        run_catalog_barrier(node, next.version).await;
+        Ok(StatementResult::from_tag("ALTER CLUSTER"))
+    }
+}
+
+/// The change itself reaches the nodes over the links that both topologies have.
+fn check_transition(coordinator: NodeId, previous: &Topology, next: &Topology) -> Result<()> {
+    if !next.contains(coordinator) {
+        let message =
+            format!("connect to another node to remove node {}", previous.get_name(coordinator));
+        return Err(Error::new(SqlState::INVALID_PARAMETER, message));
+    }
+    let links = previous.get_links().iter().map(|link| (link.source, link.target));
+    let removed = Outages {
+        dead_nodes: previous.list_nodes().difference(&next.list_nodes()),
+        dead_links: links
+            .filter(|&(source, target)| next.find_link(source, target).is_none())
+            .collect(),
+        ..Outages::default()
+    };
+    let common = Graph::with_outages(previous, &removed);
+    let Some(isolated) = common.get_nodes().difference(&common.list_reachable(coordinator)).first()
+    else {
+        return Ok(());
+    };
+    let name = previous.get_name(isolated);
+    let message = format!(
+        "only new links would lead to node {name}; add them first, then remove the old ones"
+    );
+    Err(Error::new(SqlState::INVALID_PARAMETER, message))
+}
+
+/// Returns a request for each home that loses a replica, and then for each node that leaves.
+fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeId, Request)> {
+    let (mut checks, mut departures) = (Vec::new(), Vec::new());
+    for home in previous.topology.list_nodes().iter() {
+        let mut candidates = previous.get_candidates(home).to_vec();
+        candidates.retain(|&candidate| next.find_link(home, candidate).is_some());
+        if !next.contains(home) {
+            departures.push((home, Request::Leave { topology_version: previous.topology_version }));
+        } else if candidates != previous.get_candidates(home) {
+            checks.push((home, Request::CheckReplicas { candidates }));
+        }
+    }
+    checks.append(&mut departures);
+    checks
+}
+
+async fn send_request(node: &Node, target: NodeId, request: Request) -> Result<()> {
+    let payload = encode_message(&(node.catalog.get_snapshot().version, request));
+    let reply = node.mesh.call(target, Service::OPERATIONS, Class::Write, payload, REQUEST_TIMEOUT);
+    decode_message(&reply.await?)?
+}

@@ -1,0 +1,89 @@
+//! Admits local requests, and remote requests that carry a role's password over TLS.
+
+use std::net::IpAddr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use cutwise_engine::{Node, verify_password};
+use cutwise_runtime::run_blocking;
+use http::{StatusCode, uri::Authority};
+
+use super::message::{Request, Response};
+
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub address: IpAddr,
+    pub uses_tls: bool,
+}
+
+pub async fn find_refusal(node: &Node, peer: Peer, request: &Request) -> Option<Response> {
+    if peer.address.to_canonical().is_loopback()
+        && request.host.as_deref().is_none_or(is_loopback_host)
+    {
+        return None;
+    }
+    if !peer.uses_tls {
+        let message = "beyond loopback, use https:// and the name and password of a role";
+        return Some(Response::from_status(StatusCode::FORBIDDEN, message));
+    }
+    if let Some((user, password)) = request.authorization.as_deref().and_then(parse_credentials) {
+        let verifier = node.get_verifier(&user);
+        if run_blocking(move || verify_password(&verifier, &password)).await {
+            return None;
+        }
+    }
+    Some(Response::from_status(StatusCode::UNAUTHORIZED, "missing or wrong credentials"))
+}
+
+/// Returns the user and password of the Basic scheme.
+fn parse_credentials(authorization: &str) -> Option<(String, String)> {
+    let (scheme, encoded) = authorization.split_once(' ')?;
+    let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded.trim()).ok()?).ok()?;
+    let (user, password) = decoded.split_once(':')?;
+    scheme.eq_ignore_ascii_case("basic").then(|| (user.to_owned(), password.to_owned()))
+}
+
+/// A web page can make a local browser connect to loopback under the page's own host name (DNS
+/// rebinding), so the peer's address alone does not prove that a request is local.
+fn is_loopback_host(host: &str) -> bool {
+    let Ok(authority) = host.parse::<Authority>() else { return false };
+    let name = authority.host().trim_matches(['[', ']']);
+    name == "localhost" || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_engine::TestCluster;
+    use cutwise_topology::Topology;
+    use cutwise_types::NodeId;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_beyond_loopback_need_tls_and_a_password() {
+        let cluster =
+            TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), "", 1).await.unwrap();
+        cluster.run_sql(NodeId(0), "CREATE ROLE viewer PASSWORD 'secret'").await.unwrap();
+        let node = cluster.get_node(NodeId(0)).unwrap();
+        for (address, host, uses_tls, credentials, expected) in [
+            ("127.0.0.1", "127.0.0.1:80", false, None, None),
+            ("::1", "[::1]:80", false, None, None),
+            ("::ffff:127.0.0.1", "localhost", false, None, None),
+            ("127.0.0.1", "rebound.example", false, None, Some(403)),
+            ("192.0.2.1", "localhost", false, Some(("viewer", "secret")), Some(403)),
+            ("192.0.2.1", "localhost", true, None, Some(401)),
+            ("192.0.2.1", "node.example", true, Some(("viewer", "wrong")), Some(401)),
+            ("192.0.2.1", "node.example", true, Some(("nobody", "secret")), Some(401)),
+            ("192.0.2.1", "node.example", true, Some(("viewer", "secret")), None),
+        ] {
+            let authorization = credentials.map(|(user, password)| {
+                format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")))
+            });
+            let request =
+                Request { host: Some(host.to_owned()), authorization, ..Request::default() };
+            let peer = Peer { address: address.parse().unwrap(), uses_tls };
+            let status =
+                find_refusal(&node, peer, &request).await.map(|refusal| refusal.status.as_u16());
+            assert_eq!(status, expected, "{address} {host} {credentials:?}");
+        }
+    }
+}

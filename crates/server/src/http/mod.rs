@@ -1,0 +1,42 @@
+//! Serves metrics, health checks and the dashboard. No request changes state or crosses a link.
+
+mod access;
+mod dashboard;
+mod listener;
+mod message;
+mod metrics;
+
+use cutwise_engine::Node;
+use http::StatusCode;
+
+use self::access::{Peer, find_refusal};
+pub use self::listener::serve_http;
+use self::message::{Request, Response};
+
+async fn handle_request(node: &Node, peer: Peer, request: &Request) -> Response {
+    if let Some(refusal) = find_refusal(node, peer, request).await {
+        return refusal;
+    }
+    if !["GET", "HEAD"].contains(&&*request.method) {
+        return Response::from_status(StatusCode::NOT_IMPLEMENTED, "use GET or HEAD");
+    }
+    match &*request.path {
+        "/metrics" => metrics::render_metrics(node),
+        "/health/live" => Response::from_status(StatusCode::OK, "ok"),
+        "/health/ready" => check_readiness(node),
+        path => dashboard::find_resource(node, path)
+            .unwrap_or_else(|| Response::from_status(StatusCode::NOT_FOUND, "not found")),
+    }
+}
+
+fn check_readiness(node: &Node) -> Response {
+    let replicas = node.store.get_own_status().replicas;
+    let cause = if !*node.store.watch_readable().borrow() {
+        "the node has not caught up with its replicas"
+    } else if !replicas.is_empty() && !replicas.iter().any(|replica| replica.is_connected) {
+        "no replica is reachable, so writes are refused"
+    } else {
+        return Response::from_status(StatusCode::OK, "ok");
+    };
+    Response::from_status(StatusCode::SERVICE_UNAVAILABLE, cause)
+}
