@@ -46,6 +46,7 @@ pub struct HolderStatistics {
     pub pair_count: u64,
     /// The most hops between the nodes of such a pair.
     pub max_hop_count: u32,
-    /// Keys with so many holders that their rows travel up and down the control tree.
+    /// The sum over nodes of their keys with so many holders that their rows travel up and down a
+    /// tree. Only keys that both `source` and `target` have are counted.
     pub widespread_key_count: u64,
 }

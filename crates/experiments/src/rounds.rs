@@ -45,6 +45,7 @@ fn build_query(placement: &str, variables: &str) -> Query {
     Query::parse(&format!("{large_atoms}{}", atoms.join(" ")), None)
 }
 
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn measure_topology(kind: TopologyKind, node_count: usize, seed: u64) -> Result<Vec<Sample>> {
     let topology = Topology::generate(kind, node_count, seed)?;
     let mut generator = Generator::new(&topology, seed);
@@ -110,9 +111,12 @@ pub async fn measure_rounds(seed: u64, node_count: usize, plot_path: &str) -> Re
         "| Topology | Tables | Query | Internal bags | Bound | Predicted | Measured | Ratio |"
     );
     println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
+    let kinds = [TopologyKind::Mesh, TopologyKind::Tree, TopologyKind::Grid, TopologyKind::Line];
     let mut samples = Vec::new();
-    for kind in [TopologyKind::Mesh, TopologyKind::Tree, TopologyKind::Grid, TopologyKind::Line] {
-        samples.extend(measure_topology(kind, node_count, seed).await?);
+    for thread in
+        kinds.map(|kind| std::thread::spawn(move || measure_topology(kind, node_count, seed)))
+    {
+        samples.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
     }
     println!("\n| Topology | Tables | Median ratio | Greatest ratio |\n| --- | --- | --- | --- |");
     for group in samples.chunks(SHAPES.len()) {

@@ -1,5 +1,6 @@
 //! A loaded in-process cluster that times queries and checks their answers.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct Testbed {
     pub graph: Graph,
     cluster: TestCluster,
     tables: BTreeMap<String, Table>,
+    /// By SQL text.
+    expected_rows: RefCell<BTreeMap<String, Vec<Vec<i64>>>>,
 }
 
 pub struct Measurement {
@@ -46,7 +49,12 @@ impl Testbed {
         let cluster =
             TestCluster::start(topology.clone(), &tables.iter().map(define_table).join(""), seed)
                 .await?;
-        let testbed = Self { graph: Graph::new(topology), cluster, tables };
+        let testbed = Self {
+            graph: Graph::new(topology),
+            cluster,
+            tables,
+            expected_rows: RefCell::default(),
+        };
         testbed.iterate_nodes().for_each(|node| node.mesh.set_shaping(false));
         for (name, table) in &testbed.tables {
             testbed
@@ -155,10 +163,10 @@ impl Testbed {
             let rows = result_set.batch.to_rows();
             let actual =
                 rows.iter().map(|row| row.iter().filter_map(Value::as_integer).collect_vec());
-            ensure!(
-                actual.eq(query.evaluate(&self.tables)),
-                "wrong answer to {sql} with {settings:?}"
-            );
+            let mut expected_rows = self.expected_rows.borrow_mut();
+            let expected =
+                expected_rows.entry(sql.clone()).or_insert_with(|| query.evaluate(&self.tables));
+            ensure!(actual.collect_vec() == *expected, "wrong answer to {sql} with {settings:?}");
         }
         let outcome = result.map(|_| planned.map_or(f64::NAN, |planned| planned.prediction.rounds));
         Ok(Measurement {

@@ -16,8 +16,8 @@ const MAX_LISTED_HOLDERS: usize = 16;
 pub enum Holders {
     /// Every holder, in ascending order.
     Listed(Vec<(NodeId, Sides)>),
-    /// Any rank may hold the key. `holder_count` serves only the statistics.
-    Widespread { holder_count: u32 },
+    /// Any rank may hold the key on `sides`. `holder_count` serves only the statistics.
+    Widespread { holder_count: u32, sides: Sides },
 }
 
 impl Holders {
@@ -28,12 +28,26 @@ impl Holders {
     pub fn count_holders(&self) -> usize {
         match self {
             Self::Listed(holders) => holders.len(),
-            Self::Widespread { holder_count } => *holder_count as usize,
+            Self::Widespread { holder_count, .. } => *holder_count as usize,
         }
     }
 
     pub fn is_widespread(&self) -> bool {
         matches!(self, Self::Widespread { .. })
+    }
+
+    pub fn is_widespread_on(&self, side: Side) -> bool {
+        matches!(self, Self::Widespread { sides, .. } if sides.contains(side))
+    }
+
+    /// Returns the sides on which some rank holds the key.
+    pub(crate) fn collect_sides(&self) -> Sides {
+        match self {
+            Self::Listed(holders) => {
+                Sides(holders.iter().fold(0, |bits, (_, sides)| bits | sides.0))
+            }
+            Self::Widespread { sides, .. } => *sides,
+        }
     }
 
     pub(crate) fn is_shared(&self) -> bool {
@@ -57,6 +71,7 @@ impl Holders {
     }
 
     fn merge(&mut self, other: Self) {
+        let sides = Sides(self.collect_sides().0 | other.collect_sides().0);
         let holder_count = match (&mut *self, other) {
             (Self::Listed(holders), Self::Listed(others)) => {
                 for (rank, sides) in others {
@@ -72,7 +87,7 @@ impl Holders {
             }
             (holders, other) => holders.count_holders() + other.count_holders(),
         };
-        *self = Self::Widespread { holder_count: holder_count as u32 };
+        *self = Self::Widespread { holder_count: holder_count as u32, sides };
     }
 }
 
@@ -158,7 +173,7 @@ impl FromIterator<(KeyCode, Holders)> for HolderMap {
 }
 
 /// The wire form is a batch with a row of code, rank and sides for each holder. A widespread key
-/// has one row, with its holder count and no sides.
+/// has one row, with its holder count and its negated sides.
 impl Serialize for HolderMap {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.is_empty() {
@@ -170,8 +185,8 @@ impl Serialize for HolderMap {
                 Holders::Listed(holders) => rows.extend(
                     holders.iter().map(|(rank, sides)| [code, rank.0.into(), sides.0.into()]),
                 ),
-                Holders::Widespread { holder_count } => {
-                    rows.push([code, (*holder_count).into(), 0])
+                Holders::Widespread { holder_count, sides } => {
+                    rows.push([code, (*holder_count).into(), -i64::from(sides.0)])
                 }
             }
         }
@@ -201,7 +216,10 @@ impl TryFrom<Bytes> for HolderMap {
                     .ok_or_else(|| Error::corrupted(format!("holder column {index} is malformed")))
             };
             let holders = match (read_integer(1)?, read_integer(2)?) {
-                (holder_count, 0) => Holders::Widespread { holder_count: holder_count as u32 },
+                (holder_count, sides @ ..=0) => Holders::Widespread {
+                    holder_count: holder_count as u32,
+                    sides: Sides(sides.unsigned_abs() as u8),
+                },
                 (rank, sides) => Holders::single(NodeId(rank as u16), Sides(sides as u8)),
             };
             map.merge_entry(read_integer(0)?, holders);

@@ -8,14 +8,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HolderMap, Holders, KnownKeys, NULL_CODE, Side};
 
-/// A holder counts a widespread key as this many parts, divided by the number of holders.
-const PARTS_PER_KEY: u64 = 1 << 16;
-
 /// Which kinds of key are widespread on some rank. Exchanges skip their tree phase if none is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WidespreadKeys {
     pub has_null: bool,
     pub has_non_null: bool,
+    /// Whether a non-NULL one is on both sides. A dangling reference is not, and joins nothing.
+    pub has_two_sided: bool,
+}
+
+fn count_widespread_keys(map: &HolderMap, sides: [Side; 2]) -> u64 {
+    let keys = map.iter().filter(|(code, _)| *code != NULL_CODE);
+    keys.filter(|(_, holders)| sides.iter().all(|&side| holders.is_widespread_on(side))).count()
+        as u64
 }
 
 impl WidespreadKeys {
@@ -25,12 +30,14 @@ impl WidespreadKeys {
             has_non_null: map
                 .iter()
                 .any(|(code, holders)| code != NULL_CODE && holders.is_widespread()),
+            has_two_sided: count_widespread_keys(map, [Side::First, Side::Second]) > 0,
         }
     }
 
     pub fn merge(&mut self, other: Self) {
         self.has_null |= other.has_null;
         self.has_non_null |= other.has_non_null;
+        self.has_two_sided |= other.has_two_sided;
     }
 }
 
@@ -43,9 +50,7 @@ pub struct IndexSummary {
 
 impl IndexSummary {
     pub fn get_statistics(&self, source: Side, target: Side) -> HolderStatistics {
-        let mut statistics = self.statistics[source as usize][target as usize];
-        statistics.widespread_key_count = statistics.widespread_key_count.div_ceil(PARTS_PER_KEY);
-        statistics
+        self.statistics[source as usize][target as usize]
     }
 
     fn merge(&mut self, other: Self) {
@@ -70,11 +75,7 @@ pub async fn summarize_index(
     count_hops: impl Fn(NodeId) -> u32,
 ) -> Result<IndexSummary> {
     let rank = communicator.rank();
-    let widespread_key_count = map
-        .iter()
-        .filter(|(code, holders)| *code != NULL_CODE && holders.is_widespread())
-        .map(|(_, holders)| PARTS_PER_KEY / holders.count_holders().max(1) as u64)
-        .sum();
+
     let sides = [Side::First, Side::Second];
     let statistics = sides.map(|source| {
         sides.map(|target| {
@@ -84,7 +85,7 @@ pub async fn summarize_index(
                 transfer_count: map.iterate_transfers(rank, source, target).count() as u64,
                 pair_count: partners.len() as u64,
                 max_hop_count: partners.iter().map(&count_hops).max().unwrap_or(0),
-                widespread_key_count,
+                widespread_key_count: count_widespread_keys(map, [source, target]),
             }
         })
     });

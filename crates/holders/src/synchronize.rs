@@ -67,7 +67,9 @@ impl RankKeys {
     /// Returns what this rank knew about `code` at the epoch, if it held it.
     fn report_holders(&self, rank: NodeId, code: KeyCode) -> Option<Holders> {
         match self.holders.get(code) {
-            Some(Holders::Widespread { .. }) => Some(Holders::Widespread { holder_count: 1 }),
+            Some(&Holders::Widespread { sides, .. }) => {
+                Some(Holders::Widespread { holder_count: 1, sides })
+            }
             Some(listed) => Some(listed.clone()),
             None => Some(self.known.get_sides(code))
                 .filter(|sides| !sides.is_empty())

@@ -111,8 +111,7 @@ impl Planner<'_> {
         let key_count = holders.key_count.max(1) as f64;
         let shared_bytes = size.sent_bytes * holders.transfer_count as f64 / key_count;
         let routed_bytes = shared_bytes + holders.pair_count as f64 * MESSAGE_OVERHEAD_BYTES;
-        let widespread_share =
-            (holders.widespread_key_count as f64 * node_count / key_count).min(1.0);
+        let widespread_share = (holders.widespread_key_count as f64 / key_count).min(1.0);
         let widespread_bytes = size.sent_bytes * widespread_share;
         let max_hop_count = f64::from(holders.max_hop_count);
         let busiest_bytes = (routed_bytes
@@ -159,7 +158,7 @@ impl Planner<'_> {
             HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
         let mut build_bytes = (key_count + target_key_count) * INDEX_BYTES.0;
         if holder_count > WIDESPREAD_HOLDER_COUNT {
-            holders.widespread_key_count = (key_count / source_holder_count).ceil() as u64;
+            holders.widespread_key_count = holders.key_count;
         } else {
             holders.transfer_count = transfer_count as u64;
             holders.pair_count = (sender_count * peer_count).min(transfer_count) as u64;

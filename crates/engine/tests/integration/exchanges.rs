@@ -147,6 +147,21 @@ async fn key_and_null_that_every_node_holds_are_counted_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn dangling_key_on_every_node_joins_once_it_gains_a_match() {
+    let pair = Pair::start().await;
+    for node in 1..NODE_COUNT {
+        pair.write(node, "INSERT INTO uses VALUES (-1, 3), (-2, 4)").await;
+    }
+    pair.check_keyed_queries().await;
+    for (node, part) in [(0, -1), (7, -2)] {
+        pair.write(node, &format!("INSERT INTO parts VALUES ({part}, 1)")).await;
+        pair.check_keyed_queries().await;
+        sleep(Duration::from_secs(12)).await;
+        pair.check_keyed_queries().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn failover_and_restart_reuse_the_epoch() {
     let pair = Pair::start().await;
     sleep(Duration::from_secs(20)).await;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cutwise_algebra::{Combine, KeySource};
 use cutwise_collective::Communicator;
 use cutwise_expression::Expr;
-use cutwise_holders::{KeyCode, NULL_CODE, compute_codes};
+use cutwise_holders::{KeyCode, NULL_CODE, WidespreadKeys, compute_codes};
 use cutwise_topology::Route;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
 
@@ -71,7 +71,7 @@ impl Stage<'_> {
         let mut partitions = self
             .partition_rows(&rows, keys, move |code, destinations| {
                 match map.get(code).filter(|_| code != NULL_CODE) {
-                    Some(holders) if holders.is_widespread() => {
+                    Some(holders) if holders.is_widespread_on(target_side) => {
                         destinations.push(Destination::Tree)
                     }
                     Some(holders) => destinations.extend(
@@ -92,13 +92,17 @@ impl Stage<'_> {
             let codes = compute_codes(&evaluate_keys(keys, self.fields, &own_rows)?);
             let is_kept = |code| {
                 code == NULL_CODE
-                    || view.map.get(code).is_none_or(|holders| !holders.is_widespread())
+                    || view
+                        .map
+                        .get(code)
+                        .is_none_or(|holders| !holders.is_widespread_on(target_side))
             };
             own_rows = own_rows.filter(&Vec::from_iter(codes.into_iter().map(is_kept)));
         }
         let tree_channel = communicator.fork_clock();
         let spread_rows = async {
-            if !view.widespread_keys.has_non_null {
+            let WidespreadKeys { has_non_null, has_two_sided, .. } = view.widespread_keys;
+            if !(has_two_sided || has_non_null && source_side == target_side) {
                 return Ok(widespread_rows);
             }
             let gathered = self

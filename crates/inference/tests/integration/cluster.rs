@@ -106,7 +106,13 @@ impl Cluster {
         let describe_holders = |code| match holders_by_code[&code].len() {
             1 => None,
             2..=MAX_LISTED_HOLDERS => Some((code, Holders::Listed(holders_by_code[&code].clone()))),
-            holder_count => Some((code, Holders::Widespread { holder_count: holder_count as u32 })),
+            holder_count => Some((
+                code,
+                Holders::Widespread {
+                    holder_count: holder_count as u32,
+                    sides: Default::default(),
+                },
+            )),
         };
         self.holders = fragments
             .iter()
