@@ -264,7 +264,7 @@ impl Controller {
     }
 
     fn is_reachable(&self, node: NodeId) -> bool {
-        self.node.mesh.get_link_state().get_reachable_nodes().contains(node)
+        self.node.mesh.is_reachable(node)
     }
 
     fn get_outage_time(&self, node: NodeId) -> Option<Duration> {

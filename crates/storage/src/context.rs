@@ -100,8 +100,7 @@ impl Context {
     }
 
     pub fn is_reachable(&self, peer: NodeId) -> bool {
-        self.mesh.is_neighbour_up(peer)
-            || self.mesh.get_link_state().get_reachable_nodes().contains(peer)
+        self.mesh.is_reachable(peer)
     }
 
     pub async fn wait_until_reachable(&self, peer: NodeId) {

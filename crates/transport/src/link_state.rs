@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use cutwise_topology::{Outages, Topology};
 use cutwise_types::{NodeId, NodeSet};
@@ -29,6 +28,7 @@ pub struct LinkState {
     node: NodeId,
     version: u64,
     topology: Arc<Topology>,
+    hops: Arc<Hops>,
     /// The nodes whose status is known. The links of other nodes count as down.
     known_nodes: NodeSet,
     unreadable_nodes: NodeSet,
@@ -37,12 +37,15 @@ pub struct LinkState {
     paths: Arc<OnceLock<ShortestPaths>>,
 }
 
+/// Each node's neighbours, with the nanoseconds that a full frame takes to reach them.
+type Hops = [Vec<(NodeId, u64)>];
+
 struct ShortestPaths {
     reachable_nodes: NodeSet,
     /// The first hop and the hop count, indexed by destination.
     routes: Vec<Option<(NodeId, u16)>>,
-    /// The time of a full frame on each of those routes.
-    times: Vec<Duration>,
+    /// The nanoseconds of a full frame on each of those routes.
+    times: Vec<u64>,
 }
 
 impl LinkState {
@@ -50,6 +53,7 @@ impl LinkState {
         Self {
             node,
             version: 0,
+            hops: list_hops(&topology),
             topology,
             known_nodes: NodeSet::new(),
             unreadable_nodes: NodeSet::new(),
@@ -123,9 +127,9 @@ impl LinkState {
         let times = &earlier.get_paths().times;
         let (mut frontier, mut visited) = (vec![destination], NodeSet::single(destination));
         while let Some(node) = frontier.pop() {
-            for (previous, parameters) in list_neighbours(&earlier.topology, node) {
+            for &(previous, hop_time) in earlier.hops.get(node.index()).into_iter().flatten() {
                 if earlier.is_reported_up(previous, node)
-                    && times[previous.index()] + parameters.get_hop_time() == times[node.index()]
+                    && times[previous.index()].checked_add(hop_time) == Some(times[node.index()])
                 {
                     if !self.is_link_up(previous, node) {
                         return false;
@@ -168,6 +172,7 @@ impl LinkState {
     }
 
     pub(crate) fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.hops = list_hops(&topology);
         self.topology = topology;
         self.discard_paths();
     }
@@ -196,24 +201,34 @@ impl LinkState {
     /// Runs Dijkstra's algorithm on the live links, weighted by the time of a full frame.
     fn compute_paths(&self) -> ShortestPaths {
         let mut routes = vec![None; self.topology.get_index_count()];
-        let mut times = vec![Duration::ZERO; routes.len()];
+        let mut times = vec![u64::MAX; routes.len()];
         let mut reachable_nodes = NodeSet::single(self.node);
-        let mut frontier = BinaryHeap::from([Reverse((Duration::ZERO, self.node, self.node, 0))]);
+        let mut frontier = BinaryHeap::from([Reverse((0u64, self.node, self.node, 0))]);
         while let Some(Reverse((time, node, first_hop, hop_count))) = frontier.pop() {
             let Some(route @ None) = routes.get_mut(node.index()) else { continue };
             *route = Some((first_hop, hop_count));
             times[node.index()] = time;
             reachable_nodes.insert(node);
-            for (neighbour, parameters) in list_neighbours(&self.topology, node) {
-                if !reachable_nodes.contains(neighbour) && self.is_reported_up(node, neighbour) {
+            for &(neighbour, hop_time) in &self.hops[node.index()] {
+                let time = time.saturating_add(hop_time);
+                if time <= times[neighbour.index()] && self.is_reported_up(node, neighbour) {
+                    times[neighbour.index()] = time;
                     let first_hop = if hop_count == 0 { neighbour } else { first_hop };
-                    let time = time + parameters.get_hop_time();
                     frontier.push(Reverse((time, neighbour, first_hop, hop_count + 1)));
                 }
             }
         }
         ShortestPaths { reachable_nodes, routes, times }
     }
+}
+
+fn list_hops(topology: &Topology) -> Arc<Hops> {
+    let list_node_hops = |index: usize| -> Vec<(NodeId, u64)> {
+        list_neighbours(topology, NodeId(index as u16))
+            .map(|(neighbour, parameters)| (neighbour, parameters.get_hop_time().as_nanos() as u64))
+            .collect()
+    };
+    (0..topology.get_index_count()).map(list_node_hops).collect()
 }
 
 pub(crate) fn list_neighbours(

@@ -223,6 +223,11 @@ impl Mesh {
         self.shared.router.lock().database.watch_state()
     }
 
+    /// Computes no paths if `node` is a live neighbour.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.is_neighbour_up(node) || self.get_link_state().get_reachable_nodes().contains(node)
+    }
+
     /// Whether this node has a session with `neighbour`.
     pub fn is_neighbour_up(&self, neighbour: NodeId) -> bool {
         self.shared.router.lock().links.get(&neighbour).is_some_and(Link::is_up)
