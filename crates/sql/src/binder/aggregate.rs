@@ -5,6 +5,7 @@ use cutwise_algebra::{AggregateCall, AggregateFunction, SortKey};
 use cutwise_expression::{Coercion, Expr, Finalizer, Function, coerce, fold_constants};
 use cutwise_types::{DataType, Error, Result, SqlState};
 
+use super::comparison::list_row_elements;
 use super::function::Call;
 use super::scope::Clause;
 use super::{Binder, reject_features};
@@ -164,7 +165,10 @@ impl Binder<'_> {
         reject_features(&[(is_ordered_set && has_window, "OVER for an ordered-set aggregate")])?;
         let mut template = AggregateCall::count_rows();
         for argument in &call.arguments {
-            let operand = self.bind_operand(argument)?;
+            let operand = match &list_row_elements(argument)[..] {
+                elements @ [_, _, ..] if call.name == "count" => self.encode_row(elements)?.into(),
+                _ => self.bind_operand(argument)?,
+            };
             template.arguments.push(if is_ordered_set {
                 let is_array = matches!(operand.get_type(), Some(DataType::Array(_)));
                 let data_type =

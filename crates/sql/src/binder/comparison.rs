@@ -1,9 +1,9 @@
 //! Comparisons of values and of rows, and the other predicates with their own syntax.
 
 use cutwise_expression::{
-    Expr, Function, Operand, resolve_quantified, resolve_quantified_signature,
+    Expr, Function, Operand, resolve_call, resolve_quantified, resolve_quantified_signature,
 };
-use cutwise_types::{Error, Result};
+use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::expression::{get_operator_name, strip_parentheses};
@@ -41,6 +41,27 @@ impl Binder<'_> {
         elements.map(|element| Ok((Some(element), self.bind_operand(element)?))).collect()
     }
 
+    /// Returns a text array that is equal for two rows exactly if they are not distinct.
+    pub(super) fn encode_row(&mut self, elements: &[&ast::Expr]) -> Result<Expr> {
+        let mut texts = Vec::new();
+        for element in elements {
+            let value = self.bind_expr(element)?;
+            let canonical = match value.get_type() {
+                DataType::Numeric(_) => resolve_call("trim_scale", vec![value])?,
+                // Adding zero turns negative zero into zero.
+                DataType::Real | DataType::Double => {
+                    resolve_call("+", vec![value, Expr::bigint(0)])?
+                }
+                data_type @ (DataType::Interval | DataType::Array(_)) => {
+                    return Err(Error::unsupported(format_args!("a row with type {data_type}")));
+                }
+                _ => value,
+            };
+            texts.push(canonical.cast_to(DataType::Text));
+        }
+        resolve_call("array", texts)
+    }
+
     pub(super) fn bind_binary(
         &mut self,
         left: &ast::Expr,
@@ -48,7 +69,10 @@ impl Binder<'_> {
         right: &ast::Expr,
     ) -> Result<Expr> {
         let is_misparsed = has_misparsed_prefix(left, operator, right);
-        reject_features(&[(is_misparsed, "a prefix operator in arithmetic without parentheses")])?;
+        reject_features(&[
+            (*operator == BinaryOperator::Overlaps, "OVERLAPS"),
+            (is_misparsed, "a prefix operator in arithmetic without parentheses"),
+        ])?;
         self.bind_operator(left, &get_operator_name(operator), right)
     }
 

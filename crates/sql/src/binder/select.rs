@@ -17,27 +17,29 @@ use crate::plan_factory::Ranking;
 /// PostgreSQL's limit.
 pub const MAX_COLUMN_COUNT: usize = 1664;
 
-pub struct OutputItem {
+pub struct OutputItem<'a> {
     pub name: String,
     pub expr: Expr,
     is_untyped: bool,
+    /// Only for an item with a subquery, which gets new columns each time that it is bound.
+    syntax: Option<&'a ast::Expr>,
 }
 
-impl From<ScopeColumn> for OutputItem {
+impl From<ScopeColumn> for OutputItem<'_> {
     fn from(column: ScopeColumn) -> Self {
-        Self { name: column.name.to_string(), expr: column.expr, is_untyped: false }
+        Self { name: column.name.to_string(), expr: column.expr, is_untyped: false, syntax: None }
     }
 }
 
 /// The clauses that are evaluated after grouping.
-struct Output {
-    items: Vec<OutputItem>,
+struct Output<'a> {
+    items: Vec<OutputItem<'a>>,
     having: Option<Expr>,
     sort_keys: Vec<SortKey>,
     distinct_keys: Vec<Expr>,
 }
 
-impl Output {
+impl Output<'_> {
     fn list_expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
         (self.items.iter_mut().map(|item| &mut item.expr))
             .chain(&mut self.having)
@@ -93,11 +95,11 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    fn bind_output(
+    fn bind_output<'a>(
         &mut self,
-        select: &ast::Select,
+        select: &'a ast::Select,
         order_by: &[ast::OrderByExpr],
-    ) -> Result<Output> {
+    ) -> Result<Output<'a>> {
         let items = self.bind_select_list(&select.projection)?;
         let having = self.enter_clause(Clause::Grouped("HAVING"), |binder| {
             select.having.as_ref().map(|predicate| binder.bind_boolean(predicate)).transpose()
@@ -112,7 +114,10 @@ impl Binder<'_> {
         Ok(Output { items, having, sort_keys, distinct_keys })
     }
 
-    pub(super) fn bind_select_list(&mut self, list: &[ast::SelectItem]) -> Result<Vec<OutputItem>> {
+    pub(super) fn bind_select_list<'a>(
+        &mut self,
+        list: &'a [ast::SelectItem],
+    ) -> Result<Vec<OutputItem<'a>>> {
         use ast::SelectItem::*;
         let mut items = Vec::new();
         for item in list {
@@ -145,10 +150,12 @@ impl Binder<'_> {
         Ok(items)
     }
 
-    fn bind_item(&mut self, expr: &ast::Expr, name: String) -> Result<OutputItem> {
+    fn bind_item<'a>(&mut self, expr: &'a ast::Expr, name: String) -> Result<OutputItem<'a>> {
+        let subquery_count = self.get_level().subqueries.len();
         let operand = self.bind_operand(expr)?;
         Ok(OutputItem {
             name,
+            syntax: (self.get_level().subqueries.len() > subquery_count).then_some(expr),
             is_untyped: matches!(operand, Operand::Unknown(_)),
             expr: operand.into_expr(),
         })
@@ -198,7 +205,10 @@ impl Binder<'_> {
                 }
                 Ok(first.expr.clone())
             }
-            _ => self.bind_expr(syntax),
+            _ => match items.iter().find(|item| item.syntax == Some(syntax)) {
+                Some(item) => Ok(item.expr.clone()),
+                None => self.bind_expr(syntax),
+            },
         }
     }
 

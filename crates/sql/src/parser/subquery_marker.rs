@@ -33,13 +33,20 @@ pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     marked
 }
 
-/// Returns the index of each parenthesized query that is the first operand of a subquery.
+/// Returns the index of each parenthesized query that is the first operand of a subquery, and of
+/// each `VALUES` after `ANY`.
 fn find_parenthesized_operands(tokens: &[TokenWithSpan]) -> Vec<usize> {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
     let (mut open_indexes, mut operands) = (Vec::new(), Vec::new());
     for (index, pair) in tokens.windows(2).enumerate() {
         if pair[0] == Token::LParen {
             open_indexes.push(index);
+            let previous = index.checked_sub(1).map(|index| get_keyword(&tokens[index]));
+            if matches!(previous, Some(Keyword::ANY | Keyword::SOME))
+                && get_keyword(&pair[1]) == VALUES
+            {
+                operands.push(index + 1);
+            }
         } else if pair[0] == Token::RParen
             && let Some(start @ 2..) = open_indexes.pop()
             && let UNION | EXCEPT | INTERSECT | ORDER | LIMIT | OFFSET | FETCH = get_keyword(&pair[1])

@@ -58,6 +58,12 @@ fn find_replacement(token: &Token) -> Option<String> {
 /// Reports valid SQL that sqlparser cannot read as unsupported, not as a syntax error.
 fn reject_unparsed_clauses(tokens: &[TokenWithSpan]) -> Result<(), Error> {
     use Keyword::{BETWEEN, CURRENT, EXCLUDE, GROUP, NO, SYMMETRIC, TIES};
+    let is_string = |token: &TokenWithSpan| {
+        matches!(token.token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_))
+    };
+    if tokens.windows(2).any(|pair| pair.iter().all(is_string)) {
+        return Err(Error::unsupported("a string literal that continues another"));
+    }
     tokens.windows(3).try_for_each(|window| {
         match [0, 1, 2].map(|index| get_keyword(&window[index])) {
             [BETWEEN, SYMMETRIC, _] => Err(Error::unsupported("BETWEEN SYMMETRIC")),

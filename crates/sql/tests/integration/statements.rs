@@ -50,6 +50,7 @@ fn errors_name_their_cause() {
         ("CREATE TABLE t (a uuid)", SqlState::UNSUPPORTED, "uuid"),
         ("CREATE UNIQUE INDEX ON notes (id)", SqlState::UNSUPPORTED, "unique"),
         ("CREATE SEQUENCE counter", SqlState::UNSUPPORTED, "CREATE SEQUENCE"),
+        ("SELECT 'a'\n'b'", SqlState::UNSUPPORTED, "continues"),
         ("SELECT random()", SqlState::UNSUPPORTED, "random"),
         ("SELECT @ 2 - 5", SqlState::UNSUPPORTED, "parentheses"),
         ("SELECT 2 ^ -1 ^ 2", SqlState::UNSUPPORTED, "parentheses"),
