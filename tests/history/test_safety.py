@@ -1,0 +1,232 @@
+"""Plants faults in histories that a brute-force evaluator answers, and checks their detection."""
+
+from collections import defaultdict
+from itertools import product
+from math import prod
+
+import pytest
+from history import History, Query
+from safety import SafetyChecker
+from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, TABLES, WriteGenerator
+
+NODES = ["north", "south"]
+
+
+def get_rows(writes):
+    batches = {
+        (change.table, write.node, change.batch): change.added
+        for write in writes
+        for change in write.changes
+    }
+    return [(*batch, *row) for batch, rows in batches.items() for row in rows]
+
+
+def aggregate_rows(rows, key_count):
+    groups = defaultdict(list)
+    for row in rows:
+        groups[row[:key_count]].append(row[-1])
+    return [[*key, len(amounts), sum(amounts)] for key, amounts in groups.items()]
+
+
+def compute_join(rows):
+    groups = defaultdict(list)
+    for table, _, _, key, amount in rows:
+        if table == "meters":
+            groups[key].append(str(amount % GROUP_COUNT))
+    joined = [
+        ("answer", group, amount)
+        for table, _, _, key, amount in rows
+        if table == "readings"
+        for group in groups[key]
+    ]
+    return [[*row, 0] for row in aggregate_rows(joined, 2)]
+
+
+def compute_marginals(rows):
+    entries = [
+        divmod(key, 2) + (weight,)
+        for table, _, batch, key, weight in rows
+        if table == "factors" and batch != CHAIN_BATCH
+    ]
+    totals = [0, 0]
+    for states in product((0, 1), (0, 1), (1,)):
+        weight = (
+            CHAIN_WEIGHTS[states[0]][states[1]] * CHAIN_WEIGHTS[states[1]][states[2]]
+        )
+        totals[states[0]] += weight * prod(
+            entry for variable, state, entry in entries if states[variable] == state
+        )
+    return [
+        ["answer", "v0", state, 0, total / sum(totals)]
+        for state, total in enumerate(totals)
+    ]
+
+
+class HistoryBuilder:
+    """Builds a sequential history. Queries read the writes in `applied`."""
+
+    def __init__(self):
+        self.history = History(NODES)
+        self.time = 0
+        self.applied = []
+        self.generators = [WriteGenerator(NODES, index, seed=1) for index in range(2)]
+        for generator in self.generators:
+            for write in generator.generate_initial_writes():
+                self.add_write(write)
+            for _ in range(100):
+                generator.record_outcome(self.add_write(generator.generate_mutation()))
+
+    def assign_times(self, operation):
+        operation.start, operation.end = self.time, self.time + 1
+        self.time += 2
+        return operation
+
+    def add_write(self, write):
+        self.history.writes.append(self.assign_times(write))
+        self.applied.append(write)
+        return write
+
+    def add_insertion(self, index=0, tables=("readings",), status="ok"):
+        write = self.add_write(self.generators[index].generate_insertion(*tables))
+        write.status = status
+        return write
+
+    def add_query(self, kind="aggregate", omitted=None):
+        rows = get_rows(write for write in self.applied if write is not omitted)
+        query = Query(
+            node="north",
+            kind=kind,
+            tables=TABLES,
+            homes=NODES,
+            variables=[0],
+            evidence=[(2, 1)],
+        )
+        query.rows = [[*row, 0] for row in aggregate_rows(rows, 2)]
+        if kind == "audit":
+            query.rows = aggregate_rows(rows, 3)
+        elif kind == "join":
+            query.rows += compute_join(rows)
+        elif kind == "marginals":
+            query.rows += compute_marginals(rows)
+        elif kind == "distinct":
+            query.rows.append(
+                [
+                    "answer",
+                    "",
+                    len({row[3] for row in rows if row[0] == "readings"}),
+                    0,
+                    0,
+                ]
+            )
+        self.history.queries.append(self.assign_times(query))
+        return query
+
+    def get_violated_claims(self):
+        self.add_query("audit")
+        return {
+            violation.claim for violation in SafetyChecker(self.history).check_history()
+        }
+
+
+@pytest.fixture
+def builder():
+    return HistoryBuilder()
+
+
+def test_accepts_correct_history(builder):
+    for kind in ("aggregate", "join", "distinct", "marginals"):
+        builder.add_insertion(tables=TABLES)
+        builder.add_insertion(status="40003")
+        builder.applied.remove(builder.add_insertion(status="connection_lost"))
+        builder.applied.remove(builder.add_insertion(status="57P03"))
+        builder.add_query(kind)
+    assert builder.get_violated_claims() == set()
+
+
+def test_accepts_omitted_concurrent_write(builder):
+    write = builder.add_insertion()
+    builder.add_query("join", omitted=write).start = write.start
+    assert builder.get_violated_claims() == set()
+
+
+def test_detects_lost_write(builder):
+    builder.applied.remove(builder.add_insertion())
+    assert builder.get_violated_claims() == {"durability"}
+
+
+@pytest.mark.parametrize("sign", [1, -1], ids=["counted_twice", "dropped"])
+def test_detects_wrong_multiplicity_of_partial(builder, sign):
+    rows = [
+        row for row in get_rows(builder.applied) if row[:2] != ("readings", "south")
+    ]
+    _, group, row_count, amount, _ = compute_join(rows)[0]
+    row = next(
+        row for row in builder.add_query("join").rows if row[:2] == ["answer", group]
+    )
+    row[2] += sign * row_count
+    row[3] += sign * amount
+    assert builder.get_violated_claims() == {"exactness"}
+
+
+def test_detects_dropped_fragment(builder):
+    builder.add_query().rows.pop()
+    assert builder.get_violated_claims() == {"completeness"}
+
+
+def test_detects_inexact_marginal(builder):
+    builder.add_query("marginals").rows[-1][4] *= 1 - 1e-15
+    assert builder.get_violated_claims() == {"exactness"}
+
+
+def test_detects_stale_replica_read(builder):
+    builder.add_query(omitted=builder.add_insertion())
+    assert builder.get_violated_claims() == {"freshness"}
+
+
+def test_detects_missing_fence(builder):
+    first_write = builder.add_insertion(index=0)
+    builder.add_insertion(index=1)
+    builder.add_query(omitted=first_write).start = first_write.start
+    assert builder.get_violated_claims() == {"order"}
+
+
+def test_detects_visible_refused_write(builder):
+    builder.add_insertion(status="57P03")
+    assert builder.get_violated_claims() == {"refusal"}
+
+
+def test_detects_partial_statement(builder):
+    rows = builder.add_insertion().changes[0].added
+    last_row = rows.pop()
+    builder.add_query()
+    rows.append(last_row)
+    assert builder.get_violated_claims() == {"atomicity"}
+
+
+def test_detects_partial_transaction(builder):
+    changes = builder.add_insertion(
+        tables=("readings", "meters"), status="40003"
+    ).changes
+    last_change = changes.pop()
+    builder.add_query()
+    changes.append(last_change)
+    assert builder.get_violated_claims() == {"atomicity"}
+
+
+def test_detects_non_monotonic_read(builder):
+    write = builder.add_insertion(status="40003")
+    builder.add_query()
+    builder.add_query(omitted=write)
+    assert builder.get_violated_claims() == {"monotonicity"}
+
+
+def test_detects_rollback_after_read(builder):
+    write = builder.add_insertion(status="40003")
+    builder.add_query()
+    builder.applied.remove(write)
+    assert builder.get_violated_claims() == {"monotonicity"}
+
+
+def test_detects_undocumented_error(builder):
+    builder.add_query().status = "XX000"
+    assert builder.get_violated_claims() == {"errors"}

@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""Checks a recorded history against the claims in docs/fault-testing.md. Exits with 1 on a violation."""
+
+import argparse
+import sys
+from collections import Counter
+from pathlib import Path
+
+from availability import AvailabilityChecker
+from faults import read_faults, read_graph
+from history import SUCCESS, read_history
+from safety import SafetyChecker
+
+MAX_EXAMPLE_COUNT = 10
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--topology", type=Path, required=True)
+    parser.add_argument("--faults", type=Path, required=True)
+    parser.add_argument("--history", type=Path, required=True)
+    parser.add_argument(
+        "--safety-only",
+        action="store_true",
+        help="on a shared machine: report success rates and latency without enforcing them",
+    )
+    arguments = parser.parse_args()
+    graph, faults = read_graph(arguments.topology), read_faults(arguments.faults)
+    history = read_history(arguments.history, list(graph))
+    print(f"Faults ({len(faults)}):", dict(Counter(fault.kind for fault in faults)))
+    print("Writes:", dict(Counter(write.status for write in history.writes)))
+    print("Queries:", dict(Counter(query.status for query in history.queries)))
+    answered = [query for query in history.queries if query.status == SUCCESS]
+    print("Answers:", dict(Counter(query.kind for query in answered)))
+    print(
+        "Answers that read a replica:",
+        sum(any("replica" in notice for notice in query.notices) for query in answered),
+    )
+
+    violations = list(SafetyChecker(history).check_history())
+    availability = AvailabilityChecker(history, graph, faults)
+    availability_violations = list(availability.check_history())
+    print(*availability.summaries, sep="\n")
+    if not arguments.safety_only:
+        violations += availability_violations
+    counts: Counter[str] = Counter()
+    for violation in violations:
+        counts[violation.claim] += 1
+        if counts[violation.claim] <= MAX_EXAMPLE_COUNT:
+            print(f"VIOLATION of {violation.claim}: {violation.evidence}")
+    print("Violations:", dict(counts) or "none")
+    sys.exit(1 if violations else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,52 @@
+"""The fault schedule's format, and reachability in a mesh with faults."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+Graph = dict[str, set[str]]
+
+PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
+MACHINE_KINDS = ["full_disk", "clock_skew"]
+# The hypervisor or the network must inject these.
+EXTERNAL_KINDS = ["power_loss", "partition", "slow_disk"]
+OUTAGE_KINDS = [*PROCESS_KINDS, "silent_crash", "power_loss"]
+RECOVERY_SECONDS = 5
+
+
+@dataclass
+class Fault:
+    """A fault of `nodes`. A partition separates them from all other nodes."""
+
+    kind: str
+    nodes: list[str]
+    start: float
+    end: float
+    clock_offset: float = 0.0
+
+    def overlaps_interval(self, start: float, end: float) -> bool:
+        """Returns whether the fault, or the recovery from it, overlaps [start, end]."""
+        return self.start <= end and start <= self.end + RECOVERY_SECONDS
+
+
+def read_faults(path: Path) -> list[Fault]:
+    return [Fault(**json.loads(line)) for line in path.read_text().splitlines()]
+
+
+def read_graph(path: Path) -> Graph:
+    topology = json.loads(path.read_text())
+    graph: Graph = {node["id"]: set() for node in topology["nodes"]}
+    for link in topology["links"]:
+        graph[link["source"]].add(link["target"])
+        graph[link["target"]].add(link["source"])
+    return graph
+
+
+def find_reachable_nodes(graph: Graph, source: str, excluded: set[str]) -> list[str]:
+    """Returns, in breadth-first order, the nodes that `source` reaches without `excluded`."""
+    reachable = [] if source in excluded else [source]
+    visited = excluded | {source}
+    for node in reachable:
+        reachable.extend(sorted(graph[node] - visited))
+        visited |= graph[node]
+    return reachable

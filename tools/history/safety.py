@@ -1,0 +1,184 @@
+"""Checks the claims that hold under any faults. These checks do not read the fault schedule."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from history import CONNECTION_LOST, NOT_CONNECTED, SUCCESS, History, Query, Violation
+from oracle import Oracle
+from snapshots import Checksum, Fragment, Snapshot
+from workload import TABLES
+
+COMMON_STATUSES = {
+    SUCCESS,
+    NOT_CONNECTED,
+    CONNECTION_LOST,
+    "57P03",
+    "57P01",
+    "57014",
+    "54000",
+}
+WRITE_STATUSES = COMMON_STATUSES | {"40003", "58030"}
+
+Snapshots = dict[Fragment, Snapshot]
+
+
+def check_statuses(history: History) -> Iterator[Violation]:
+    for operations, statuses in (
+        (history.writes, WRITE_STATUSES),
+        (history.queries, COMMON_STATUSES),
+    ):
+        for operation in operations:
+            if operation.status not in statuses and not operation.status.startswith(
+                "53"
+            ):
+                yield Violation("errors", f"{operation}: {operation.message}")
+
+
+def check_visibility(query: Query, snapshots: Snapshots) -> Iterator[Violation]:
+    """Checks the writes that `query` includes against their outcomes and their real-time order."""
+    included = [
+        fragment.get_last_write(snapshot.certain)
+        for fragment, snapshot in snapshots.items()
+        if snapshot.certain
+    ]
+    latest = max(included, key=lambda write: write.start, default=None)
+    for fragment, snapshot in snapshots.items():
+        for write in fragment.get_writes(snapshot.certain & fragment.refused):
+            yield Violation("refusal", f"{query} includes {write}")
+        for write in fragment.get_writes(
+            snapshot.certain & ~fragment.applied & ~fragment.refused
+        ):
+            yield Violation(
+                "monotonicity", f"{query} includes {write}, which the final state lacks"
+            )
+        if missing := fragment.acknowledged & ~snapshot.possible:
+            write = fragment.get_first_write(missing)
+            if write.end < query.start:
+                yield Violation("freshness", f"{query} lacks {write} in {fragment}")
+            elif latest is not None and write.end < latest.start:
+                yield Violation(
+                    "order",
+                    f"{query} includes {latest} but lacks {write} in {fragment}",
+                )
+
+
+def check_transactions(query: Query, snapshots: Snapshots) -> Iterator[Violation]:
+    """Checks that no write is included in one of its tables and missing from another."""
+    included: Counter[str] = Counter()
+    for fragment, snapshot in snapshots.items():
+        included[fragment.home] |= snapshot.certain
+    for fragment, snapshot in snapshots.items():
+        for write in fragment.get_writes(
+            included[fragment.home] & fragment.submitted & ~snapshot.possible
+        ):
+            yield Violation(
+                "atomicity", f"{query} includes {write}, except in {fragment}"
+            )
+
+
+def check_monotonicity(reads: list[tuple[Query, Snapshots]]) -> Iterator[Violation]:
+    pending = sorted(reads, key=lambda read: -read[0].end)
+    observed: Counter[Fragment] = Counter()
+    for query, snapshots in sorted(reads, key=lambda read: read[0].start):
+        while pending and pending[-1][0].end < query.start:
+            for fragment, snapshot in pending.pop()[1].items():
+                observed[fragment] |= snapshot.certain
+        for fragment, snapshot in snapshots.items():
+            if missing := observed[fragment] & ~snapshot.possible:
+                write = fragment.get_first_write(missing)
+                yield Violation(
+                    "monotonicity",
+                    f"{query} lacks {write}, which an earlier query read",
+                )
+
+
+class SafetyChecker:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.fragments: dict[tuple[str, str], Fragment] = {}
+        for home in history.nodes:
+            writes = [write for write in history.writes if write.node == home]
+            self.fragments |= {
+                (table, home): Fragment(table, home, writes) for table in TABLES
+            }
+        self.oracle = Oracle(len(history.nodes))
+        self.oracle_writes: Counter[Fragment] = Counter()
+
+    def check_audit(self, audit: Query) -> Iterator[Violation]:
+        batches: dict[tuple[str, str], dict[int, Checksum]] = {
+            key: {} for key in self.fragments
+        }
+        for table, home, batch, row_count, amount in audit.rows:
+            batches[table, home][batch] = (row_count, amount)
+        if sum(map(len, batches.values())) != len(audit.rows):
+            yield Violation("exactness", f"{audit} has duplicate groups")
+        for key, fragment in self.fragments.items():
+            yield from fragment.check_final_state(batches[key])
+        yield from check_transactions(
+            audit,
+            {
+                fragment: Snapshot(fragment.applied, fragment.applied)
+                for fragment in self.fragments.values()
+            },
+        )
+
+    def find_snapshots(self, query: Query) -> Snapshots | Violation:
+        rows = [row for row in query.rows if row[0] != "answer"]
+        expected = Counter(
+            (table, home) for table in query.tables for home in query.homes
+        )
+        actual = Counter((row[0], row[1]) for row in rows)
+        if actual != expected:
+            return Violation(
+                "completeness",
+                f"{query} lacks {list(expected - actual)} and adds {list(actual - expected)}",
+            )
+        snapshots = {}
+        for table, home, row_count, amount, _ in rows:
+            fragment = self.fragments[table, home]
+            snapshot = fragment.find_snapshot((row_count, amount))
+            if snapshot is None:
+                return Violation(
+                    "atomicity",
+                    f"{query}: no prefix of writes to {fragment} gives {row_count} rows with sum {amount}",
+                )
+            snapshots[fragment] = snapshot
+        return snapshots
+
+    def check_answer(self, query: Query, snapshots: Snapshots) -> Iterator[Violation]:
+        for fragment, snapshot in snapshots.items():
+            for write in fragment.get_writes(
+                snapshot.certain ^ self.oracle_writes[fragment]
+            ):
+                sign = 1 if snapshot.certain >> write.sequence & 1 else -1
+                self.oracle.apply_change(fragment.changes[write.sequence], sign)
+            self.oracle_writes[fragment] = snapshot.certain
+        expected = sorted(self.oracle.evaluate_query(query))
+        actual = sorted(row for row in query.rows if row[0] == "answer")
+        if actual != expected:
+            yield Violation(
+                "exactness", f"{query}: expected {expected}, found {actual}"
+            )
+
+    def check_history(self) -> Iterator[Violation]:
+        yield from check_statuses(self.history)
+        answered = [query for query in self.history.queries if query.status == SUCCESS]
+        if answered and answered[-1].kind == "audit":
+            yield from self.check_audit(answered.pop())
+        else:
+            yield Violation(
+                "durability", "the history does not end with a successful audit query"
+            )
+        for fragment in self.fragments.values():
+            fragment.index_prefixes()
+        reads = []
+        for query in answered:
+            snapshots = self.find_snapshots(query)
+            if isinstance(snapshots, Violation):
+                yield snapshots
+                continue
+            reads.append((query, snapshots))
+            yield from check_visibility(query, snapshots)
+            yield from check_transactions(query, snapshots)
+            yield from self.check_answer(query, snapshots)
+        yield from check_monotonicity(reads)

@@ -1,0 +1,210 @@
+"""Generates the writes and queries of the fault test.
+
+A batch is updated or deleted at most once, and only after its INSERT was acknowledged. Each write
+therefore has a fixed effect, whatever the outcome of the others. Amounts are random, so a
+fragment's row count and sum, its checksum, identify the writes that a snapshot includes. Each
+query returns the checksums of its fragments in the same statement as its answer.
+"""
+
+import json
+from random import Random
+
+from history import SUCCESS, Change, Query, Row, Write
+
+TABLES = ["readings", "meters", "factors"]
+INITIAL_KEY_COUNT = 2000
+KEY_RANGE = 2500
+NODE_KEY_STRIDE = 1_000_000
+MAX_AMOUNT = 2**36
+GROUP_COUNT = 8
+# The constant factor of node i, over the variables i and i + 1.
+CHAIN_WEIGHTS = ((7, 1), (2, 5))
+CHAIN_BATCH = -1
+
+
+def get_column_names(table: str) -> tuple[str, str]:
+    """Returns the names of the batch column and the amount column of `table`."""
+    return ("factor_id", "weight") if table == "factors" else ("batch", "amount")
+
+
+def format_insert(change: Change) -> str:
+    def format_row(key: int, amount: int) -> str:
+        if change.table == "factors":
+            return f"({change.batch},'{{v{key // 2}}}','{{{key % 2}}}',{amount})"
+        return f"({change.batch},{key},{amount})"
+
+    return f"INSERT INTO {change.table} VALUES " + ",".join(
+        format_row(*row) for row in change.added
+    )
+
+
+class WriteGenerator:
+    """Generates one node's writes."""
+
+    def __init__(self, nodes: list[str], index: int, seed: int) -> None:
+        self.nodes = nodes
+        self.index = index
+        self.random = Random(f"{seed}/{index}")
+        self.sequence = 0
+        self.mutable_batches: dict[str, list[Change]] = {table: [] for table in TABLES}
+
+    def generate_initial_writes(self) -> list[Write]:
+        keys = [
+            self.index * NODE_KEY_STRIDE + offset for offset in range(INITIAL_KEY_COUNT)
+        ]
+        writes = [
+            self.create_insertion({table: keys}) for table in ("readings", "meters")
+        ]
+        rows = [(key, CHAIN_WEIGHTS[key // 2][key % 2]) for key in range(4)]
+        values = ",".join(
+            f"({CHAIN_BATCH},'{{v{self.index},v{self.index + 1}}}','{{{key // 2},{key % 2}}}',{weight})"
+            for key, weight in rows
+        )
+        change = Change("factors", CHAIN_BATCH, [], rows)
+        return [
+            *writes,
+            self.create_write(f"INSERT INTO factors VALUES {values}", [change]),
+        ]
+
+    def generate_insertion(self, *tables: str) -> Write:
+        return self.create_insertion(
+            {table: self.generate_keys(table) for table in tables}
+        )
+
+    def generate_mutation(self) -> Write:
+        """Returns an UPDATE, a DELETE, an INSERT or a transaction over two tables."""
+        table = self.random.choices(TABLES, [5, 4, 1])[0]
+        action = self.random.choices(
+            ["update", "delete", "insert", "transaction"], [3, 3, 3, 1]
+        )[0]
+        batches = self.mutable_batches[table]
+        if action == "transaction":
+            return self.generate_insertion("readings", "meters")
+        if action == "insert" or not batches:
+            return self.generate_insertion(table)
+        target = batches.pop(
+            self.random.choice([-1, self.random.randrange(len(batches))])
+        )
+        batch_column, amount_column = get_column_names(table)
+        added: list[Row] = []
+        sql = f"DELETE FROM {table}"
+        if action == "update":
+            increment = self.random.randrange(1, MAX_AMOUNT)
+            key_increment = 0 if table == "factors" else self.random.randrange(1, 50)
+            added = [
+                (key + key_increment, amount + increment)
+                for key, amount in target.added
+            ]
+            sql = f"UPDATE {table} SET {amount_column} = {amount_column} + {increment}"
+            if key_increment:
+                sql += f", meter_id = meter_id + {key_increment}"
+        sql += (
+            f" WHERE {batch_column} = {target.batch} AND cutwise_node = current_node()"
+        )
+        return self.create_write(
+            sql, [Change(table, target.batch, target.added, added)]
+        )
+
+    def record_outcome(self, write: Write) -> None:
+        for change in write.changes:
+            if write.status == SUCCESS and not change.removed:
+                self.mutable_batches[change.table].append(change)
+
+    def generate_keys(self, table: str) -> list[int]:
+        """Returns the keys of one batch, of which one belongs to a random node."""
+        if table == "factors":
+            variable = self.random.randrange(len(self.nodes) + 1)
+            return [2 * variable, 2 * variable + 1]
+        owners = [self.index] * (29 if table == "readings" else 2) + [
+            self.random.randrange(len(self.nodes))
+        ]
+        return [
+            owner * NODE_KEY_STRIDE + self.random.randrange(KEY_RANGE)
+            for owner in owners
+        ]
+
+    def create_insertion(self, keys_by_table: dict[str, list[int]]) -> Write:
+        changes = [
+            Change(
+                table,
+                self.sequence,
+                [],
+                [(key, self.random.randrange(1, MAX_AMOUNT)) for key in keys],
+            )
+            for table, keys in keys_by_table.items()
+        ]
+        sql = "; ".join(map(format_insert, changes))
+        return self.create_write(
+            f"BEGIN; {sql}; COMMIT" if len(changes) > 1 else sql, changes
+        )
+
+    def create_write(self, sql: str, changes: list[Change]) -> Write:
+        self.sequence += 1
+        return Write(
+            node=self.nodes[self.index],
+            sql=sql,
+            sequence=self.sequence - 1,
+            changes=changes,
+        )
+
+
+def format_checksum_query(table: str, condition: str) -> str:
+    amount_column = get_column_names(table)[1]
+    return (
+        f"SELECT '{table}', cutwise_node, count(*), sum({amount_column})::bigint, 0::float8 "
+        f"FROM {table}{condition} GROUP BY cutwise_node"
+    )
+
+
+def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
+    """Returns a query whose columns are a tag, a label, two integers and a probability."""
+    query = Query(node=random.choice(nodes), kind=kind, tables=TABLES, homes=nodes)
+    condition = ""
+    branches = []
+    if kind == "pruned":
+        query.homes = sorted({query.node, random.choice(nodes)})
+        condition = f" WHERE cutwise_node IN ({', '.join(map(repr, query.homes))})"
+    elif kind == "join":
+        query.tables = ["readings", "meters"]
+        branches.append(
+            f"SELECT 'answer', (m.amount % {GROUP_COUNT})::text, count(*), sum(r.amount)::bigint, 0::float8 "
+            f"FROM readings r JOIN meters m ON r.meter_id = m.meter_id GROUP BY m.amount % {GROUP_COUNT}"
+        )
+    elif kind == "distinct":
+        query.tables = ["readings"]
+        branches.append(
+            "SELECT 'answer', '', count(DISTINCT meter_id), 0::bigint, 0::float8 FROM readings"
+        )
+    elif kind == "marginals":
+        query.tables = ["factors"]
+        observed, *query.variables = random.sample(range(len(nodes) + 1), 4)
+        query.evidence = [(observed, random.randrange(2))]
+        names = [f"v{variable}" for variable in query.variables]
+        evidence = json.dumps(
+            {f"v{variable}": state for variable, state in query.evidence}
+        )
+        branches.append(
+            "SELECT 'answer', variable, state::bigint, 0::bigint, probability "
+            f"FROM marginals('factors', ARRAY{names}, '{evidence}')"
+        )
+    branches += [format_checksum_query(table, condition) for table in query.tables]
+    query.sql = " UNION ALL ".join(branches)
+    return query
+
+
+def create_audit_query(nodes: list[str]) -> Query:
+    """Returns the final query, which lists the row count and the sum of every batch."""
+    branches = []
+    for table in TABLES:
+        batch_column, amount_column = get_column_names(table)
+        branches.append(
+            f"SELECT '{table}', cutwise_node, {batch_column}, count(*), sum({amount_column})::bigint "
+            f"FROM {table} GROUP BY cutwise_node, {batch_column}"
+        )
+    return Query(
+        node=nodes[0],
+        sql=" UNION ALL ".join(branches),
+        kind="audit",
+        tables=TABLES,
+        homes=nodes,
+    )
