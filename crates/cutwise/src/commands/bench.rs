@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The scenarios to run, in order, separated by commas:
     ///   shapes      one query of each shape, one at a time
     ///   sequential  every query, one at a time
-    ///   rounds      like shapes, then EXPLAIN ANALYZE against the lower bound
+    ///   rounds      EXPLAIN ANALYZE of each shape, against the lower bound
     ///   steady      30 queries a minute, 1000 written rows a second
     ///   burst       30 queries at once
     ///   peak        300 queries a minute, one INSERT a node a second or more

@@ -21,7 +21,7 @@ pub struct Analysis {
 }
 
 impl Analysis {
-    /// Runs the query again. Returns `None` if the server does not report rounds.
+    /// Runs the query. Returns `None` if the server does not report rounds.
     pub async fn measure_query(
         client: &Client,
         query: &Query,

@@ -27,7 +27,7 @@ pub use connections::{Cluster, Connect, Endpoint, run_statement};
 use connections::{Failure, Pools};
 pub use report::{Outcome, QueryRecord, ScenarioReport};
 pub use scenario::{Scenario, Settings};
-use selection::{QuerySelector, SelectedQuery};
+use selection::{Novelty, QuerySelector, SelectedQuery};
 use writers::Writers;
 
 use crate::bundle::{QUERIES_FILE, Query, TOPOLOGY_FILE, WRITES_FILE, read_records};
@@ -70,7 +70,7 @@ impl Driver {
     }
 
     pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<ScenarioReport> {
-        let plan =
+        let mut plan =
             scenario.plan_run(&self.settings, &mut self.selector, self.topology.get_node_count());
         let initial_limit =
             if scenario == Scenario::Burst { usize::MAX } else { INITIAL_CONNECTION_COUNT };
@@ -79,6 +79,14 @@ impl Driver {
                 .map(|(node, count)| (node, count.min(initial_limit), MAX_CONNECTION_COUNT));
         let query_pools = Pools::open(&self.cluster, sizes.collect()).await?;
         let write_pools = self.writers.open_pools(&self.cluster, plan.write_rate).await?;
+        let mut analyses = Vec::new();
+        // The analysis gets the new literals, because a repeat may find its data already in place.
+        for selected in plan.queries.iter_mut().filter(|_| scenario == Scenario::Rounds) {
+            analyses.push(
+                analysis::analyze_query(&query_pools, &selected.query, self.settings.timeout).await,
+            );
+            selected.novelty = Novelty::ExactRepeat;
+        }
         let first_counters = links::read_counters(&self.cluster).await;
 
         let (start, start_wall_time) = (Instant::now(), SystemTime::now());
@@ -110,12 +118,7 @@ impl Driver {
         for (selected, response) in plan.queries.iter().zip(responses) {
             records.push(check_response(&query_pools, selected, response, timeout).await);
         }
-        if scenario == Scenario::Rounds {
-            for (selected, record) in plan.queries.iter().zip(&mut records) {
-                record.analysis =
-                    analysis::analyze_query(&query_pools, &selected.query, timeout).await;
-            }
-        }
+        records.iter_mut().zip(analyses).for_each(|(record, analysis)| record.analysis = analysis);
         Ok(ScenarioReport::new(scenario, start_wall_time, elapsed, records, writes, links))
     }
 }

@@ -23,7 +23,7 @@ pub enum Scenario {
     Shapes,
     /// Every query once, one at a time, without writes.
     Sequential,
-    /// Like `Shapes`, followed by `EXPLAIN ANALYZE` of each query.
+    /// `EXPLAIN ANALYZE` of one query of each shape, and then that query, to check its answer.
     Rounds,
     /// 30 queries a minute, and 1,000 written rows a second over the grid.
     Steady,
