@@ -97,7 +97,8 @@ class Injector:
     def run_schedule(self, faults: list[Fault]) -> None:
         for fault in [fault for fault in faults if fault.start > self.get_time()]:
             if fault.kind == "older_disk":
-                self.wait_until(fault.start - 20)
+                # A node that has just started needs time to create its data directory.
+                self.wait_until(max(fault.start - 20, self.get_time() + 2, 0))
                 self.copy_disk()
             self.wait_until(fault.start)
             if self.process.poll() is not None:
