@@ -55,7 +55,10 @@ impl Session {
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
         }
-        self.wait_for_own_fragment().await;
+        let schemas = self.transaction.writes.tables.values().map(|writes| &writes.schema);
+        let keyed_schemas = schemas.filter(|schema| !schema.primary_key.is_empty());
+        let keyed_tables: Vec<_> = keyed_schemas.map(|schema| schema.id).collect();
+        self.wait_for_own_tables(&keyed_tables).await;
         let guard = self.prepare_log_entry().await?;
         progress.is_in_flight = true;
         guard.append().await?.wait_for_acknowledgement().await

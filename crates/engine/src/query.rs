@@ -103,18 +103,16 @@ impl Session {
                 snapshots.insert(table, guard.get_snapshot(table).await?);
             }
         } else if !tables.is_empty() {
-            self.wait_for_own_fragment().await;
+            self.wait_for_own_tables(&tables).await;
             snapshots = self.node.store.pin(self.node.get_id(), &tables, None).await?.snapshots;
         }
         Ok(snapshots)
     }
 
     /// Gives a restarted node time to catch up. After the timeout, the store refuses by itself.
-    pub(crate) async fn wait_for_own_fragment(&mut self) {
+    pub(crate) async fn wait_for_own_tables(&mut self, tables: &[TableId]) {
         let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
-        let mut is_readable = self.node.store.watch_readable();
-        let _ =
-            tokio::time::timeout(timeout, is_readable.wait_for(|&is_readable| is_readable)).await;
+        let _ = tokio::time::timeout(timeout, self.node.store.wait_for_own_tables(tables)).await;
     }
 
     pub(crate) fn build_local_context(

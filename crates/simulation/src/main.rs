@@ -1,14 +1,29 @@
-//! Runs or replays simulation seeds.
+//! A deterministic simulation of whole clusters under faults.
+//!
+//! The nodes are the product's own, on in-memory links and disks and under a paused clock. A seed
+//! selects the topology, the statements and the faults. docs/simulation.md describes the method.
 
-use std::process::ExitCode;
+mod checker;
+mod clients;
+mod entropy;
+mod faults;
+mod model;
+mod scenario;
+mod summary;
+
+use std::ops::Range;
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::LazyLock;
 
 use clap::Parser;
+use rayon::prelude::*;
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
-/// Simulates clusters under faults and checks the promises. Set RUST_LOG=info to trace a seed.
+use summary::Summary;
+
+/// Simulates clusters under faults and checks the promises. Set RUST_LOG=cutwise=info for a trace.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 0)]
@@ -17,20 +32,67 @@ struct Arguments {
     seed_count: u64,
 }
 
+fn main() -> std::io::Result<ExitCode> {
+    match Arguments::parse() {
+        Arguments { first_seed, seed_count: 1 } => run_seed(first_seed),
+        Arguments { first_seed, seed_count } => run_seeds(first_seed..first_seed + seed_count),
+    }
+}
+
+fn run_seed(seed: u64) -> std::io::Result<ExitCode> {
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),
+        )
+        .with_timer(write_simulated_time as fn(&mut Writer) -> _)
+        .with_writer(std::io::stderr)
+        .init();
+    // The runtime would otherwise catch the panic of a node's task.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::exit(1);
+    }));
+
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    match runtime.block_on(scenario::run_scenario(seed)) {
+        Ok(summary) => println!("{}", serde_json::to_string(&summary)?),
+        Err(violation) => {
+            println!("{violation}");
+            return Ok(ExitCode::FAILURE);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Gives each seed its own process, because libraries also seed themselves from global counters.
+fn run_seeds(seeds: Range<u64>) -> std::io::Result<ExitCode> {
+    let summaries: Vec<_> = seeds.into_par_iter().map(run_process).collect::<Result<_, _>>()?;
+    let failure_count = summaries.iter().filter(|summary| summary.is_none()).count();
+    let mut total = Summary::default();
+    summaries.iter().flatten().for_each(|summary| total.add_summary(summary));
+    println!("{failure_count} of {} seeds failed; the others: {total:?}", summaries.len());
+    Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns `None` after printing the failure of `seed`.
+fn run_process(seed: u64) -> std::io::Result<Option<Summary>> {
+    let argument = format!("--first-seed={seed}");
+    let output =
+        Command::new(std::env::current_exe()?).arg(&argument).stderr(Stdio::inherit()).output()?;
+    if output.status.success() {
+        return Ok(Some(serde_json::from_slice(&output.stdout)?));
+    }
+    println!(
+        "seed {seed} ({}): {}\n  replay: RUST_LOG=cutwise=info cargo run -p cutwise-simulation -- {argument}",
+        output.status,
+        String::from_utf8_lossy(&output.stdout).trim()
+    );
+    Ok(None)
+}
+
 fn write_simulated_time(writer: &mut Writer) -> std::fmt::Result {
     static FIRST_EVENT_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
     write!(writer, "{:8.3}", FIRST_EVENT_TIME.elapsed().as_secs_f64())
-}
-
-fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count } = Arguments::parse();
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_timer(write_simulated_time as fn(&mut Writer) -> _)
-        .init();
-    let (summary, failure_count) =
-        cutwise_simulation::run_seeds(first_seed..first_seed + seed_count);
-    println!("{failure_count} of {seed_count} seeds failed; the others: {summary:?}");
-    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

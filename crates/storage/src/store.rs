@@ -161,6 +161,15 @@ impl Store {
         self.shared.is_readable.subscribe()
     }
 
+    /// Waits until this node has reconciled its own fragment and has every row of `tables`.
+    pub async fn wait_for_own_tables(&self, tables: &[TableId]) {
+        let has_tables = |state: &mut CopyState| {
+            let mut stored_tables = tables.iter().filter_map(|id| state.fragment.tables.get(id));
+            (state.is_reconciled && stored_tables.all(|table| table.missing.is_empty())).into()
+        };
+        self.open_copy(self.shared.context.node).wait_until(has_tables).await
+    }
+
     fn load_copies(&self) -> Result<Vec<(NodeId, CopyState)>> {
         let SharedStore { context, disk, .. } = &*self.shared;
         let load = |home| {

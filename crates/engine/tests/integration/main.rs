@@ -1,9 +1,11 @@
 //! Tests of SQL sessions on an in-process cluster.
 
+mod compatibility;
 mod exchanges;
 mod factoring;
 mod harness;
 mod membership;
+mod outages;
 mod sessions;
 mod system_tables;
 mod transactions;

@@ -66,7 +66,10 @@ async fn attempt_reconciliation(
         let polls = reachable.iter().map(|&candidate| poll_candidate(context, candidate));
         let reported = try_join_all(polls).await?;
         positions.extend(reachable.into_iter().zip(reported));
+        // If the machines were seeded from different files, the home's own rows prevail.
+        let is_seeded = fragment.position > Position::default();
         if let Some((&source, &position)) = positions.iter().max_by_key(|(_, position)| **position)
+            && (position.incarnation > 0 || !is_seeded)
         {
             hold_pending_writes(context, copy, position);
             pull_entries(context, copy, source, position).await?;

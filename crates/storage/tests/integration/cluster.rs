@@ -121,13 +121,16 @@ impl Cluster {
     /// Starts a cluster in which the home and its candidates were seeded separately.
     pub async fn start_seeded(node_count: usize, keys: Range<i64>) -> Self {
         let mut cluster = Self::new(node_count);
-        for disk in cluster.disks.iter().take(3) {
-            let mut seeder = FragmentSeeder::new(HOME, vec![disk.clone()]);
-            seeder.add_table(&create_schema(TABLE), [Ok(create_batch(keys.clone()))]).unwrap();
-            seeder.finish().unwrap();
-        }
+        (0..node_count.min(3) as u16)
+            .for_each(|index| cluster.seed_copy(NodeId(index), keys.clone()));
         cluster.start_stopped_nodes().await;
         cluster
+    }
+
+    pub fn seed_copy(&self, node: NodeId, keys: Range<i64>) {
+        let mut seeder = FragmentSeeder::new(HOME, vec![self.disks[node.index()].clone()]);
+        seeder.add_table(&create_schema(TABLE), [Ok(create_batch(keys))]).unwrap();
+        seeder.finish().unwrap();
     }
 
     pub async fn start_stopped_nodes(&mut self) {

@@ -94,3 +94,16 @@ async fn only_candidate_confirms_writes_while_it_rebuilds() {
     sleep_milliseconds(10_000).await;
     cluster.assert_keys(FIRST, 1..200_001).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn seeded_rows_of_the_home_replace_different_or_absent_ones() {
+    for end in 1..5 {
+        let mut cluster = Cluster::new(3);
+        cluster.seed_copy(HOME, 0..end);
+        cluster.seed_copy(FIRST, 10..10 + end);
+        cluster.start_stopped_nodes().await;
+        for node in [HOME, FIRST, SECOND] {
+            cluster.assert_keys(node, 0..end).await;
+        }
+    }
+}

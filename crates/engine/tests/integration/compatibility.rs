@@ -1,0 +1,69 @@
+//! Opens data directories that version 0.1.0 wrote.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::{Disk, DiskImage};
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+
+use crate::harness::check_script;
+
+const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+
+async fn start_pair() -> TestCluster {
+    TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), "", 1).await.unwrap()
+}
+
+fn get_data_directory(version: &str, node: NodeId) -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/{version}/s00{}", node.0))
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_directories_of_version_0_1_0_are_readable_and_writable() {
+    let cluster = start_pair().await;
+    NODES.into_iter().for_each(|node| cluster.crash_node(node));
+    for node in NODES {
+        let disk = cluster.get_disk(node);
+        disk.restore_image(DiskImage::default());
+        for entry in
+            std::fs::read_dir(get_data_directory("0.1.0", node)).unwrap().map(Result::unwrap)
+        {
+            let content = std::fs::read(entry.path()).unwrap();
+            disk.replace_file(entry.file_name().to_str().unwrap(), &content).unwrap();
+        }
+        cluster.start_node(node).await.unwrap();
+    }
+    let script = "
+        1: SELECT count(*), sum(id), sum(energy) FROM readings => [4990|12502445|3125611.25]
+        0: SELECT * FROM meters ORDER BY 1 => [m1|2024-02-29 12:00:00|0.5|{a,b}|t, m2|NULL|NULL|NULL|f]
+        0: INSERT INTO readings VALUES (11, 0) => 23505
+        0: INSERT INTO readings VALUES (10, 0) => INSERT 0 1
+        1: DROP TABLE meters => DROP TABLE";
+    check_script(&cluster, script).await;
+}
+
+/// Each directory gets a catalog, a segment, checkpoints and log entries.
+#[tokio::test(start_paused = true)]
+#[ignore = "writes the data directories of a new release into the source tree"]
+async fn write_data_directories_of_this_version() {
+    let cluster = start_pair().await;
+    let script = "
+        0: CREATE TABLE readings (id INTEGER PRIMARY KEY, energy DECIMAL(9, 2)) => CREATE TABLE
+        0: INSERT INTO readings SELECT i, i / 4.0 FROM generate_series(1, 5000) AS s (i) => INSERT 0 5000
+        0: DELETE FROM readings WHERE id <= 10 AND cutwise_node = current_node() => DELETE 10
+        1: CREATE TABLE meters (name TEXT, seen TIMESTAMP, gain REAL, tags TEXT[], live BOOLEAN) => CREATE TABLE
+        1: INSERT INTO meters VALUES ('m1', '2024-02-29 12:00', 0.5, '{a,b}', true) => INSERT 0 1
+        1: INSERT INTO meters (name, live) VALUES ('m2', false) => INSERT 0 1";
+    check_script(&cluster, script).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    for node in NODES {
+        let (disk, directory) =
+            (cluster.get_disk(node), get_data_directory(env!("CARGO_PKG_VERSION"), node));
+        std::fs::create_dir_all(&directory).unwrap();
+        for name in disk.list_files().unwrap() {
+            std::fs::write(directory.join(&name), disk.read_file(&name).unwrap().unwrap()).unwrap();
+        }
+    }
+}

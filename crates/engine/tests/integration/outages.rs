@@ -1,0 +1,84 @@
+//! Nodes that stay down, and their return.
+
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::DiskImage;
+use cutwise_topology::{Topology, TopologyKind};
+use cutwise_types::NodeId;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::check_script;
+
+const SCHEMA: &str =
+    "CREATE TABLE small (id INTEGER PRIMARY KEY); CREATE TABLE large (value BIGINT)";
+
+async fn start_clique(node_count: usize) -> TestCluster {
+    let topology = Topology::generate(TopologyKind::Clique, node_count, 1).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    for index in 0..node_count {
+        check_script(
+            &cluster,
+            &format!("{index}: INSERT INTO small VALUES ({index}) => INSERT 0 1"),
+        )
+        .await;
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_outlives_the_gradual_loss_of_most_voters_and_takes_them_back_with_empty_disks() {
+    let cluster = start_clique(9).await;
+    let nodes = cluster.genesis.topology.list_nodes();
+    let dead_nodes = [0, 2, 4].map(|index| cluster.genesis.voters.iter().nth(index).unwrap());
+    let survivors = nodes.difference(&dead_nodes.into_iter().collect());
+    for node in dead_nodes {
+        cluster.crash_node(node);
+        sleep(Duration::from_secs(30)).await;
+    }
+    survivors.iter().for_each(|node| cluster.crash_node(node));
+    for node in survivors.iter() {
+        cluster.start_node(node).await.unwrap();
+    }
+    let coordinator = survivors.first().unwrap();
+    check_script(&cluster, &format!("{}: SELECT sum(id) FROM small => [36]", coordinator.0)).await;
+    for node in survivors.iter() {
+        let candidates = cluster.get_node(node).unwrap().store.get_own_status().candidates;
+        assert_eq!(
+            candidates.iter().filter(|&&candidate| survivors.contains(candidate)).count(),
+            2
+        );
+    }
+
+    for node in dead_nodes {
+        cluster.get_disk(node).restore_image(DiskImage::default());
+        cluster.start_node(node).await.unwrap();
+    }
+    for NodeId(index) in dead_nodes {
+        check_script(&cluster, &format!("{index}: INSERT INTO small VALUES (100) => INSERT 0 1"))
+            .await;
+    }
+    check_script(&cluster, "0: SELECT sum(id) FROM small => [336]").await;
+    let catalog = cluster.get_node(coordinator).unwrap().catalog.refresh().await.unwrap();
+    assert!(catalog.seals.is_empty() && catalog.retired_nodes.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_accepts_writes_and_others_answer_while_it_rebuilds() {
+    let cluster = start_clique(3).await;
+    let load = "INSERT INTO large SELECT i::bigint * i * 104729 % 1000000007 * 7919 * i % 999999999989 \
+                FROM generate_series(1, 400000) AS series (i)";
+    cluster.run_sql(NodeId(0), load).await.unwrap();
+    cluster.crash_node(NodeId(0));
+    cluster.get_disk(NodeId(0)).restore_image(DiskImage::default());
+    cluster.start_node(NodeId(0)).await.unwrap();
+    let script = "
+        0: INSERT INTO small VALUES (0) => 23505
+        0: INSERT INTO large VALUES (1) => INSERT 0 1
+        1: SELECT count(*) FROM large => [400001]";
+    check_script(&cluster, script).await;
+
+    let answer_time = Instant::now();
+    cluster.wait_until_ready().await;
+    assert!(answer_time.elapsed() > Duration::from_secs(1), "the rebuild had already ended");
+}

@@ -1,0 +1,49 @@
+//! Runs the `simulate` program.
+
+use std::process::Command;
+
+/// Returns what the program printed, as an error if a seed failed.
+fn run_seeds(
+    first_seed: u64,
+    seed_count: u64,
+    planted_fault: Option<&str>,
+) -> Result<String, String> {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate"))
+        .args([format!("--first-seed={first_seed}"), format!("--seed-count={seed_count}")])
+        .envs(planted_fault.map(|fault| ("CUTWISE_PLANTED_FAULT", fault)))
+        .output()
+        .unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    if let Err(failures) = run_seeds(0, 200, None) {
+        panic!("{failures}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn equal_seeds_give_equal_histories() {
+    assert_eq!(run_seeds(0, 16, None).unwrap(), run_seeds(0, 16, None).unwrap());
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+fn each_planted_fault_is_caught() {
+    for (fault, expected_violation) in [
+        ("skipped-sync", "lacks acknowledged write"),
+        ("duplicate-partial", "wrong answer"),
+        ("dropped-partial", "lacks acknowledged write"),
+        ("stale-replica-read", "lacks acknowledged write"),
+        ("missing-fence", "not one snapshot"),
+    ] {
+        let catches_fault = |&seed: &u64| {
+            run_seeds(seed, 1, Some(fault)).is_err_and(|text| text.contains(expected_violation))
+        };
+        let seed = (0..200).find(catches_fault).unwrap_or_else(|| panic!("{fault} was not caught"));
+        println!("seed {seed} caught {fault}");
+    }
+}
