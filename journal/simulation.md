@@ -1,0 +1,42 @@
+# Simulating whole nodes
+
+## Problem
+
+Most bugs were expected between components: routing, jobs, storage and the catalog. So the simulation
+runs complete nodes through SQL, instead of each protocol as a state machine. A seed costs about
+0.22 s of CPU in the development profile, with a flat profile, because statements run only in bursts
+around faults.
+
+## What it found
+
+All scripted tests passed before these runs.
+
+| Seeds | Symptom | Cause and fix |
+| --- | --- | --- |
+| 6 of the first 1,000 | Internal error "1 of 2 fragments were pinned" | A replica's host became unreachable between its choice and planning. The attempt is now retried |
+| 23 | A query hung | Its header was relayed while a link was briefly down, and relays report only lost frames of flows. Relayed job messages now belong to the flow, and an attempt ends when its lease does |
+| 811 | No catalog quorum for 9 s, so a dead node was not sealed in time | A call lost at a dead relay waited for its 10 s timeout. A call now fails when a link on its path does |
+| 1165, 2658 | A write that had been read was rolled back | See monotonic-reads.md |
+
+Seed numbers refer to the commit before each fix.
+
+## Mistakes in the simulation itself
+
+**The first model was too strict.** 16 of 400 seeds failed because the model ordered a writer's
+`UPDATE` after its earlier write with an unknown outcome. That write is still concurrent, and a
+transaction need not see it. A writer now stops after an unknown outcome.
+
+**One thread and a paused clock are not deterministic.** At least 5 of 12 seeds gave different
+histories on a second run, although the failures above replayed. Tokio wakes watch receivers in a
+random order. Seeding it needs an unstable compiler flag for the whole build, and a private watch
+channel would not cover the Raft library. Each seed now runs in its own process, with `getrandom`
+replaced.
+
+**Isolating a node is not pausing it.** Its timers keep firing, so it notices its own outage. Tasks
+are therefore started through one function that can suspend them; seed 23 needed two such pauses. The
+Raft library's internal tasks and link handshakes are not suspended.
+
+## Planted faults
+
+The first seed that caught each: a skipped sync 4, a duplicated partial 0, a dropped partial 0, a
+stale replica read 10, a missing fence 31.
