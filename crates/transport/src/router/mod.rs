@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::delivery::Delivery;
-use crate::failure_detector::FailureDetector;
+use crate::failure_detector::{FailureDetector, has_long_run_queue};
 use crate::flooding::LinkStateDatabase;
 use crate::frame::{Envelope, Frame, MAX_FRAME_PAYLOAD_BYTES, Part, RouteHeader};
 use crate::link::Link;
@@ -57,7 +57,10 @@ impl Router {
             links: BTreeMap::new(),
             database: LinkStateDatabase::new(config.node, config.topology.clone()),
             delivery: Delivery::default(),
-            detector: FailureDetector::default(),
+            detector: FailureDetector::new(match config.connector.uses_system_clock() {
+                true => has_long_run_queue,
+                false => || false,
+            }),
             reassembler: Reassembler::default(),
             emulates_latency: config.emulates_latency,
             is_shaped: true,

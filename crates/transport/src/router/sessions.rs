@@ -88,7 +88,7 @@ impl Router {
             let link = self.get_link(neighbour);
             link.update_load_level(now);
             let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
-            if tick_count >= self.detector.get_silent_tick_limit(hop_time) {
+            if self.detector.is_link_down(tick_count, hop_time) {
                 self.close_session(neighbour, "the neighbour is silent", now);
             }
         }
