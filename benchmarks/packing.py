@@ -10,6 +10,7 @@ import json
 import random
 import subprocess
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,8 @@ import pyarrow.parquet
 VALUE_BITS = 60
 BYTES_PER_ROUND = 1250
 BURST_QUERY_COUNT = 30
+# The planner avoids the links that the first query used until their flooded loads expire.
+LOAD_DECAY_SECONDS = 8
 
 
 def write_bundle(directory: Path, topology_text: str, length: int) -> None:
@@ -78,6 +81,7 @@ def start_cluster(
                 if cluster.stdout is None or not cluster.stdout.readline():
                     raise SystemExit("the cluster failed to start")
                 run_bench(arguments, directory, "heavy", "--scenario=shapes")
+                time.sleep(LOAD_DECAY_SECONDS)
                 yield directory
             finally:
                 cluster.terminate()
