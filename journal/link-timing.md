@@ -25,7 +25,8 @@ The first detector counted silence in its own ticks, and extended the timeout wh
 guess was that neighbours on one machine are delayed alike. They are not: a node that only sends heartbeats runs on
 time while a neighbour with work to do waits for seconds. The failed run above lost a link although no node had
 stopped. A start of 640 nodes at a load average of up to 600 logged 1,551 silent neighbours in 160 s, began to seal a
-fragment 132 times, and was not ready when it was stopped after 175 s.
+fragment 132 times, and was not ready when it was stopped after 175 s. A release build logged 948. Those nodes added to
+the overload themselves: they computed all paths for each change of link state, which simulated time had hidden.
 
 A node now reads the length of the kernel's run queue before it declares a neighbour dead, and waits up to 10 s while
 that exceeds eight threads a core. The check runs only for a link that is already overdue. The cost is later detection
