@@ -36,6 +36,7 @@ pub(crate) struct Interpreter<'a> {
     /// Spans all ranks. Use it when the result of a reduction is needed everywhere.
     pub central_tree: &'a Tree,
     pub checks_sizes: bool,
+    pub root: &'a Plan,
     routes: &'a [Route],
     holder_views: Vec<(&'a IndexDefinition, HolderView)>,
     service_sender: mpsc::UnboundedSender<Service>,
@@ -93,6 +94,7 @@ impl Scope {
 impl<'a> Interpreter<'a> {
     pub fn new(
         rank: &'a Rank,
+        root: &'a Plan,
         routes: &'a [Route],
         central_tree: &'a Tree,
         holder_views: Vec<(&'a IndexDefinition, HolderView)>,
@@ -103,6 +105,7 @@ impl<'a> Interpreter<'a> {
             rank,
             central_tree,
             checks_sizes,
+            root,
             routes,
             holder_views,
             service_sender,

@@ -1,8 +1,8 @@
 //! Exchanges in which a row's key selects its receivers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_algebra::{Combine, KeySource};
+use cutwise_algebra::{Combine, Exchange, ExchangeKind, KeySource, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::Expr;
 use cutwise_holders::{KeyCode, NULL_CODE, WidespreadKeys, compute_codes};
@@ -17,6 +17,7 @@ use crate::metadata::IndexDefinition;
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
 const DOWNWARD_CHANNEL: usize = 2;
+const RETURN_CHANNEL: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Destination {
@@ -38,10 +39,29 @@ impl Partitions {
 }
 
 /// The other ranks that a rank sends one message to, and those that it receives one from.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Partners {
     receivers: NodeSet,
     senders: NodeSet,
+}
+
+/// Whether the output of the `ToOwner` `exchange` may reach a `ToHolders` over another index. An
+/// index still lists a holder whose rows were deleted, and the other index may not list that rank.
+pub(super) fn precedes_other_index(exchange: &Exchange, owned: &KeySource, root: &Plan) -> bool {
+    let count_uses = |plan: &Plan| {
+        let mut count = 0;
+        plan.visit_operators(&mut |operator| {
+            if let Plan::Exchange(other) = operator
+                && let ExchangeKind::ToHolders { source, target, .. } = &other.kind
+            {
+                count += usize::from((source == owned) != (target == owned));
+            }
+        });
+        count
+    };
+    // In a recursive step, the input reads the previous iteration's output.
+    let may_loop = exchange.input.contains_operator(&|plan| matches!(plan, Plan::Reference { .. }));
+    count_uses(root) > if may_loop { 0 } else { count_uses(&exchange.input) }
 }
 
 impl Stage<'_> {
@@ -128,6 +148,7 @@ impl Stage<'_> {
         keys: &[Expr],
         source: &KeySource,
         combine: &Combine,
+        needs_live_owner: bool,
         communicator: &Communicator,
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
@@ -169,9 +190,47 @@ impl Stage<'_> {
             }
         };
         let partners = Partners { receivers: others.clone(), senders: others };
-        let (mut batches, owned_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners, communicator), owned_rows)?;
+        let (mut batches, owned_rows) = tokio::try_join!(biased; self.swap_partitions(partitions, partners.clone(), communicator), owned_rows)?;
+        if needs_live_owner {
+            batches = self.return_foreign_keys(batches, keys, partners, communicator).await?;
+        }
         batches.push(owned_rows);
         Ok(self.combine_batches(combine, batches).await?)
+    }
+
+    /// Takes the result of `swap_partitions`, and moves the rows of each key that this rank had no
+    /// row of to a partner that had one.
+    async fn return_foreign_keys(
+        &self,
+        mut batches: Vec<Batch>,
+        keys: &[Expr],
+        partners: Partners,
+        communicator: &Communicator,
+    ) -> JobResult<Vec<Batch>> {
+        let ranks = [communicator.rank()].into_iter().chain(partners.senders.iter());
+        let sources: Vec<(NodeId, Batch)> = ranks.zip(batches.clone()).collect();
+        let received = Batch::concatenate(self.fields.len(), &batches.split_off(1));
+        let mut origins = BTreeMap::new();
+        if !received.is_empty() {
+            let (keys, fields, received) = (keys.to_vec(), self.fields.to_vec(), received.clone());
+            let row_count = batches[0].row_count + received.row_count;
+            let find_origins = self.interpreter.compute_rows(row_count / 8, move |_| {
+                let list_codes =
+                    |rows| evaluate_keys(&keys, &fields, rows).map(|keys| compute_codes(&keys));
+                let mut remaining = BTreeSet::from_iter(list_codes(&received)?);
+                for (rank, rows) in &sources {
+                    let codes = list_codes(rows)?.into_iter().filter(|code| remaining.remove(code));
+                    origins.extend(codes.map(|code| (code, Destination::Rank(*rank))));
+                }
+                Ok(origins)
+            });
+            origins = find_origins.await?;
+        }
+        let route_key = move |code, destinations: &mut Vec<_>| destinations.push(origins[&code]);
+        let partitions = self.partition_rows(&received, keys, route_key).await?;
+        let channel = communicator.open_channel(RETURN_CHANNEL);
+        batches.extend(self.swap_partitions(partitions, partners, &channel).await?);
+        Ok(batches)
     }
 
     pub(super) async fn shuffle(

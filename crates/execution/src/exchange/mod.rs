@@ -64,7 +64,10 @@ impl Interpreter<'_> {
                 stage.send_to_holders(rows, keys, [source, target], receivers, communicator).await
             }
             ExchangeKind::ToOwner { keys, source, combine } => {
-                stage.send_to_owners(rows, keys, source, combine, communicator).await
+                let needs_live_owner = keyed::precedes_other_index(exchange, source, self.root);
+                stage
+                    .send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
+                    .await
             }
             ExchangeKind::Shuffle { keys, receivers } => {
                 stage.shuffle(rows, keys, receivers, communicator).await

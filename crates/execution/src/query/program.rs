@@ -65,6 +65,7 @@ impl QueryProgram {
             });
             Interpreter::new(
                 rank,
+                &self.root,
                 &routes,
                 central_tree,
                 definitions.iter().zip(views).collect(),
