@@ -30,6 +30,17 @@ type Binding = BTreeMap<char, i64>;
 /// The number of joined rows for each value of the group variable, or under `None` without one.
 type Counts = BTreeMap<Option<i64>, i64>;
 
+impl Atom {
+    /// Returns `None` if `row` contradicts `binding` or a digit.
+    fn bind_row(&self, row: &Row, mut binding: Binding) -> Option<Binding> {
+        let is_match = self.variables.iter().zip(row).all(|(&variable, &value)| {
+            *binding.entry(variable).or_insert(variable.to_digit(10).map_or(value, i64::from))
+                == value
+        });
+        is_match.then_some(binding)
+    }
+}
+
 impl Query {
     /// `atoms` has the form `r:xy s:yz !t:z`.
     pub fn parse(atoms: &str, group_variable: Option<char>) -> Self {
@@ -121,22 +132,20 @@ impl Evaluator<'_> {
             None => &rows[..],
         };
         let state = (index, binding);
-        if rows.is_empty() || self.memo.contains_key(&state) {
+        if rows.is_empty() && !atom.is_negated || self.memo.contains_key(&state) {
             return self.memo.get(&state).cloned().unwrap_or_default();
         }
+        let mut extensions =
+            rows.iter().filter_map(|row| atom.bind_row(row, state.1.clone())).collect_vec();
+        if atom.is_negated {
+            extensions = extensions.is_empty().then(|| state.1.clone()).into_iter().collect();
+        }
         let mut counts = Counts::new();
-        for row in rows {
-            let mut extended = state.1.clone();
-            let is_match = atom.variables.iter().zip(row).all(|(&variable, &value)| {
-                *extended.entry(variable).or_insert(variable.to_digit(10).map_or(value, i64::from))
-                    == value
-            });
-            if is_match {
-                let group =
-                    self.query.group_variable.and_then(|variable| extended.get(&variable).copied());
-                for (later_group, count) in self.count_extensions(index + 1, extended).iter() {
-                    *counts.entry(group.or(*later_group)).or_default() += count;
-                }
+        for extended in extensions {
+            let group =
+                self.query.group_variable.and_then(|variable| extended.get(&variable).copied());
+            for (later_group, count) in self.count_extensions(index + 1, extended).iter() {
+                *counts.entry(group.or(*later_group)).or_default() += count;
             }
         }
         self.memo.entry(state).or_insert(Rc::new(counts)).clone()

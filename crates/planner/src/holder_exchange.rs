@@ -9,8 +9,8 @@ use crate::candidate::{Candidate, Candidates, Planner};
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::network::Transfer;
 
-/// The number of queries that are expected to share the cost of an index or a cached slice.
-pub const AMORTIZATION_QUERY_COUNT: f64 = 100.0;
+/// The number of queries that are expected to share the cost of an index.
+const AMORTIZATION_QUERY_COUNT: f64 = 100.0;
 /// How often a key that is newer than an index proves to be shared, so that the plan runs twice.
 const RERUN_PROBABILITY: f64 = 0.05;
 /// The assumed share of keys that a second node holds, when each key seems to have one holder.
@@ -177,14 +177,18 @@ impl Planner<'_> {
         let row_count = table.row_count.max(1) as f64;
         let fragment_count = f64::from(table.nonempty_fragment_count.max(1));
         let (mut key_count, mut distinct_count) = (fragment_count, 1.0);
+        // The columns of a composite key may be correlated, so it counts as local only if one does.
+        let mut min_holder_count = WIDESPREAD_HOLDER_COUNT / 2.0;
         for id in source.keys.iter().flat_map(Expr::get_columns) {
             if let Some(column) = table.columns.get(id.0 as usize) {
                 key_count *= (column.fragment_distinct_sum as f64 / fragment_count).max(1.0);
                 distinct_count *= column.distinct_count.max(1) as f64;
+                min_holder_count = min_holder_count
+                    .min(column.fragment_distinct_sum as f64 / column.distinct_count.max(1) as f64);
             }
         }
         let key_count = key_count.min(row_count);
-        (key_count, (key_count / distinct_count).max(1.0))
+        (key_count, (key_count / distinct_count).max(min_holder_count).max(1.0))
     }
 }
 

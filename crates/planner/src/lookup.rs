@@ -13,10 +13,13 @@ use cutwise_types::NodeId;
 
 use crate::candidate::{Candidate, Candidates, Planner};
 use crate::cost::ROW_SECONDS;
-use crate::holder_exchange::AMORTIZATION_QUERY_COUNT;
+
 use crate::network::Collective;
 use crate::profile::Origin;
 
+/// The number of queries that share the cost of filling the slices. It is low because the queries
+/// that fill them wait.
+const AMORTIZATION_QUERY_COUNT: f64 = 10.0;
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
 
@@ -63,6 +66,11 @@ impl Planner<'_> {
         home: NodeId,
     ) -> Option<Rc<Candidate>> {
         let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
+        // Other literals select other keys, until the slices cover the keys' whole domain.
+        let fill_query_count = key_estimates
+            .clone()
+            .map(|key| key.domain_size / key.distinct_count)
+            .fold(1.0, f64::max);
         let local_key_count: f64 = key_estimates.map(|key| key.local_distinct_count).product();
         let request_count =
             (local_key_count * requester.profile.node_count).min(requester.profile.row_count);
@@ -105,7 +113,8 @@ impl Planner<'_> {
         self.charge_transfer(&mut candidate, transfer, 0);
         candidate.cost.latency_seconds = ready_seconds;
         candidate.cost.compute_seconds += requester.profile.get_largest_row_count() * ROW_SECONDS;
-        candidate.cost.overhead_seconds += cold_seconds / AMORTIZATION_QUERY_COUNT + miss_seconds;
+        candidate.cost.overhead_seconds +=
+            cold_seconds * (fill_query_count / AMORTIZATION_QUERY_COUNT).min(1.0) + miss_seconds;
         Some(Rc::new(candidate))
     }
 

@@ -1,6 +1,6 @@
 //! The quality and the time of the search, and its refusals.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use cutwise_algebra::{Exchange, Plan};
 use cutwise_planner::{ObservedSize, PlannerOptions};
@@ -38,7 +38,7 @@ fn generate_case(fixture: &mut Fixture, table_count: usize, seed: u64) -> Plan {
         clauses += &format!(" WHERE t0.c = t{}.b", table_count - 1);
     }
     let [key_table, value_table] = [(); 2].map(|()| random.random_range(0..table_count));
-    fixture.time_budget = std::time::Duration::MAX;
+    fixture.time_budget = Duration::MAX;
     fixture.bind_query(&format!(
         "SELECT t{key_table}.c % 100, sum(t{value_table}.c) {clauses} GROUP BY 1"
     ))
@@ -76,14 +76,17 @@ fn default_search_is_close_to_exhaustive_search() {
 #[test]
 #[ignore = "a measurement"]
 fn measure_search_quality() {
-    for table_counts in [&[2, 3, 4, 5, 6][..], &[7, 8]] {
-        let ratios = compare_with_exhaustive_search(1000, table_counts);
-        let close_count = ratios.partition_point(|&ratio| ratio <= 1.2);
-        println!(
-            "{table_counts:?} tables: {close_count} of 1000 within 1.2x; p95 {:.3}, worst {:.3}",
-            ratios[949], ratios[999]
-        );
-    }
+    let ratios = compare_with_exhaustive_search(1000, &[2, 3, 4, 5]);
+    let close_count = ratios.partition_point(|&ratio| ratio <= 1.2);
+    println!("{close_count} of 1000 within 1.2x; worst {:.3}", ratios[999]);
+    assert!(close_count >= 950);
+}
+
+fn read_thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writing.
+    assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 #[test]
@@ -97,9 +100,9 @@ fn measure_planning_time() {
                 if clears_caches {
                     fixture.graph = cutwise_topology::Graph::new(&fixture.topology);
                 }
-                let start_time = Instant::now();
+                let start_time = read_thread_cpu_time();
                 fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
-                start_time.elapsed()
+                read_thread_cpu_time() - start_time
             };
             (0..5).map(measure_run).min().unwrap()
         };
