@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cutwise_algebra::{Plan, RelationId, RouteIndex};
 use cutwise_collective::Communicator;
 use cutwise_holders::{HolderMap, WidespreadKeys};
-use cutwise_operators::{LocalContext, Relation, apply_operator, execute_local};
+use cutwise_operators::{LocalContext, Relation, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, Result};
@@ -69,6 +69,38 @@ pub(crate) fn list_collectives(plan: &Plan) -> Vec<&Plan> {
         collectives.extend(Some(operator).filter(|operator| is_collective(operator)))
     });
     collectives
+}
+
+/// Returns the local operators at the top of `plan`, with a `Reference` for each subtree that it
+/// appends to `inputs`. They run as one pipeline, so a fragment that is joined with received rows
+/// is never materialized. A local aggregate is an input too: it then overlaps the exchanges.
+fn detach_inputs<'p>(
+    plan: &'p Plan,
+    child_scopes: Vec<Scope>,
+    inputs: &mut Vec<(&'p Plan, Scope)>,
+) -> Plan {
+    let mut local_plan = plan.clone();
+    let children = plan.list_children().into_iter().zip(child_scopes);
+    for (local_child, (child, scope)) in local_plan.list_children_mut().into_iter().zip(children) {
+        let changes_scope =
+            matches!(child, Plan::At { .. } | Plan::Let { .. } | Plan::Recursive(_));
+        let is_distributed = child.contains_operator(&is_collective);
+        if is_distributed && !changes_scope && !is_collective(child) {
+            *local_child = detach_inputs(child, scope.enter_children(child), inputs);
+        } else if is_distributed
+            || child.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
+        {
+            *local_child =
+                Plan::Reference { id: get_input_id(inputs.len()), fields: child.get_fields() };
+            inputs.push((child, scope));
+        }
+    }
+    local_plan
+}
+
+/// Plans number their own relations from zero.
+fn get_input_id(index: usize) -> RelationId {
+    RelationId(u32::MAX - index as u32)
 }
 
 fn run_services(
@@ -225,25 +257,42 @@ impl<'a> Interpreter<'a> {
                 self.evaluate(body, scopes.remove(0), communicator).await?.batch
             }
             _ => {
-                let inputs = plan.list_children().into_iter().zip(scopes);
-                let inputs = inputs.map(|(child, scope)| self.evaluate(child, scope, communicator));
+                let mut inputs = Vec::new();
+                let local_plan = detach_inputs(plan, scopes, &mut inputs);
+                let inputs = inputs
+                    .into_iter()
+                    .map(|(input, scope)| self.evaluate(input, scope, communicator));
                 let inputs = try_join_all(inputs.collect::<Vec<_>>()).await?;
                 if !scope.is_active {
                     return Ok(None);
                 }
-                self.apply_operator(plan, inputs).await?.batch
+                self.execute_with_inputs(local_plan, inputs, scope).await?.batch
             }
         };
         Ok(Some(Relation::new(plan.get_fields(), batch)))
     }
 
-    async fn apply_operator(&self, plan: &Plan, inputs: Vec<Relation>) -> Result<Relation> {
-        let row_count = match plan {
-            Plan::Unnest { .. } => usize::MAX,
-            _ => inputs.iter().map(Relation::row_count).sum(),
-        };
-        let plan = plan.clone();
-        self.compute_rows(row_count, move |context| apply_operator(&plan, inputs, context)).await
+    /// Runs a result of [`detach_inputs`].
+    async fn execute_with_inputs(
+        &self,
+        plan: Plan,
+        inputs: Vec<Relation>,
+        scope: &Scope,
+    ) -> Result<Relation> {
+        let mut relations = scope.relations.clone();
+        relations.extend((0..).map(get_input_id).zip(inputs));
+        let mut row_count = 0usize;
+        plan.visit_operators(&mut |operator| {
+            row_count = row_count.saturating_add(match operator {
+                Plan::Scan(_) | Plan::Unnest { .. } | Plan::Recursive(_) => usize::MAX,
+                // A chain of joins can multiply few rows into many.
+                Plan::Join(_) => INLINE_ROW_COUNT / 2,
+                Plan::Values { rows, .. } => rows.len(),
+                Plan::Reference { id, .. } => relations.get(id).map_or(0, Relation::row_count),
+                _ => 0,
+            });
+        });
+        self.compute(row_count, &relations, move |context| execute_local(&plan, context)).await
     }
 
     /// Runs `work`, which handles about `row_count` rows, without stalling the links.

@@ -67,8 +67,37 @@ impl IntegerMap {
             SlotLayout::Array { first_key } => map_slice(keys, move |key| {
                 *slots.get(key.wrapping_sub(first_key) as usize).unwrap_or(&ABSENT)
             }),
-            SlotLayout::Hash { shift, .. } => self.find_hashed_ids(keys, shift),
+            SlotLayout::Hash { shift, .. } => {
+                let mut ids = self.find_consecutive_ids(keys, shift);
+                ids.extend(self.find_hashed_ids(&keys[ids.len()..], shift));
+                ids
+            }
         }
+    }
+
+    /// Returns the ids of a prefix of `keys`, with one probe for each run that has consecutive ids.
+    /// Periodic readings and the partials of segments repeat their keys in the same order.
+    fn find_consecutive_ids(&self, keys: &[i64], shift: u32) -> Vec<u32> {
+        const MIN_MEAN_RUN_LENGTH: usize = 8;
+        const TRIAL_RUN_COUNT: usize = 8;
+        let mut ids = Vec::with_capacity(keys.len());
+        let mut run_count = 0;
+        while ids.len() < keys.len()
+            && run_count < TRIAL_RUN_COUNT + ids.len() / MIN_MEAN_RUN_LENGTH
+        {
+            let first_id = probe_slots(&self.slots, &self.keys, shift, keys[ids.len()]).1;
+            let end_id = self.null_id.filter(|&id| id > first_id).unwrap_or(self.keys.len() as u32);
+            match self.keys.get(first_id as usize..end_id as usize) {
+                Some(stored_keys) => {
+                    let pairs = stored_keys.iter().zip(&keys[ids.len()..]);
+                    let length = pairs.take_while(|(stored_key, key)| stored_key == key).count();
+                    ids.extend(first_id..first_id + length as u32);
+                }
+                None => ids.push(ABSENT),
+            }
+            run_count += 1;
+        }
+        ids
     }
 
     /// Checks the first slot of every key without a branch, and then probes for the collisions.
@@ -170,5 +199,18 @@ fn probe_slots(slots: &[u32], stored_keys: &[i64], shift: u32, key: i64) -> (usi
             return (slot_index, id);
         }
         slot_index = (slot_index + 1) & (slots.len() - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_of_consecutive_ids_ends_before_the_null_placeholder() {
+        let mut map = IntegerMap::default();
+        map.insert_keys(&[i64::MIN, i64::MAX]);
+        map.allocate_null_id();
+        assert_eq!(map.find_ids(&[i64::MIN, i64::MAX, 0]), [0, 1, ABSENT]);
     }
 }
