@@ -16,20 +16,10 @@ pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_stack_size(THREAD_STACK_BYTES)
-        .on_thread_start(lower_thread_priority)
         .build()?;
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result
-}
-
-/// Lets the thread that serves the links preempt scans on a node with one core. Only Linux applies
-/// `nice` to the calling thread alone.
-fn lower_thread_priority() {
-    if cfg!(target_os = "linux") {
-        // SAFETY: `nice` takes no pointer. If it fails, the priority stays as it is.
-        unsafe { libc::nice(5) };
-    }
 }
 
 /// Logs to standard error: as text on a terminal, and as JSON lines otherwise.

@@ -15,7 +15,7 @@ use crate::exchange::SliceCache;
 use crate::job::{self, ProgramCache, Registry};
 use crate::mesh_view::MeshViewCache;
 use crate::metadata::{self, Metadata};
-use crate::query::{Mode, QueryLog, QueryRun};
+use crate::query::{Mode, QueryLog, QueryRun, WarmedShapes};
 use crate::{QueryMetrics, QueryOutput, QueryRecord, QueryRequest, requests};
 
 pub struct ExecutorConfig {
@@ -47,6 +47,7 @@ pub(crate) struct NodeState {
     pub mesh_views: MeshViewCache,
     pub inference_cache: Arc<InferenceCache>,
     pub query_log: QueryLog,
+    pub warmed_shapes: WarmedShapes,
     random_state: AtomicU64,
     shutdown: CancellationToken,
 }
@@ -78,6 +79,7 @@ impl Executor {
             mesh_views: MeshViewCache::default(),
             inference_cache: Arc::default(),
             query_log: QueryLog::default(),
+            warmed_shapes: WarmedShapes::default(),
             random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),
             shutdown,
         });

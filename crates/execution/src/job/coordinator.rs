@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_topology::{Topology, Tree};
+use cutwise_topology::Tree;
 use cutwise_transport::LinkState;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, SqlState, TableId};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::outbox::TICK_SECONDS;
@@ -18,7 +18,6 @@ use crate::SnapshotOverlay;
 use crate::executor::NodeState;
 use crate::mesh_view::ReplicaHosts;
 
-const BASE_LEASE: Duration = Duration::from_secs(1);
 /// The share of a lease that the pins may take. The rest allows for clock drift.
 const USABLE_LEASE_SHARE: f64 = 0.9;
 
@@ -30,9 +29,11 @@ pub(crate) struct Job<'a> {
     pub homes: NodeSet,
     /// Each table to pin, with the row count above which the program is not worth running.
     pub tables: Vec<(TableId, u64)>,
-    /// How many earlier attempts outlasted their lease, or `None` if the program does not need the
-    /// fragments' snapshots to be consistent with each other.
-    pub expired_lease_count: Option<u32>,
+    /// Whether the fragments' snapshots must be consistent with each other.
+    pub is_fenced: bool,
+    /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
+    /// job's own work cannot delay its pins, and an expired lease discards no work.
+    pub pins_first: bool,
     pub program: Program,
     /// Equal for programs that differ little, so that one compresses the other.
     pub shape: u32,
@@ -74,7 +75,9 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
         // A host became unreachable between its choice and the planning.
         return Err(Failure::Disconnected);
     }
-    let program = node.programs.compress_program(&job.program, job.shape, &ranks)?;
+    let payload = node.programs.compress_program(&job.program, job.shape, &ranks)?;
+    let (program_sender, program) = oneshot::channel();
+    let mut unsent_program = Some((program_sender, payload));
     let (events, mut root_events) = mpsc::unbounded_channel();
     let mut reported_failure = node.registry.coordinate_job(id);
     let mut link_states = node.mesh.watch_link_state();
@@ -91,6 +94,10 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let mut end_time = 0;
     let lease = header.lease_milliseconds.map(|lease| Duration::from_millis(lease.into()));
     while !(is_pinned && is_answered && is_finished) {
+        if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !job.pins_first) {
+            // If the root rank has ended, its failure is received below.
+            sender.send(payload).ok();
+        }
         tokio::select! {
             biased;
             failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::Disconnected)),
@@ -129,11 +136,7 @@ impl Job<'_> {
         let topology = &self.catalog.topology;
         let control_tree = self.trees[0];
         // A single pin is a snapshot by itself.
-        let lease =
-            self.expired_lease_count.filter(|_| self.homes.len() > 1).map(|expired_count| {
-                let round_trip = 2 * measure_tree_latency(control_tree, topology);
-                ((BASE_LEASE + 2 * round_trip) * (1 << expired_count.min(8))).min(max_lease)
-            });
+        let lease = (self.is_fenced && self.homes.len() > 1).then_some(max_lease);
         Ok(Header {
             catalog_version: self.catalog.version,
             topology_version: self.catalog.topology_version,
@@ -185,20 +188,4 @@ impl Job<'_> {
             edges.all(|(child, parent)| parent.is_none_or(|parent| is_edge_usable(child, parent)))
         })
     }
-}
-
-/// Returns the one-way latency from the root to the farthest member.
-fn measure_tree_latency(tree: &Tree, topology: &Topology) -> Duration {
-    let mut max_latency = Duration::ZERO;
-    let mut frontier = vec![(tree.root, Duration::ZERO)];
-    while let Some((node, latency)) = frontier.pop() {
-        max_latency = max_latency.max(latency);
-        let neighbours = topology.get_neighbours(node).iter().copied();
-        for child in neighbours.filter(|&neighbour| tree.get_parent(neighbour) == Some(node)) {
-            let link_latency =
-                topology.find_link(node, child).map_or(Duration::ZERO, |link| link.latency);
-            frontier.push((child, latency + link_latency));
-        }
-    }
-    max_latency
 }

@@ -23,7 +23,7 @@ pub(crate) struct RetryState {
     suspect_homes: NodeSet,
     /// The hosts that have passed a probe since then.
     probed_hosts: BTreeMap<NodeId, NodeId>,
-    pub expired_lease_count: u32,
+    pub has_lease_expired: bool,
     backoff: Duration,
 }
 
@@ -108,7 +108,10 @@ impl RetryState {
                     self.wait_before_retry().await;
                 }
             }
-            Failure::LeaseExpired => self.expired_lease_count += 1,
+            Failure::LeaseExpired => {
+                self.has_lease_expired = true;
+                self.wait_before_retry().await;
+            }
             Failure::UnknownDictionary => node.programs.forget_shapes(),
             Failure::Disconnected => self.wait_before_retry().await,
             Failure::StaleStatistics(_)

@@ -2,6 +2,7 @@
 //! little more than its literals.
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
@@ -9,8 +10,10 @@ use cutwise_types::{Error, NodeSet, Result};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::{DCtx, get_error_name};
 
 use super::{Failure, JobResult, Program};
 
@@ -18,8 +21,22 @@ const CAPACITY: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const MAX_DICTIONARY_BYTES: usize = 16 << 10;
 const MAX_PROGRAM_BYTES: usize = 64 << 20;
 const COMPRESSION_LEVEL: i32 = 9;
+/// A program could overtake a younger dictionary on its way to the other ranks.
+const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
 
 type Digest = [u8; 16];
+
+/// A program that came without a dictionary, and can be the dictionary of its shape.
+pub(super) struct NewDictionary {
+    shape: u32,
+    digest: Digest,
+}
+
+struct SharedDictionary {
+    digest: Digest,
+    receivers: NodeSet,
+    receive_time: Instant,
+}
 
 #[derive(Serialize, Deserialize)]
 struct CompressedProgram {
@@ -31,8 +48,9 @@ struct CompressedProgram {
 
 pub(crate) struct ProgramCache {
     dictionaries: Mutex<LruCache<Digest, Bytes>>,
-    /// For each shape, its last dictionary and the ranks that it was sent to.
-    shapes: Mutex<LruCache<u32, (Digest, NodeSet)>>,
+    shapes: Mutex<LruCache<u32, SharedDictionary>>,
+    /// Creating one takes longer than decompressing a program.
+    decompressor: Mutex<DCtx<'static>>,
 }
 
 impl Default for ProgramCache {
@@ -40,6 +58,7 @@ impl Default for ProgramCache {
         Self {
             dictionaries: LruCache::new(CAPACITY).into(),
             shapes: LruCache::new(CAPACITY).into(),
+            decompressor: Mutex::new(DCtx::create()),
         }
     }
 }
@@ -52,8 +71,11 @@ impl ProgramCache {
         shape: u32,
         ranks: &NodeSet,
     ) -> Result<Bytes> {
-        let is_shared = |(_, receivers): &&(Digest, NodeSet)| ranks.is_subset(receivers);
-        let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|entry| entry.0);
+        let is_shared = |shared: &&SharedDictionary| {
+            ranks.is_subset(&shared.receivers)
+                && shared.receive_time.elapsed() >= MIN_DICTIONARY_AGE
+        };
+        let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|shared| shared.digest);
         let dictionary = digest.and_then(|digest| self.dictionaries.lock().get(&digest).cloned());
         let program = encode_message(program);
         let bytes =
@@ -68,12 +90,10 @@ impl ProgramCache {
         }))
     }
 
-    /// Keeps a program that came without a dictionary as the dictionary of its shape.
     pub(super) fn decompress_program(
         &self,
         payload: &[u8],
-        ranks: impl FnOnce() -> NodeSet,
-    ) -> JobResult<Program> {
+    ) -> JobResult<(Program, Option<NewDictionary>)> {
         let compressed: CompressedProgram = decode_message(payload)?;
         let dictionary = match compressed.dictionary {
             Some(digest) => {
@@ -81,19 +101,35 @@ impl ProgramCache {
             }
             None => Bytes::new(),
         };
-        let bytes = Decompressor::with_dictionary(&dictionary)
-            .and_then(|mut decompressor| {
-                decompressor
-                    .decompress(&compressed.bytes, compressed.byte_count.min(MAX_PROGRAM_BYTES))
-            })
-            .map_err(|error| Error::corrupted(format!("cannot decompress a program: {error}")))?;
+        let mut bytes: Vec<u8> = Vec::with_capacity(compressed.byte_count.min(MAX_PROGRAM_BYTES));
+        let result = self.decompressor.lock().decompress_using_dict(
+            &mut bytes,
+            &compressed.bytes,
+            &dictionary,
+        );
+        result.map_err(|code| {
+            Error::corrupted(format!("cannot decompress a program: {}", get_error_name(code)))
+        })?;
         let program = decode_message(&bytes)?;
-        if compressed.dictionary.is_none() && bytes.len() <= MAX_DICTIONARY_BYTES {
-            let digest = xxh3_128(&bytes).to_le_bytes();
-            self.dictionaries.lock().put(digest, bytes.into());
-            self.shapes.lock().put(compressed.shape, (digest, ranks()));
+        if compressed.dictionary.is_some() || bytes.len() > MAX_DICTIONARY_BYTES {
+            return Ok((program, None));
         }
-        Ok(program)
+        let digest = xxh3_128(&bytes).to_le_bytes();
+        self.dictionaries.lock().put(digest, bytes.into());
+        Ok((program, Some(NewDictionary { shape: compressed.shape, digest })))
+    }
+
+    /// Call this when the job that brought `dictionary` has succeeded on this rank.
+    pub(super) fn record_receivers(&self, dictionary: NewDictionary, receivers: NodeSet) {
+        let NewDictionary { shape, digest } = dictionary;
+        let mut shapes = self.shapes.lock();
+        let is_covered = shapes.get(&shape).is_some_and(|shared| {
+            receivers.is_subset(&shared.receivers)
+                && self.dictionaries.lock().contains(&shared.digest)
+        });
+        if !is_covered {
+            shapes.put(shape, SharedDictionary { digest, receivers, receive_time: Instant::now() });
+        }
     }
 
     /// Call this when a rank lacks a dictionary: it has restarted, and lacks the others too.

@@ -14,10 +14,11 @@ use cutwise_topology::Tree;
 use cutwise_types::{Batch, NodeId, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::dispatch::report_failure;
 use super::outbox::{MeshOutbox, PIN_CHANNEL};
+use super::program_cache::NewDictionary;
 use super::wire::Header;
 use super::{Failure, JobId, JobResult, Program};
 use crate::SnapshotOverlay;
@@ -42,7 +43,7 @@ pub(crate) struct Rank {
 
 /// What only the coordinator's rank is given.
 pub(super) struct RootInput {
-    pub program: Bytes,
+    pub program: oneshot::Receiver<Bytes>,
     pub overlay: Option<SnapshotOverlay>,
     pub events: mpsc::UnboundedSender<RootEvent>,
 }
@@ -198,11 +199,14 @@ impl RankTask {
             events,
         };
         let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
-        tokio::try_join!(
+        let ((), dictionary) = tokio::try_join!(
             biased;
             confirm_pins(&rank, communicator.open_channel(PIN_CHANNEL), report, fence),
             run_program(&rank, communicator.open_channel(PROGRAM_CHANNEL), program),
         )?;
+        if let Some(dictionary) = dictionary {
+            node.programs.record_receivers(dictionary, rank.control_tree.list_members());
+        }
         let completion = communicator.open_channel(COMPLETION_CHANNEL);
         if let Some(traffic) =
             completion.reduce(&rank.control_tree, self.measure_traffic(), Traffic::merge).await?
@@ -313,10 +317,20 @@ async fn confirm_pins(
     Ok(())
 }
 
-async fn run_program(rank: &Rank, channel: Communicator, program: Option<Bytes>) -> JobResult<()> {
-    let payload = channel.broadcast_bytes(&rank.control_tree, program).await?;
-    match rank.node.programs.decompress_program(&payload, || rank.control_tree.list_members())? {
-        Program::Query(program) => program.run(rank, &channel).await,
-        Program::Refresh(program) => program.run(rank, &channel).await,
+async fn run_program(
+    rank: &Rank,
+    channel: Communicator,
+    root_program: Option<oneshot::Receiver<Bytes>>,
+) -> JobResult<Option<NewDictionary>> {
+    let payload = match root_program {
+        Some(receiver) => Some(receiver.await.map_err(|_| Failure::Disconnected)?),
+        None => None,
+    };
+    let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
+    let (program, dictionary) = rank.node.programs.decompress_program(&payload)?;
+    match program {
+        Program::Query(program) => program.run(rank, &channel).await?,
+        Program::Refresh(program) => program.run(rank, &channel).await?,
     }
+    Ok(dictionary)
 }

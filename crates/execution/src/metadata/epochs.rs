@@ -188,8 +188,7 @@ pub(crate) async fn load_rank_keys(
         return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await;
     }
     let (definition, context) = (definition.clone(), rank.local.clone());
-    let pending =
-        run_compute(move || definition.read_keys(&context, [0, 0]..[u64::MAX; 2])).await?;
+    let pending = run_compute(move || definition.read_all_keys(&context)).await?;
     Ok(RankKeys { pending: pending.into(), is_reset: true, ..RankKeys::default() })
 }
 

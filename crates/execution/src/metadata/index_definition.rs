@@ -86,6 +86,10 @@ impl IndexDefinition {
         })
     }
 
+    pub fn read_all_keys(&self, context: &LocalContext) -> Result<KeySet> {
+        self.read_keys(context, [0, 0]..[u64::MAX; 2])
+    }
+
     /// Returns the keys of the live pinned rows whose ids are in `rows`.
     pub(super) fn read_keys(
         &self,

@@ -212,7 +212,8 @@ impl<'a> QueryRun<'a> {
                 .iter()
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
-            expired_lease_count: Some(self.retry.expired_lease_count),
+            is_fenced: true,
+            pins_first: self.retry.has_lease_expired,
             shape: compute_shape(&plan.root),
             program: Program::Query(program),
             overlay: self.request.overlay.clone(),

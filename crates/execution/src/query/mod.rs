@@ -5,6 +5,7 @@ mod log;
 mod messages;
 mod planning;
 mod program;
+mod warming;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
 pub(crate) use self::program::QueryProgram;
+pub(crate) use self::warming::WarmedShapes;
 
 /// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
 /// Added rows must have row ids above those of every committed row.

@@ -17,6 +17,7 @@ use futures::future::{Either, select, try_join_all};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::warming::warm_replicas;
 use crate::interpreter::{HolderView, Interpreter};
 use crate::job::{Failure, JobResult, Rank};
 use crate::metadata::{IndexDefinition, Subject, Version, load_rank_keys, suggest_refresh};
@@ -43,6 +44,12 @@ pub(crate) struct QueryProgram {
 
 impl QueryProgram {
     pub async fn run(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
+        self.evaluate_plan(rank, communicator).await?;
+        warm_replicas(rank, &self.root);
+        Ok(())
+    }
+
+    async fn evaluate_plan(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
         let decode_tree = |bytes: &Bytes| Tree::decode(bytes, &rank.catalog.topology);
         let mut routes = vec![Route { trees: vec![(rank.control_tree.clone(), 1)] }];
         for trees in &self.routes {
