@@ -78,6 +78,8 @@ struct Entry {
     /// The rows of this node's fragments that the publication describes.
     own_row_count: Option<u64>,
     last_use_time: Instant,
+    /// How many of the latest queries, without a gap, found a shared pending key.
+    consecutive_patch_count: u32,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
 }
@@ -95,10 +97,20 @@ impl Metadata {
     }
 
     /// Keeps `subject` from being evicted.
-    pub fn record_use(&self, subject: SubjectId) {
+    pub fn record_use(&self, subject: SubjectId, is_patched: bool) {
         if let Some(entry) = self.entries.lock().get_mut(&subject) {
             entry.last_use_time = Instant::now();
+            entry.consecutive_patch_count =
+                if is_patched { entry.consecutive_patch_count.saturating_add(1) } else { 0 };
         }
+    }
+
+    /// Whether a speculative run on `index` would probably be discarded.
+    pub fn expects_patch(&self, index: &Subject) -> bool {
+        self.entries
+            .lock()
+            .get(&index.compute_id())
+            .is_some_and(|entry| entry.consecutive_patch_count >= 2)
     }
 
     fn store_publication(
@@ -109,11 +121,20 @@ impl Metadata {
     ) {
         let (id, now) = (subject.compute_id(), Instant::now());
         let mut entries = self.entries.lock();
-        let last_use_time = entries.get(&id).map_or(now, |entry| entry.last_use_time);
+        let (last_use_time, consecutive_patch_count) = entries
+            .get(&id)
+            .map_or((now, 0), |entry| (entry.last_use_time, entry.consecutive_patch_count));
         let subject = Arc::new(subject.clone());
         entries.insert(
             id,
-            Entry { subject, publication, own_row_count, last_use_time, last_refresh_time: now },
+            Entry {
+                subject,
+                publication,
+                own_row_count,
+                last_use_time,
+                consecutive_patch_count,
+                last_refresh_time: now,
+            },
         );
     }
 }

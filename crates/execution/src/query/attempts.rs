@@ -29,6 +29,7 @@ const PENDING_LIMIT_GROWTH: usize = 16;
 const MAX_REPLAN_COUNT: usize = 6;
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
+const MAX_STAGGER: Duration = Duration::from_secs(6);
 
 pub(crate) struct QueryRun<'a> {
     pub(super) node: &'a Arc<NodeState>,
@@ -41,6 +42,8 @@ pub(crate) struct QueryRun<'a> {
     max_pending_count: usize,
     replan_count: usize,
     attempt_count: u32,
+    abort_count: u32,
+    aborted_duration: Duration,
     /// When the current sequence of attempts that found an unreachable fragment began.
     unavailable_since: Option<Instant>,
 }
@@ -68,6 +71,8 @@ impl<'a> QueryRun<'a> {
             max_pending_count: INITIAL_PENDING_LIMIT,
             replan_count: 0,
             attempt_count: 0,
+            abort_count: 0,
+            aborted_duration: Duration::ZERO,
             unavailable_since: None,
         }
     }
@@ -156,10 +161,14 @@ impl<'a> QueryRun<'a> {
             });
         }
         self.attempt_count += 1;
+        let job_start_time = Instant::now();
         let output = match run_job(self.node, self.build_job(&attempt, mode)?).await {
             Ok(output) => output,
             Err(failure) => {
                 self.learn_from_failure(&attempt, &failure).await?;
+                if matches!(failure, Failure::Disconnected | Failure::LeaseExpired) {
+                    self.stagger_retry(job_start_time.elapsed()).await;
+                }
                 return Err(failure);
             }
         };
@@ -200,6 +209,10 @@ impl<'a> QueryRun<'a> {
             central_tree: central_tree.map(encode_tree).transpose()?,
             epochs: attempt.epochs.clone(),
             max_pending_count: self.max_pending_count,
+            is_speculative: !attempt
+                .indexes
+                .iter()
+                .any(|index| self.node.metadata.expects_patch(index)),
             checks_sizes: self.replan_count < MAX_REPLAN_COUNT,
         };
         Ok(Job {
@@ -265,6 +278,21 @@ impl<'a> QueryRun<'a> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A fault aborts all queries at once. If they all retried at once they would share the links,
+    /// and under frequent faults none would finish. So from its third abort on, a query waits for
+    /// a random share of the time that its aborted attempts took.
+    async fn stagger_retry(&mut self, attempt_duration: Duration) {
+        self.abort_count += 1;
+        // The first attempt mostly waited for the failure detector.
+        if self.abort_count > 1 {
+            self.aborted_duration += attempt_duration;
+        }
+        if self.abort_count > 2 {
+            let share = self.node.draw_random() as f64 / u64::MAX as f64;
+            tokio::time::sleep(self.aborted_duration.min(MAX_STAGGER).mul_f64(share)).await;
+        }
     }
 
     fn record_size(&mut self, fingerprint: u32, size: ExchangeSize) {

@@ -86,7 +86,6 @@ impl QueryRun<'_> {
     }
 
     fn find_epoch(&self, index: &Subject) -> Result<(Version, WidespreadKeys)> {
-        self.node.metadata.record_use(index.compute_id());
         match self
             .node
             .metadata

@@ -40,6 +40,8 @@ pub(crate) struct QueryProgram {
     pub max_pending_count: usize,
     /// Whether an exchange that is far larger than predicted fails the job.
     pub checks_sizes: bool,
+    /// Whether the plan starts before the pending keys are synchronized.
+    pub is_speculative: bool,
 }
 
 impl QueryProgram {
@@ -85,7 +87,13 @@ impl QueryProgram {
         let outcomes = {
             let channel = communicator.open_channel(SPECULATIVE_CHANNEL);
             let (validation, is_valid) = tokio::sync::oneshot::channel();
-            let run = std::pin::pin!(speculative.run(&self.root, &channel, is_valid));
+            let (start, is_started) = tokio::sync::oneshot::channel();
+            let run = std::pin::pin!(async {
+                if !self.is_speculative {
+                    channel.advance_clock(is_started.await.unwrap_or(0));
+                }
+                speculative.run(&self.root, &channel, is_valid).await
+            });
             let synchronization = std::pin::pin!(self.synchronize(
                 rank,
                 communicator,
@@ -99,6 +107,7 @@ impl QueryProgram {
                 Either::Right((result, _)) => return result,
             };
             if outcomes.iter().all(|outcome| matches!(outcome, Synchronization::Unchanged { .. })) {
+                start.send(communicator.get_logical_time()).ok();
                 validation.send(communicator.get_logical_time()).ok();
                 return run.await;
             }
@@ -143,11 +152,10 @@ impl QueryProgram {
                         .await;
                 }
             };
+            let subject = Subject::Index(definitions[index_position].clone()).compute_id();
+            rank.node.metadata.record_use(subject, matches!(outcome, Synchronization::Patched(_)));
             if needs_refresh && rank.id() == rank.control_tree.root {
-                suggest_refresh(
-                    &rank.node,
-                    Subject::Index(definitions[index_position].clone()).compute_id(),
-                );
+                suggest_refresh(&rank.node, subject);
             }
             Ok(outcome)
         };
