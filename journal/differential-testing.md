@@ -1,0 +1,58 @@
+# Testing against PostgreSQL
+
+## Problem
+
+The binder, the functions, the operators and the planner are all our own, and every answer must
+equal PostgreSQL's. A generated query is only useful if it has one correct answer, PostgreSQL accepts
+it, and the cluster runs it with a distributed plan.
+
+## Decisions
+
+**One correct answer by construction, instead of tolerances.** Floats are small multiples of 1/4, so
+PostgreSQL's sums are exact in any order. Every numeric has scale 2, so equal values print alike. A
+`LIMIT` always orders by all columns. Results are then compared as text. Two ambiguities got through
+and were reported as wrong answers: averages of `1.5000000000000000` and `1.50000000000000000000` tie
+in an `ORDER BY`, and two window functions can number duplicate rows differently. The comparison now
+sorts such ties, and the generator emits one such function in a select list.
+
+**Random exchange costs.** With tens of rows, gathering is always cheapest, so 85% of the queries set
+`cutwise.perturbation_seed`. Of 2,235 sampled plans, 36% had a broadcast, 23% a shuffle, 19%
+`ToHolders`, 11% `ToOwner` and 5% a lookup.
+
+**Shrinking by seeds, not by syntax.** Each part of a query draws from its own generator. The shrinker
+forces one part at a time to its simplest choices, so every candidate is valid SQL and no second
+grammar is needed. It also removes statements and rows. The two planner faults below shrank from
+over 250 statements to between 5 and 11, not counting settings.
+
+**Long scenarios.** One cluster serves 200 queries with writes between them. That was chosen to save
+start-up time, but the stale owner fault below needs a query, a delete and a different query.
+
+## What it found
+
+| Stage | Queries | Findings |
+| --- | --- | --- |
+| Binder and operators on one node | 3,136 | 393 syntax errors: sqlparser cannot read a subquery that starts with a parenthesis. |
+| The same | 6,368 | A table function with a subquery argument exposed the wrong column, and a column name differed. |
+| The same | 30,400 | No fault. |
+| Clusters | 3,380 | No fault, which was misleading. |
+| Clusters, a run that timed out | under 25,000 | Four wrong answers and an internal error with one cause: the composite owner. |
+| Clusters | 22,278 | One wrong answer: the stale owner. |
+
+Both cluster faults came from one assumption: that after `ToOwner`, a row's node holds its key.
+
+- **The composite owner.** All composite keys that contain a NULL share one index code and so one
+  owner, which need not hold any of their parts. The planner now keeps the assumption only for a
+  single key, and not for expressions over it.
+- **The stale owner.** An index lists a holder until its next epoch, even if its rows were deleted.
+  A newer index for the following join did not list that node, so the row found no match. Dropping
+  the assumption would have cost every aggregate-then-join its holder exchange. Instead, only when
+  another index follows, the owner returns the keys that it had no row of, in one more exchange
+  between neighbours. We did not measure that round's cost.
+
+The generator parenthesizes everything, so it could not find parser faults. Written queries with
+PostgreSQL's results did: sqlparser groups `@ a - b` and `a ^ -b ^ c` differently, reads `ISNULL` as
+an alias and `<>-` as an operator, and prints some string literals so that they do not parse back,
+which would have corrupted view definitions.
+
+A query costs about 11 ms of CPU in a development build on a shared machine. The profile is flat,
+with a fifth in the allocator, so we did not optimize the harness.
