@@ -67,6 +67,10 @@ class Injector:
         shutil.rmtree(self.backup_directory, ignore_errors=True)
         shutil.copytree(self.data_directory, self.backup_directory)
         self.process.send_signal(signal.SIGCONT)
+        # Otherwise a later power loss would also erase the restored files.
+        for path in self.backup_directory.iterdir():
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
 
     def apply_fault(self, fault: Fault) -> None:
         if fault.kind == "clock_skew":
