@@ -1,0 +1,59 @@
+# Checking the promises on real machines
+
+## Problem
+
+The simulation runs the real protocols, but on in-memory links and disks, and with a model written
+beside the engine. The promises also needed a check from the client's side, written from the
+documents. [docs/fault-testing.md](../docs/fault-testing.md) has its claims and method.
+
+## How to find a query's snapshot
+
+| Option | Assessment |
+| --- | --- |
+| Search for a set of concurrent writes that explains the answer | Exponential: a 1 s query overlaps about 90 writes. Not built |
+| Return all rows | Over 100,000 rows a query would saturate the links, and test no join. Not built |
+| Return each fragment's count and sum through `UNION ALL` | Chosen. Decoding is one dictionary lookup a fragment. The join is never the plan's top operator |
+
+An insertion followed by its deletion restores the earlier sum, so a decoded snapshot is a lower and
+an upper bound on the set of writes. Each check uses the bound that cannot give a false alarm.
+
+## Runs
+
+All runs used seed 1, release builds, and links of 2 Mbit/s and 5 ms. The workload, the schedule
+generator and the limits were fixed before the first run and never changed. Percentages are of the
+required operations.
+
+| Run | Commit | Nodes | Faults | Wrong answers | Lost writes | Queries | Writes |
+| --- | --- | --- | ---: | ---: | --- | ---: | ---: |
+| 1 | 452edc5 | 6, on an overloaded machine | 4 | 0 of 247 | 0 of 409 | 100% | 100% |
+| 2 | 452edc5 | 32, likewise | | | | | |
+| 3 | 452edc5 | 32, likewise | 54 | 0 of 58 | 0 of 3,157 | **21.27%** | 99.34% |
+| 4 | 3bb0b45 | 64 machines | 225 | 0 of 981 | Not checked | **74.25%** | 99.84% |
+
+Run 2 never reached its load: the injector copied data directories that did not exist yet.
+
+### Retries collapsed the joins
+
+In run 3, 251 of 451 queries reached the 60 s timeout. The machine's load average was above 200, so
+that proved little, but run 4 repeated it on separate machines. A join took 0.5 s without faults, and
+at most 3.1 s through a silent crash. At one fault a second the median join timed out, and the median
+write took 1 s from send to reply instead of 25 ms. One node had 148 running ranks and 280 KB queued
+on a link. Its frames averaged about 60 bytes, and most were forwarded.
+
+The code suggested a cause. Each link change aborted every query, and all retried within 0.4 s. An
+attempt sent a message for each pair of nodes with shared keys, twice when it had speculated on an
+outdated index. Once an attempt outlasted the gap between two faults, no join finished.
+
+### The injector destroyed data
+
+After the final power loss of run 4, 22 nodes reported segments of 0 bytes, and four fragments had
+lost rows on all three copies. The first guess, a missing sync in the engine, was wrong: those were
+the nodes whose disk had last been restored from the injector's copy, which it had never synced, up to
+200 s earlier. The engine refused those fragments with 57P03, so the final query could not run. For
+this run's answers, a one-off search chose the outcomes of the unacknowledged writes. The injector now
+syncs its copy.
+
+### Writes at the edge of a partition
+
+In run 4 the median write kept its 24 ms on both sides of the partition. Four nodes had both replica
+candidates on the other side, and could not write although each had a neighbour on its own side.
