@@ -40,7 +40,7 @@ pub(crate) enum Request {
     /// Returns a segment chunk.
     ReadSegment { id: SegmentId, offset: usize },
     /// From a candidate that is not reconciled: asks the home for a session. Has no reply.
-    RequestSession,
+    SolicitSession,
     /// From a former candidate. Returns whether the home has enough complete copies without it.
     CheckObsolete,
 }
@@ -53,6 +53,8 @@ pub(crate) struct CandidateReport {
     pub catalog_version: u64,
     pub seal_version: Option<u64>,
     pub fence: Option<FenceId>,
+    /// The time until every fence that the candidate holds or may have forgotten expires.
+    pub remaining_lease: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -281,7 +281,7 @@ impl Store {
             Request::ReadSegment { id, offset } => {
                 encode_reply(read_segment_chunk(copy, id, offset)?)
             }
-            Request::RequestSession => {
+            Request::SolicitSession => {
                 copy.update_state(|state| state.home.request_probe(source));
                 encode_reply(())
             }

@@ -105,6 +105,10 @@ impl CopyState {
         match self.confirm_entries(sequence) {
             Ok(()) if is_configuration => {
                 self.is_reconciled = true;
+                // A new candidate knows nothing of the fences that an old one has forgotten.
+                if let Some(expiry) = self.home.find_forgotten_expiry(self.fragment.position) {
+                    self.fences.forgotten_expiry = self.fences.forgotten_expiry.max(expiry);
+                }
                 self.home.set_peers(&self.fragment.candidates);
             }
             Ok(()) => {}

@@ -63,7 +63,7 @@ async fn attempt_reconciliation(
                 None => Ok(Ok(if logged.is_empty() { candidates } else { logged })),
             };
         }
-        let polls = reachable.iter().map(|&candidate| poll_candidate(context, candidate));
+        let polls = reachable.iter().map(|&candidate| poll_candidate(context, copy, candidate));
         let reported = try_join_all(polls).await?;
         positions.extend(reachable.into_iter().zip(reported));
         // If the machines were seeded from different files, the home's own rows prevail.
@@ -71,23 +71,18 @@ async fn attempt_reconciliation(
         if let Some((&source, &position)) = positions.iter().max_by_key(|(_, position)| **position)
             && (position.incarnation > 0 || !is_seeded)
         {
-            hold_pending_writes(context, copy, position);
             pull_entries(context, copy, source, position).await?;
         }
     }
 }
 
-/// Pulling confirms pending writes without a reply that has waited for the candidate's fences.
-fn hold_pending_writes(context: &Context, copy: &LocalCopy, target: Position) {
-    let mut state = copy.lock_state();
-    if !state.pending.is_empty() && state.get_last_position() < target {
-        state.home.max_forgotten_expiry = Some(Instant::now() + context.get_max_lease());
-    }
-}
-
 /// Requires equal catalog versions: a candidate with an older one may still serve a lifted seal,
 /// and a newer one may name candidates that this node does not know.
-async fn poll_candidate(context: &Context, candidate: NodeId) -> Result<Position> {
+async fn poll_candidate(
+    context: &Context,
+    copy: &LocalCopy,
+    candidate: NodeId,
+) -> Result<Position> {
     let report: CandidateReport = context
         .call_peer(candidate, context.node, Request::CloseSession, Class::Write, CALL_TIMEOUT)
         .await?;
@@ -99,5 +94,8 @@ async fn poll_candidate(context: &Context, candidate: NodeId) -> Result<Position
             report.catalog_version
         )));
     }
+    // A pin of a sealed fragment fences only one candidate, so the home takes over the fences.
+    let fences = &mut copy.lock_state().fences;
+    fences.forgotten_expiry = fences.forgotten_expiry.max(Instant::now() + report.remaining_lease);
     Ok(report.position)
 }

@@ -60,6 +60,11 @@ impl Fences {
         self.fences.remove(&id);
     }
 
+    pub fn compute_remaining_lease(&self) -> Duration {
+        let expiries = self.fences.values().map(|fence| fence.expiry);
+        expiries.fold(self.forgotten_expiry, Instant::max).saturating_duration_since(Instant::now())
+    }
+
     /// Returns when the last fence expires that leaves out the entry at `position`, which touches
     /// `tables` (`None` for all). A fence whose pin includes the entry does not delay it, so later
     /// queries cannot starve a write.

@@ -161,5 +161,6 @@ fn create_report(
         catalog_version: configuration.version,
         seal_version: configuration.seals.get(&home).and_then(|seal| seal.version),
         fence,
+        remaining_lease: state.fences.compute_remaining_lease(),
     }
 }

@@ -85,7 +85,7 @@ async fn request_session(context: &Context, copy: &LocalCopy) {
         };
         sleep(MAX_RETRY_DELAY / 2).await;
         copy.wait_until::<()>(needs_session).await;
-        let payload = encode_message(&(copy.home, Request::RequestSession));
+        let payload = encode_message(&(copy.home, Request::SolicitSession));
         // The next iteration retries if the home is unreachable.
         let _ = context.mesh.send(copy.home, Service::STORAGE, Class::Write, payload);
     }

@@ -29,7 +29,10 @@ pub(crate) async fn pin_replica(
 ) -> Result<Pin> {
     let mut fence = Fence::new(context, copy);
     let mut durable_position = find_matching_seal(context, copy);
-    if durable_position.is_none() && !is_fault_planted(PlantedFault::StaleReplicaRead) {
+    if let Some(position) = durable_position {
+        let id = lease.map(|lease| copy.lock_state().fences.add_fence(None, None, position, lease));
+        fence.add_holder(context.node, id);
+    } else if !is_fault_planted(PlantedFault::StaleReplicaRead) {
         let reports = merge_candidates(context, copy, lease, &mut fence).await?;
         let synced_reports = reports.iter().filter(|report| report.is_synced);
         durable_position = synced_reports.map(|report| report.position).max();

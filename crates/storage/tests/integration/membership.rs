@@ -99,3 +99,14 @@ async fn sealed_home_writes_again_only_when_no_candidate_serves_the_seal() {
     cluster.insert_keys(0..1).await.unwrap();
     cluster.assert_keys(SECOND, [0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn pin_of_a_sealed_copy_fences_the_home_after_the_seal_is_lifted() {
+    let mut cluster = Cluster::start(3).await;
+    seal_home(&mut cluster).await;
+    let start_time = tokio::time::Instant::now();
+    let _pin = cluster.pin_home(SECOND).await.unwrap();
+    cluster.change_configuration(&[], |next| next.seals.clear()).await;
+    cluster.insert_keys(0..1).await.unwrap();
+    assert!(start_time.elapsed() >= LEASE);
+}
