@@ -31,16 +31,26 @@ LOAD_DECAY_SECONDS = 8
 def write_bundle(directory: Path, topology_text: str, length: int) -> None:
     """Puts a vector on every node with at least two links, and on the ends of a line."""
     topology = json.loads(topology_text)
-    degrees = Counter(link[end] for link in topology["links"] for end in ("source", "target"))
-    homes = sorted(node for node in degrees if degrees[node] > 1 or max(degrees.values()) == 2)
+    degrees = Counter(
+        link[end] for link in topology["links"] for end in ("source", "target")
+    )
+    homes = sorted(
+        node for node in degrees if degrees[node] > 1 or max(degrees.values()) == 2
+    )
     generator = random.Random(1)
-    vectors = [[generator.getrandbits(VALUE_BITS) for _ in range(length)] for _ in homes]
+    vectors = [
+        [generator.getrandbits(VALUE_BITS) for _ in range(length)] for _ in homes
+    ]
     for home, vector in zip(homes, vectors, strict=True):
         (directory / "data" / home).mkdir(parents=True)
         table = pyarrow.table({"k": list(range(length)), "x": vector})
-        pyarrow.parquet.write_table(table, directory / "data" / home / "vectors.parquet")
+        pyarrow.parquet.write_table(
+            table, directory / "data" / home / "vectors.parquet"
+        )
     minimums = list(enumerate(map(min, *vectors)))
-    clients = homes[-BURST_QUERY_COUNT:] if len(homes) >= BURST_QUERY_COUNT else homes[-1:]
+    clients = (
+        homes[-BURST_QUERY_COUNT:] if len(homes) >= BURST_QUERY_COUNT else homes[-1:]
+    )
     queries: list[dict[str, Any]] = []
     for index in range(len(clients) + 1):
         sql = f"SELECT k, MIN(x) FROM vectors WHERE k >= {index} GROUP BY k"
@@ -49,14 +59,23 @@ def write_bundle(directory: Path, topology_text: str, length: int) -> None:
         queries.append({"class": "unpacked", "sql": sql, "expected": minimums[index:]})
     for index in range(200):
         sql = f"SELECT COUNT(*) FROM vectors WHERE k < {index}"
-        queries.append({"class": "small", "sql": sql, "expected": [[index * len(homes)]]})
+        queries.append(
+            {"class": "small", "sql": sql, "expected": [[index * len(homes)]]}
+        )
     with (directory / "queries.jsonl").open("w") as file:
-        for index, query in enumerate(sorted(queries, key=lambda query: query["class"])):
+        for index, query in enumerate(
+            sorted(queries, key=lambda query: query["class"])
+        ):
             print(
-                json.dumps({"id": index, "node": clients[index % len(clients)], **query}), file=file
+                json.dumps(
+                    {"id": index, "node": clients[index % len(clients)], **query}
+                ),
+                file=file,
             )
     (directory / "topology.json").write_text(topology_text)
-    schema = f"CREATE TABLE vectors (k BIGINT, x BIGINT) WITH (nodes = '{','.join(homes)}');"
+    schema = (
+        f"CREATE TABLE vectors (k BIGINT, x BIGINT) WITH (nodes = '{','.join(homes)}');"
+    )
     (directory / "schema.sql").write_text(schema)
 
 
@@ -75,7 +94,10 @@ def start_cluster(
         ]
         write_bundle(directory, subprocess.check_output(generate, text=True), length)
         command = [arguments.cutwise, "cluster", "up", f"--bundle={directory}"]
-        command += [f"--data-dir={directory / 'cluster'}", f"--base-port={arguments.base_port}"]
+        command += [
+            f"--data-dir={directory / 'cluster'}",
+            f"--base-port={arguments.base_port}",
+        ]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as cluster:
             try:
                 if cluster.stdout is None or not cluster.stdout.readline():
@@ -91,7 +113,12 @@ def run_bench(
     arguments: argparse.Namespace, directory: Path, query_class: str, *options: str
 ) -> Any:
     output = directory / f"{query_class}.json"
-    command = [arguments.cutwise, "bench", f"--bundle={directory}", f"--only={query_class}"]
+    command = [
+        arguments.cutwise,
+        "bench",
+        f"--bundle={directory}",
+        f"--only={query_class}",
+    ]
     command += [f"--cluster={directory / 'cluster'}", f"--output={output}", *options]
     result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     if result.returncode != 0:
@@ -123,7 +150,9 @@ def measure_burst(arguments: argparse.Namespace) -> None:
         small = executor.submit(
             run_bench, arguments, directory, "small", "--scenario=peak", "--duration=10"
         )
-        heavy = run_bench(arguments, directory, "heavy", "--scenario=burst", "--skip-queries=1")
+        heavy = run_bench(
+            arguments, directory, "heavy", "--scenario=burst", "--skip-queries=1"
+        )
         small_p99 = small.result()["overall"]["p99"]
         unpacked = run_bench(arguments, directory, "unpacked", "--scenario=burst")
     # A node with two links sends its vector for every query but its own.

@@ -27,9 +27,13 @@ def plot_distributions(reports: list[dict[str, Any]], title: str) -> Figure:
             for query in report["queries"]
             if query["novelty"] != "exact_repeat" and not query["refusal_ok"]
         ]
-        exact = sorted(query["latency_seconds"] for query in queries if query["outcome"] == "exact")
+        exact = sorted(
+            query["latency_seconds"] for query in queries if query["outcome"] == "exact"
+        )
         shares = [(index + 1) / len(queries) for index in range(len(exact))]
-        axes.step(exact, shares, where="post", label=f"{report['scenario']} ({len(queries)})")
+        axes.step(
+            exact, shares, where="post", label=f"{report['scenario']} ({len(queries)})"
+        )
     axes.set(ylabel="share of queries answered exactly", ylim=(0, 1.02))
     axes.legend(title="scenario (queries)")
     return figure
@@ -40,7 +44,12 @@ def plot_shapes(report: dict[str, Any], title: str) -> Figure:
     summaries = report["by_shape"]
     names = sorted(summaries, key=lambda name: summaries[name]["p50"] or float("inf"))
     for statistic, marker in [("p50", "o"), ("max", "|")]:
-        axes.plot([summaries[name][statistic] for name in names], names, marker, label=statistic)
+        axes.plot(
+            [summaries[name][statistic] for name in names],
+            names,
+            marker,
+            label=statistic,
+        )
     axes.legend()
     return figure
 
@@ -51,7 +60,9 @@ def main() -> None:
     parser.add_argument("results", type=Path, nargs="+")
     parser.add_argument("--title", default="Reference mix")
     arguments = parser.parse_args()
-    reports = [report for path in arguments.results for report in json.loads(path.read_text())]
+    reports = [
+        report for path in arguments.results for report in json.loads(path.read_text())
+    ]
     largest = max(reports, key=lambda report: len(report["queries"]))
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "cutwise"})
     for name, figure in [

@@ -16,7 +16,10 @@ def list_latencies(results: Path, node: str, crash_time: float) -> list[float]:
         offset = crash_time - report["start_unix_seconds"]
         for query in report["queries"]:
             start, latency = query["scheduled_seconds"], query["latency_seconds"]
-            if query["node"] != node and offset - latency <= start <= offset + WINDOW_SECONDS:
+            if (
+                query["node"] != node
+                and offset - latency <= start <= offset + WINDOW_SECONDS
+            ):
                 latencies.append(latency if query["outcome"] == "exact" else math.inf)
     return sorted(latencies)
 

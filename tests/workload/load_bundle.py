@@ -20,7 +20,9 @@ UNSUPPORTED_CLAUSES = r" PRIMARY KEY| REFERENCES \w+ \(\w+\)| WITH \(nodes = '[^
 
 def load_bundle(bundle: Path, dsn: str) -> None:
     with psycopg.connect(dsn) as connection, connection.cursor() as cursor:
-        cursor.execute(re.sub(UNSUPPORTED_CLAUSES, "", (bundle / "schema.sql").read_text()))
+        cursor.execute(
+            re.sub(UNSUPPORTED_CLAUSES, "", (bundle / "schema.sql").read_text())
+        )
         for path in bundle.glob("data/*/*.parquet"):
             with cursor.copy(f"COPY {path.stem} FROM STDIN") as copy:
                 for row in pyarrow.parquet.read_table(path).to_pylist():

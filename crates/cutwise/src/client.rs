@@ -1,17 +1,18 @@
 //! The PostgreSQL client of the subcommands.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cutwise_transport::credentials::create_crypto_provider;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -30,9 +31,24 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Prints the node's notices to standard error.
     pub async fn connect(&self) -> Result<Client> {
+        ensure!(
+            self.ca_file.is_some() || is_local(&self.dsn.parse()?),
+            "a node on another machine must be verified before it gets the password; pass --ca-file"
+        );
         open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("notice: {notice}"))
             .await
     }
+}
+
+fn is_local(config: &Config) -> bool {
+    let is_local_host = |host: &Host| match host {
+        Host::Tcp(name) => {
+            name == "localhost" || name.parse().as_ref().is_ok_and(IpAddr::is_loopback)
+        }
+        Host::Unix(_) => true,
+    };
+    config.get_hostaddrs().iter().all(IpAddr::is_loopback)
+        && config.get_hosts().iter().all(is_local_host)
 }
 
 /// Discards the node's notices.

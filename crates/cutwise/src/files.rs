@@ -18,10 +18,16 @@ pub fn write_private_file(path: &Path, content: &str) -> Result<()> {
     let write = || -> Result<()> {
         let mut file = create_file_beside(path)?;
         file.write_all(content.as_bytes())?;
-        file.persist(path)?;
-        Ok(())
+        persist_file(file, path)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Renames `file` to `path`, and makes its content and its name durable.
+pub fn persist_file(file: NamedTempFile, path: &Path) -> Result<()> {
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
 }
 
 /// Creates a temporary file with mode 0600 that can be renamed to `path`.

@@ -112,6 +112,9 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     for name in list_directory(path)?.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)) {
         fs::remove_file(path.join(name))?;
     }
+    // The previous process may have been killed between a rename and the directory's sync.
+    directory.sync_all()?;
+    File::open(path.join(".."))?.sync_all()?;
     Ok(directory)
 }
 

@@ -171,6 +171,12 @@ impl Session {
 
     /// Has no effect outside `self.transaction`, so it may be dropped at any point.
     async fn execute_statement(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
+        if let Some(user) = self.user.as_deref()
+            && !self.node.catalog.get_snapshot().roles.contains_key(user)
+        {
+            let message = format!("role \"{user}\" was dropped");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
                 let rows = self.run_query(query).await?;

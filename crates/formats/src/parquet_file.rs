@@ -3,10 +3,13 @@
 use std::fs::File;
 use std::sync::Arc;
 
+use arrow_schema::{DataType, Schema, TimeUnit};
 use cutwise_types::{Batch, ColumnSchema, Result};
 use parquet::arrow::arrow_reader::{
-    ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
+    ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Type;
 
 use crate::arrow_column::{check_conversion, convert_array};
 use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error, match_columns};
@@ -20,10 +23,27 @@ pub struct ParquetReader {
     total_row_count: i64,
 }
 
+/// INT96 timestamps read as nanoseconds by default, which wrap outside the years 1677 to 2262.
+fn widen_int96_timestamps(metadata: &ArrowReaderMetadata) -> Schema {
+    let stored_types = metadata.parquet_schema().root_schema().get_fields();
+    let fields = metadata.schema().fields().iter().zip(stored_types).map(|(field, stored_type)| {
+        let field = field.as_ref().clone();
+        if stored_type.is_primitive() && stored_type.get_physical_type() == Type::INT96 {
+            field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, None))
+        } else {
+            field
+        }
+    });
+    Schema::new(fields.collect::<Vec<_>>())
+}
+
 impl ParquetReader {
     pub fn open(file: File, columns: &[ColumnSchema]) -> Result<Self> {
         // Without the writer's Arrow schema, dictionary, view and large types read as plain ones.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+        let metadata =
+            ArrowReaderMetadata::load(&file, options.clone()).map_err(create_read_error)?;
+        let options = options.with_schema(Arc::new(widen_int96_timestamps(&metadata)));
         let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options)
             .map_err(create_read_error)?;
         let fields = builder.schema().fields();

@@ -77,7 +77,7 @@ fn write_private_file(directory: &Path, name: &str, content: &str) -> Result<()>
         .and_then(|()| {
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)
         })
-        .and_then(|mut file| file.write_all(content.as_bytes()))
+        .and_then(|mut file| file.write_all(content.as_bytes()).and_then(|()| file.sync_all()))
         .map_err(describe_file_error(&path))
 }
 

@@ -109,7 +109,9 @@ impl ClusterDirectory {
         let disks = topology.list_nodes().iter().map(open_disk).collect::<Result<_>>()?;
         let row_count = seed_disks(catalog, &files, &disks, interruption)?;
         eprintln!("loaded {row_count} rows into {} tables", catalog.tables.len());
-        Ok(fs::rename(configuration, self.get_configuration_path())?)
+        fs::rename(configuration, self.get_configuration_path())?;
+        // If a power loss undid the rename, the next start would discard the nodes' data.
+        Ok(File::open(&self.path)?.sync_all()?)
     }
 
     fn check_loaded_definition(&self, definition: &ClusterDefinition) -> Result<()> {

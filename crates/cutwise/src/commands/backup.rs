@@ -17,7 +17,7 @@ use tokio_postgres::Client;
 
 use super::load::fetch_columns;
 use crate::client::ConnectionArguments;
-use crate::files::create_file_beside;
+use crate::files::{create_file_beside, persist_file};
 use crate::process::run_async;
 
 const FORMAT_VERSION: u32 = 1;
@@ -115,10 +115,7 @@ async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<(
     while let Some(chunk) = chunks.try_next().await? {
         encoder.write_all(&chunk)?;
     }
-    let file = encoder.finish()?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(())
+    persist_file(encoder.finish()?, path)
 }
 
 /// Runs in one transaction, which commits only after the checksum has been verified.

@@ -236,3 +236,16 @@ async fn refused_and_cancelled_queries_leave_no_rank_running() {
         assert_eq!(pair.count_running_ranks(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn answers_stay_exact_when_speculation_stops_and_resumes() {
+    let pair = Pair::start().await;
+    pair.check_keyed_queries().await;
+    for node in 3..7 {
+        pair.write(node, "INSERT INTO uses VALUES (7919, 5)").await;
+        pair.check_keyed_queries().await;
+    }
+    sleep(Duration::from_secs(12)).await;
+    pair.check_keyed_queries().await;
+    pair.check_keyed_queries().await;
+}

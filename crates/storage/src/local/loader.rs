@@ -32,8 +32,13 @@ pub(crate) fn load_copy(
     replay_records(state, records, is_home)?;
     let has_discarded_entries = discard_incomplete_entries(state);
 
-    // The previous process may have been killed between a write and its sync.
-    if is_intact && has_checkpoint && !has_discarded_entries && disk.sync_file(&name).is_ok() {
+    // The previous process may have been killed between a write and its sync, or its sync may have
+    // failed, which a second sync would not report. So the log is written again.
+    if is_intact
+        && has_checkpoint
+        && !has_discarded_entries
+        && disk.replace_file(&name, &content).is_ok()
+    {
         state.log = LogState::from_file(content.len(), state.get_last_position().sequence);
     } else {
         state.log.request_checkpoint();
