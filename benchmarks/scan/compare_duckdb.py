@@ -74,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cutwise", type=Path, default=Path("target/release/cutwise"))
     parser.add_argument("--row-count", type=int, default=60_000_000)
+    parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
     parser.add_argument("--keys", nargs="+", choices=KEYS, default=list(KEYS))
     parser.add_argument(
         "--measures", nargs="+", choices=MEASURES, default=list(MEASURES)
@@ -180,7 +181,7 @@ def run_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Engi
 
 
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
-    first_shape, *other_shapes = SHAPES
+    first_shape, *other_shapes = arguments.shapes
     cases = [
         Case(key, measure, first_shape)
         for key in arguments.keys
