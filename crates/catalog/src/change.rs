@@ -276,6 +276,7 @@ impl CatalogSnapshot {
         }
         self.unpin_removed_nodes(&topology.list_nodes())?;
         self.seals.retain(|&home, _| topology.contains(home));
+        let added_nodes = topology.list_nodes().difference(&self.topology.list_nodes());
         self.topology = topology.clone();
         self.topology_version = self.version + 1;
         assign_missing_candidates(
@@ -283,6 +284,7 @@ impl CatalogSnapshot {
             &self.retired_nodes,
             Arc::make_mut(&mut self.candidates),
         );
+        self.retired_nodes.extend(added_nodes.iter());
         self.replace_voters()
     }
 

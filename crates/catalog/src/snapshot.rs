@@ -24,7 +24,7 @@ pub struct CatalogSnapshot {
     pub candidates: Arc<Vec<Vec<NodeId>>>,
     /// The final log entries of homes that stay down.
     pub seals: BTreeMap<NodeId, Seal>,
-    /// Nodes that stay down and must not be chosen as candidates or voters.
+    /// Nodes that stay down or are joining, and must not be chosen as candidates or voters.
     pub retired_nodes: NodeSet,
     /// The nodes that should run consensus.
     pub voters: NodeSet,
@@ -73,6 +73,11 @@ impl CatalogSnapshot {
 
     pub fn get_table_by_id(&self, id: TableId) -> Option<&Arc<TableSchema>> {
         self.tables.values().find(|table| table.id == id)
+    }
+
+    /// A joining node takes no writes, because a coordinator may not know of it yet.
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        self.retired_nodes.contains(node) && !self.seals.contains_key(&node)
     }
 
     pub fn get_candidates(&self, home: NodeId) -> &[NodeId] {

@@ -82,9 +82,10 @@ impl Disk for FileSystemDisk {
     }
 
     fn sync_file(&self, name: &str) -> Result<()> {
-        self.get_append_handle(name)
-            .and_then(|handle| handle.sync_data())
-            .map_err(convert_error("sync", &self.path.join(name)))
+        let (path, handle) = (self.path.join(name), self.append_handles.lock().get(name).cloned());
+        handle
+            .map_or_else(|| File::open(&path)?.sync_data(), |handle| handle.sync_data())
+            .map_err(convert_error("sync", &path))
     }
 
     fn remove_file(&self, name: &str) -> Result<()> {

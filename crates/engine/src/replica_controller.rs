@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
+use crate::membership::finish_joining;
 
 /// A node that is unreachable for this long is sealed and dropped from candidate lists. Until then,
 /// a restart of a neighbour makes a fragment unreadable; both changes are cheap to undo.
@@ -135,9 +136,12 @@ impl Controller {
     /// the fragment would be readable nowhere.
     async fn lift_own_seal(&self, catalog: &CatalogSnapshot) -> Result<IsWaiting> {
         let home = self.node.get_id();
-        let mut changes = Vec::new();
-        if catalog.retired_nodes.contains(home) {
-            changes.push(CatalogChange::SetRetired { node: home, is_retired: false });
+        if catalog.is_joining(home) {
+            let is_ready = |node| self.is_reachable(node) || catalog.seals.contains_key(&node);
+            if !catalog.topology.list_nodes().iter().all(is_ready) {
+                return Ok(true);
+            }
+            finish_joining(&self.node, catalog).await?;
         }
         if catalog.seals.contains_key(&home)
             && catalog
@@ -145,9 +149,10 @@ impl Controller {
                 .iter()
                 .all(|&node| self.is_reachable(node) || !catalog.topology.contains(node))
         {
-            changes.push(CatalogChange::LiftSeal { home });
-        }
-        if !changes.is_empty() {
+            let changes = vec![
+                CatalogChange::SetRetired { node: home, is_retired: false },
+                CatalogChange::LiftSeal { home },
+            ];
             self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
         }
         Ok(false)

@@ -23,7 +23,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use summary::Summary;
 
-/// Simulates clusters under faults and checks the promises. Set RUST_LOG=cutwise=info for a trace.
+/// Simulates clusters under faults and checks the promises. Set RUST_LOG=simulate for a trace.
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 0)]
@@ -85,7 +85,7 @@ fn run_process(seed: u64) -> std::io::Result<Option<Summary>> {
         return Ok(Some(serde_json::from_slice(&output.stdout)?));
     }
     println!(
-        "seed {seed} ({}): {}\n  replay: RUST_LOG=cutwise=info cargo run -p cutwise-simulation -- {argument}",
+        "seed {seed} ({}): {}\n  replay: RUST_LOG=simulate cargo run -p cutwise-simulation -- {argument}",
         output.status,
         String::from_utf8_lossy(&output.stdout).trim()
     );

@@ -10,6 +10,7 @@ use cutwise_runtime::{decode_message, encode_message, run_compute};
 use cutwise_topology::{Graph, Outages, Topology};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, Result, SqlState};
+use futures::future::try_join_all;
 
 use self::service::Request;
 pub(crate) use self::service::serve_membership_requests;
@@ -50,7 +51,7 @@ impl Session {
 
         // Leaving nodes stop their writes only after every other check has passed.
         for (target, request) in checks {
-            if let Err(error) = send_request(node, target, request).await {
+            if let Err(error) = send_request(node, target, request, REQUEST_TIMEOUT).await {
                 let risk =
                     error.add_context(format_args!("node {}", previous.topology.get_name(target)));
                 if !is_forced {
@@ -112,8 +113,26 @@ fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeI
     checks
 }
 
-async fn send_request(node: &Node, target: NodeId, request: Request) -> Result<()> {
+/// Ends the joining state once every node without a seal knows of this one. Any query that pins one
+/// of them then includes this node or is planned again.
+pub(crate) async fn finish_joining(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+    let nodes = catalog.topology.list_nodes();
+    let homes = nodes.iter().filter(|home| !catalog.seals.contains_key(home));
+    // A reply is lost if its sender has no route to this node yet, so the timeout is short.
+    let timeout = node.store.get_max_lease();
+    try_join_all(homes.map(|home| send_request(node, home, Request::ConfirmCatalog, timeout)))
+        .await?;
+    let change = CatalogChange::SetRetired { node: node.get_id(), is_retired: false };
+    node.catalog.propose(change).await.map(drop)
+}
+
+async fn send_request(
+    node: &Node,
+    target: NodeId,
+    request: Request,
+    timeout: Duration,
+) -> Result<()> {
     let payload = encode_message(&(node.catalog.get_snapshot().version, request));
-    let reply = node.mesh.call(target, Service::OPERATIONS, Class::Write, payload, REQUEST_TIMEOUT);
+    let reply = node.mesh.call(target, Service::OPERATIONS, Class::Write, payload, timeout);
     decode_message(&reply.await?)?
 }

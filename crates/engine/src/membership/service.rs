@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a leaving node waits for its removal before it cancels it.
@@ -24,15 +25,34 @@ pub(super) enum Request {
     CheckReplicas { candidates: Vec<NodeId> },
     /// Succeeds if the receiver has no rows. It then accepts none while its removal is possible.
     Leave { topology_version: u64 },
+    /// Succeeds once the receiver has the catalog version.
+    ConfirmCatalog,
 }
 
 impl Node {
+    /// The catalog is current only once the store is writable, so the lock comes first.
+    async fn lock_after_joining(&self) -> Result<WriteGuard> {
+        let guard = self.store.begin_write().await?;
+        if !self.catalog.get_snapshot().is_joining(self.get_id()) {
+            return Ok(guard);
+        }
+        drop(guard);
+        let mut snapshots = self.catalog.watch_snapshot();
+        let joined = snapshots.wait_for(|catalog| !catalog.is_joining(self.get_id()));
+        if timeout(JOIN_TIMEOUT, joined).await.is_err() {
+            let message =
+                format!("new node {} is not yet known to every other node", self.get_name());
+            return Err(Error::new(SqlState::UNAVAILABLE, message));
+        }
+        self.store.begin_write().await
+    }
+
     /// Takes the write lock of the own fragment. Fails instead of waiting if the node is leaving.
     pub(crate) async fn begin_write(&self) -> Result<WriteGuard> {
         let mut is_leaving = self.is_leaving.subscribe();
         tokio::select! {
             biased;
-            guard = self.store.begin_write() => guard,
+            guard = self.lock_after_joining() => guard,
             _ = is_leaving.wait_for(|&is_leaving| is_leaving) => {
                 let message = format!("node {} is being removed from the cluster", self.get_name());
                 Err(Error::new(SqlState::UNAVAILABLE, message))
@@ -57,6 +77,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<()> {
     let (catalog_version, request) = decode_message(payload)?;
     node.catalog.wait_for_version(catalog_version).await?;
     match request {
+        Request::ConfirmCatalog => Ok(()),
         Request::CheckReplicas { candidates } => wait_for_full_replica(node, &candidates).await,
         Request::Leave { topology_version } => {
             let guard = lock_empty_fragments(node).await?;

@@ -180,3 +180,23 @@ async fn a_change_must_keep_a_path_to_every_node() {
         .unwrap_err();
     assert!(error.message.contains("only new links would lead to node s003"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_takes_no_write_while_another_node_may_not_know_of_it() {
+    let cluster = start_ring().await;
+    // Each is a candidate of the other, so neither can be sealed.
+    cluster.network.isolate_node(NodeId(3));
+    cluster.network.isolate_node(NodeId(4));
+    sleep(10 * SECOND).await;
+    apply_links(&cluster, &[&RING[..], &[(0, 6)]].concat(), "").await.unwrap();
+    cluster.start_joining_node(NodeId(6)).await.unwrap();
+    cluster.get_node(NodeId(6)).unwrap().catalog.wait_until_synchronized().await;
+    let insert = "INSERT INTO events VALUES ('a')";
+    let error = cluster.run_sql(NodeId(6), insert).await.unwrap_err();
+    assert!(error.message.contains("not yet known to every other node"), "{error}");
+
+    cluster.network.heal_all();
+    cluster.run_sql(NodeId(6), insert).await.unwrap();
+    let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await.unwrap();
+    assert_eq!(result.format_rows(), ["a"]);
+}

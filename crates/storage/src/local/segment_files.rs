@@ -65,6 +65,10 @@ impl SegmentFiles {
         let name = get_segment_name(self.home, id);
         // A temporary mapping keeps the pages of unused replicas out of resident memory.
         open_segment(&name, self.disk.map_file(&name)?)?.verify()?;
+        // The file may have been restored without a sync. A disk that cannot sync is still readable.
+        if let Err(error) = self.disk.sync_file(&name) {
+            tracing::warn!(%error, "cannot sync a segment");
+        }
         self.register_segment(open_segment(&name, self.disk.map_file(&name)?)?);
         Ok(())
     }
