@@ -16,6 +16,7 @@ All scripted tests passed before these runs.
 | 6 of the first 1,000 | Internal error "1 of 2 fragments were pinned" | A replica's host became unreachable between its choice and planning. The attempt is now retried |
 | 23 | A query hung | Its header was relayed while a link was briefly down, and relays report only lost frames of flows. Relayed job messages now belong to the flow, and an attempt ends when its lease does |
 | 811 | No catalog quorum for 9 s, so a dead node was not sealed in time | A call lost at a dead relay waited for its 10 s timeout. A call now fails when a link on its path does |
+| 200299 | No catalog quorum for 10 s after the start | A voter's recovery waited for a reply that was dropped for lack of a route back. Its first timeout is now 0.5 s |
 | 1165, 2658 | A write that had been read was rolled back | See monotonic-reads.md |
 
 Seed numbers refer to the commit before each fix.

@@ -19,6 +19,7 @@ use super::store::{LogId, RaftLog, Vote, VoterState};
 use crate::file::CatalogFile;
 use crate::history::History;
 
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// With three voters, recovery needs both others, so the permanent loss of one would block it
@@ -58,8 +59,9 @@ pub(super) async fn recover_state(history: &History, file: &CatalogFile) -> Resu
         others.remove(mesh.get_node());
         let get_last_id = |log: &Option<RaftLog>| log.as_ref().and_then(RaftLog::get_last_id);
         let request = Request::ReadState { last_log_id: get_last_id(&log) };
-        let calls =
-            others.iter().map(|voter| call_voter(mesh, voter, &request, VOTER_CALL_TIMEOUT));
+        // While nodes start, a reply is lost if its sender has no route to this node yet.
+        let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
+        let calls = others.iter().map(|voter| call_voter(mesh, voter, &request, timeout));
         let results = join_all(calls).await;
         let replies: Vec<StateReply> = results.into_iter().flatten().flatten().collect();
         let reply_count = replies.len();
