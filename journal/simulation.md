@@ -19,7 +19,8 @@ All scripted tests passed before these runs.
 | 200299 | No catalog quorum for 10 s after the start | A voter's recovery waited for a reply that was dropped for lack of a route back. Its first timeout is now 0.5 s |
 | 1165, 2658 | A write that had been read was rolled back | See monotonic-reads.md |
 
-Seed numbers refer to the commit before each fix.
+Seed numbers refer to the commit before each fix. The last campaign ran 4,600 fresh seeds over three
+consecutive builds, on a machine too busy for 10,000; only seed 200299 failed.
 
 ## Mistakes in the simulation itself
 
