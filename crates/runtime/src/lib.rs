@@ -11,7 +11,5 @@ mod task;
 
 pub use blocking::{run_blocking, run_compute, run_inline_on_this_thread};
 pub use message::{decode_message, encode_message};
-#[cfg(feature = "planted-faults")]
-pub use planted_fault::plant_fault_on_this_thread;
 pub use planted_fault::{PlantedFault, is_fault_planted};
 pub use task::{PauseSwitch, spawn_task};

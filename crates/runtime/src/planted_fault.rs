@@ -19,11 +19,10 @@ pub const fn is_fault_planted(_fault: PlantedFault) -> bool {
 }
 
 #[cfg(feature = "planted-faults")]
-pub use selection::{is_fault_planted, plant_fault_on_this_thread};
+pub use selection::is_fault_planted;
 
 #[cfg(feature = "planted-faults")]
 mod selection {
-    use std::cell::Cell;
     use std::sync::LazyLock;
 
     use super::PlantedFault;
@@ -48,16 +47,8 @@ mod selection {
         Some(*fault)
     });
 
-    thread_local! {
-        static THREAD_FAULT: Cell<Option<PlantedFault>> = const { Cell::new(None) };
-    }
-
-    /// Returns whether this thread or `CUTWISE_PLANTED_FAULT` selects `fault`.
+    /// Returns whether `CUTWISE_PLANTED_FAULT` selects `fault`.
     pub fn is_fault_planted(fault: PlantedFault) -> bool {
-        THREAD_FAULT.get().or(*PROCESS_FAULT) == Some(fault)
-    }
-
-    pub fn plant_fault_on_this_thread(fault: PlantedFault) {
-        THREAD_FAULT.set(Some(fault));
+        *PROCESS_FAULT == Some(fault)
     }
 }
