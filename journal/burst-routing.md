@@ -43,3 +43,14 @@ Transfers between random pairs stay at 2.3 to 3.7 times the bound. No cut is sha
 busiest link is a chance collision of three or four half-messages, and even routing one at a time
 with exact loads only reaches 1.6 to 2.2. Closing this needs stripes that move between trees while
 the transfer runs.
+
+## On real processes
+
+`benchmarks/packing.py` runs 30 grid-wide merges of 150 kB on 32 node processes. Packed trees finish
+in 10.6 s with the busiest link at 1.15 times the optimum, and shortest-path trees in 19.1 s at 2.13.
+
+The first four runs finished none of the 30 queries, two of them within 90 s. Routing was not the
+cause. The shared machine was overloaded: at a load average of 380, one node's event loop ran for
+0.3 s and waited 25 s for a core. Pins outlasted their leases 206 times in 20 s, and each retry
+discarded its finished work. The figures above come after a change to the retries, and at a load
+average near 26, so they do not show which of the two helped.
