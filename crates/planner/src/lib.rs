@@ -38,6 +38,7 @@ pub use crate::context::{
     Prediction,
 };
 use crate::explain::list_decompositions;
+pub use crate::routing::SIZE_TOLERANCE;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {

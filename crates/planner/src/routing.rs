@@ -16,6 +16,8 @@ const MAX_GUESSED_SECONDS: f64 = 2.0;
 
 /// Advertised loads are seconds old, so they say little about the life of a longer transfer.
 const LOAD_HORIZON_SECONDS: f64 = 3.0;
+/// An exchange may exceed its estimate by this factor before the query is planned again.
+pub const SIZE_TOLERANCE: u64 = 4;
 
 pub struct RoutedPlan {
     pub plan: DistributedPlan,
@@ -123,7 +125,12 @@ impl Router<'_> {
         if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
             input_nodes = &input.nodes;
             let route_index = self.add_stage(transfer, input, &candidate.nodes)?;
-            fill_transfer(&mut plan, transfer, input, route_index);
+            fill_transfer(
+                &mut plan,
+                self.choose_estimated_bytes(transfer, input),
+                input,
+                route_index,
+            );
         }
         for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
             *child = self.lower_candidate(input, input_nodes)?;
@@ -133,6 +140,23 @@ impl Router<'_> {
             return Ok(plan);
         }
         Ok(Plan::At { nodes: NodeSet::clone(&candidate.nodes), input: Box::new(plan) })
+    }
+
+    /// Returns the size that the executor checks an exchange against. A long transfer of guessed
+    /// size gets a small one, so that its senders report their true sizes instead of flooding a cut.
+    fn choose_estimated_bytes(&self, transfer: &Transfer, input: &Candidate) -> u64 {
+        let affordable_share =
+            self.planner.context.time_budget.as_secs_f64() / transfer.busy_seconds;
+        let share = match transfer.collective {
+            Some(_) if affordable_share < 1.0 => transfer.known_share,
+            // Each sender of routed messages checks only its own bytes.
+            None if affordable_share < 1.0 => {
+                affordable_share / (SIZE_TOLERANCE * input.nodes.len() as u64) as f64
+            }
+            _ if transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS => 0.0,
+            _ => 1.0,
+        };
+        (transfer.total_bytes * share) as u64
     }
 
     fn add_stage(
@@ -149,6 +173,11 @@ impl Router<'_> {
             busiest_link_bytes: (transfer.busy_seconds * self.planner.network.link_rate)
                 .min(transfer.total_bytes),
         };
+        // Routed messages have no root that could add up their sizes, so one sender that exceeded
+        // its share confirms the prediction.
+        if transfer.collective.is_none() && self.planner.find_observed_size(input).is_some() {
+            stage.transfer.known_share = 1.0;
+        }
         self.participants = self.participants.union(&input.nodes);
         let route_index = match &transfer.collective {
             Some(collective) => self.add_route(collective, &mut stage)?,
@@ -196,12 +225,14 @@ impl Router<'_> {
     }
 }
 
-fn fill_transfer(plan: &mut Plan, transfer: &Transfer, input: &Candidate, route_index: RouteIndex) {
+fn fill_transfer(
+    plan: &mut Plan,
+    estimated_bytes: u64,
+    input: &Candidate,
+    route_index: RouteIndex,
+) {
     match plan {
         Plan::Exchange(exchange) => {
-            let needs_measurement =
-                transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS;
-            let estimated_bytes = if needs_measurement { 0 } else { transfer.total_bytes as u64 };
             exchange.estimated_bytes = estimated_bytes.min(1 << 50).next_power_of_two();
             exchange.senders = NodeSet::clone(&input.nodes);
             exchange.fingerprint = input.get_fingerprint();

@@ -249,3 +249,24 @@ async fn answers_stay_exact_when_speculation_stops_and_resumes() {
     pair.check_keyed_queries().await;
     pair.check_keyed_queries().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn guessed_size_above_the_budget_is_measured_before_it_is_sent_or_refused() {
+    let pair = Pair::start().await;
+    for node in 0..NODE_COUNT {
+        let statement = format!(
+            "INSERT INTO uses SELECT (i + {node}) * i * i * 7919 % 1000000000039, i
+             FROM generate_series(1::bigint, 40000) AS i"
+        );
+        pair.mesh.run_sql(NodeId(node), &statement).await.unwrap();
+    }
+    pair.mesh.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
+    let query =
+        "SET cutwise.max_query_time = '200ms'; SELECT count(DISTINCT part * 3 + amount) FROM uses";
+    let error = pair.mesh.run_sql(COORDINATOR, query).await.err().unwrap();
+    assert_eq!(error.state, SqlState::LIMIT_EXCEEDED, "{error}");
+    assert!(error.message.contains("-link cut"), "{error}");
+    let selective_query = format!("{query} WHERE length(amount::text) < 0");
+    let result = pair.mesh.run_sql(COORDINATOR, &selective_query).await.unwrap();
+    assert_eq!(result.format_rows(), ["0"]);
+}

@@ -12,14 +12,13 @@ use cutwise_algebra::{Combine, Exchange, ExchangeKind};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_operators::{Relation, combine_batches};
+use cutwise_planner::SIZE_TOLERANCE;
 use cutwise_types::{Batch, NodeSet, Result};
 
 pub(crate) use self::lookup::SliceCache;
 use crate::interpreter::Interpreter;
 use crate::job::{ExchangeSize, Failure, JobResult};
 
-/// An exchange may exceed its estimate by this factor before the query is planned again.
-const SIZE_TOLERANCE: u64 = 4;
 /// Sending this much takes about as long as planning again.
 const MIN_BYTE_LIMIT: u64 = 64 << 10;
 
