@@ -51,4 +51,17 @@ decompressor is now reused. Another allocator was not tried.
 
 On 640 machines, queries took up to 7.0 s after the home of 59 million rows stopped, against 3.4 s
 after a hub did. The probable cause is that the replica had no cached partials. The first candidate of
-a large fragment now evaluates each query shape once in ten minutes.
+a large fragment now evaluates each query shape once in ten minutes. With that, the same crash on 1,000
+machines cost at most 3.6 s; the runs differ in size, so this is not the change's gain by itself.
+
+## A size guard that could not fire
+
+On 1,000 machines an unaffordable query got no reply in 10 s. The planner refuses only on known sizes,
+and measured a transfer first only if none of it was known. A transfer with a tiny known share was
+therefore sent, with a guard of four times its own huge estimate.
+
+| Option | Result on 64 nodes, with a budget of 1 s |
+| --- | --- |
+| As it was | Answered after 11.2 s |
+| Refuse on the guess | Not built: a selective filter that the statistics cannot see would be refused |
+| **Run it with a small guard, and refuse on the reported sizes** | Refused in 0.13 s |
