@@ -29,8 +29,11 @@ required operations.
 | 2 | 452edc5 | 32, likewise | | | | | |
 | 3 | 452edc5 | 32, likewise | 54 | 0 of 58 | 0 of 3,157 | **21.27%** | 99.34% |
 | 4 | 3bb0b45 | 64 machines | 225 | 0 of 981 | Not checked | **74.25%** | 99.84% |
+| 5 | 1a94703 | 6, on a shared machine | 4 | 0 of 247 | 0 of 409 | 100% | 100% |
+| 6 | 1a94703 | 64 machines | 225 | 0 of 1,299 | 0 of 29,185 | **89.59%** | 99.95% |
 
-Run 2 never reached its load: the injector copied data directories that did not exist yet.
+Run 2 never reached its load: the injector copied data directories that did not exist yet. The
+record of run 4 was copied before the recorder ended, and has 1,632 of the 1,700 queries.
 
 ### Retries collapsed the joins
 
@@ -44,6 +47,20 @@ The code suggested a cause. Each link change aborted every query, and all retrie
 attempt sent a message for each pair of nodes with shared keys, twice when it had speculated on an
 outdated index. Once an attempt outlasted the gap between two faults, no join finished.
 
+Commits 18216e6 and 2e6c80b staggered the retries and stopped speculating on changing indexes. Run 6
+includes both, so their separate gains are unknown. The table has medians from send to reply or
+error, as ranges over the 20 s intervals between seconds 120 and 300.
+
+| Operation | Run 4 | Run 6 |
+| --- | --- | --- |
+| Aggregate | 1.7 to 24 s | 0.3 to 1.2 s |
+| Marginals | 4.1 to 52 s | 0.9 to 3.7 s |
+| Join | 25 to 60 s | 20 to 60 s |
+
+The retries now disturb other queries far less, but the joins still starve, and the 99% target is
+missed. Two options were not tried: sending shared rows over a tree when most pairs of nodes share a
+few keys, and repairing an attempt instead of restarting it.
+
 ### The injector destroyed data
 
 After the final power loss of run 4, 22 nodes reported segments of 0 bytes, and four fragments had
@@ -55,5 +72,5 @@ syncs its copy.
 
 ### Writes at the edge of a partition
 
-In run 4 the median write kept its 24 ms on both sides of the partition. Four nodes had both replica
+In runs 4 and 6 the median write took at most 24 ms on both sides of the partition. Four nodes had both replica
 candidates on the other side, and could not write although each had a neighbour on its own side.
