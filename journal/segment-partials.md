@@ -62,3 +62,5 @@ the network. Together with the faster key lookup of the same commit, that took s
 
 A replica does not keep its home's partials warm. That would triple the CPU of each first-time query, to
 save one scan for each shape after a failover.
+
+Fragments of over 8 million rows were later made an exception; see job-protocol.md.
