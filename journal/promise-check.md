@@ -31,6 +31,7 @@ required operations.
 | 4 | 3bb0b45 | 64 machines | 225 | 0 of 981 | Not checked | **74.25%** | 99.84% |
 | 5 | 1a94703 | 6, on a shared machine | 4 | 0 of 247 | 0 of 409 | 100% | 100% |
 | 6 | 1a94703 | 64 machines | 225 | 0 of 1,299 | 0 of 29,185 | **89.59%** | 99.95% |
+| 7 | 4e75abb | 64 machines | 225 | 0 of 1,302 | 0 of 29,211 | **90.18%** | 99.95% |
 
 Run 2 never reached its load: the injector copied data directories that did not exist yet. The
 record of run 4 was copied before the recorder ended, and has 1,632 of the 1,700 queries.
