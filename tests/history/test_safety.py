@@ -1,15 +1,25 @@
 """Plants faults in histories that a brute-force evaluator answers, and checks their detection."""
 
 from collections import defaultdict
+from dataclasses import replace
 from itertools import product
 from math import prod
 
 import pytest
 from history import History, Query
+from lifecycle_workload import LifecycleWriteGenerator
 from safety import SafetyChecker
-from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, TABLES, WriteGenerator
+from workload import (
+    CHAIN_BATCH,
+    CHAIN_WEIGHTS,
+    GROUP_COUNT,
+    JOINS,
+    PINNED_TABLES,
+    TABLES,
+)
 
 NODES = ["north", "south"]
+PINNED_HOMES = {"tariffs": ["north"], "orders": ["south"]}
 
 
 def get_rows(writes):
@@ -28,15 +38,16 @@ def aggregate_rows(rows, key_count):
     return [[*key, len(amounts), sum(amounts)] for key, amounts in groups.items()]
 
 
-def compute_join(rows):
+def compute_join(rows, kind="join"):
+    summed_table, grouping_table = JOINS[kind]
     groups = defaultdict(list)
     for table, _, _, key, amount in rows:
-        if table == "meters":
+        if table == grouping_table:
             groups[key].append(str(amount % GROUP_COUNT))
     joined = [
         ("answer", group, amount)
         for table, _, _, key, amount in rows
-        if table == "readings"
+        if table == summed_table
         for group in groups[key]
     ]
     return [[*row, 0] for row in aggregate_rows(joined, 2)]
@@ -65,15 +76,17 @@ def compute_marginals(rows):
 class HistoryBuilder:
     """Builds a sequential history. Queries read the writes in `applied`."""
 
-    def __init__(self):
+    def __init__(self, mutation_count=100):
         self.history = History(NODES)
         self.time = 0
         self.applied = []
-        self.generators = [WriteGenerator(NODES, index, seed=1) for index in range(2)]
+        self.generators = [
+            LifecycleWriteGenerator(NODES, index, 1, PINNED_HOMES) for index in range(2)
+        ]
         for generator in self.generators:
             for write in generator.generate_initial_writes():
                 self.add_write(write)
-            for _ in range(100):
+            for _ in range(mutation_count):
                 generator.record_outcome(self.add_write(generator.generate_mutation()))
 
     def assign_times(self, operation):
@@ -96,7 +109,8 @@ class HistoryBuilder:
         query = Query(
             node="north",
             kind=kind,
-            tables=TABLES,
+            tables=TABLES + PINNED_TABLES,
+            pinned_homes=PINNED_HOMES,
             homes=NODES,
             variables=[0],
             evidence=[(2, 1)],
@@ -104,8 +118,8 @@ class HistoryBuilder:
         query.rows = [[*row, 0] for row in aggregate_rows(rows, 2)]
         if kind == "audit":
             query.rows = aggregate_rows(rows, 3)
-        elif kind == "join":
-            query.rows += compute_join(rows)
+        elif kind in JOINS:
+            query.rows += compute_join(rows, kind)
         elif kind == "marginals":
             query.rows += compute_marginals(rows)
         elif kind == "distinct":
@@ -134,7 +148,7 @@ def builder():
 
 
 def test_accepts_correct_history(builder):
-    for kind in ("aggregate", "join", "distinct", "marginals"):
+    for kind in ("aggregate", *JOINS, "distinct", "marginals"):
         builder.add_insertion(tables=TABLES)
         builder.add_insertion(status="40003")
         builder.applied.remove(builder.add_insertion(status="connection_lost"))
@@ -230,3 +244,62 @@ def test_detects_rollback_after_read(builder):
 def test_detects_undocumented_error(builder):
     builder.add_query().status = "XX000"
     assert builder.get_violated_claims() == {"errors"}
+
+
+@pytest.mark.parametrize("kind", ["tariff_join", "order_join"])
+def test_detects_join_with_stale_pinned_table(builder, kind):
+    stale_answer = compute_join(get_rows(builder.applied), kind)
+    builder.add_insertion(tables=("tariffs",))
+    query = builder.add_query(kind)
+    query.rows = [row for row in query.rows if row[0] != "answer"] + stale_answer
+    assert builder.get_violated_claims() == {"exactness"}
+
+
+@pytest.mark.parametrize(
+    ("interruption", "status", "is_applied", "expected"),
+    [
+        ("malformed_row", "22P02", False, set()),
+        ("malformed_row", "22P02", True, {"refusal"}),
+        ("malformed_row", "ok", True, {"errors"}),
+        ("", "22P02", False, {"errors"}),
+        ("abandon", "abandoned", False, set()),
+        ("abandon", "abandoned", True, {"refusal"}),
+        ("cancel", "57014", True, {"refusal"}),
+        ("cancel", "40003", True, set()),
+        ("", "ok", False, {"durability"}),
+    ],
+)
+def test_classifies_copy(builder, interruption, status, is_applied, expected):
+    write = builder.add_write(builder.generators[0].generate_copy(100, interruption))
+    write.status = status
+    if not is_applied:
+        builder.applied.remove(write)
+    assert builder.get_violated_claims() == expected
+
+
+@pytest.mark.parametrize(
+    "stored_row_count", [50, 200], ids=["partial", "applied_twice"]
+)
+def test_detects_wrong_final_rows_of_copy(builder, stored_row_count):
+    write = builder.add_write(builder.generators[0].generate_copy(100))
+    write.status = "connection_lost"
+    change = write.changes[0]
+    stored_change = replace(change, added=(2 * change.added)[:stored_row_count])
+    builder.applied[-1] = replace(write, changes=[stored_change])
+    assert builder.get_violated_claims() == {"durability"}
+
+
+@pytest.mark.parametrize(("round_count", "expected"), [(0, {"coverage"}), (8, set())])
+def test_requires_writes_that_change_answers(round_count, expected):
+    builder = HistoryBuilder(mutation_count=0)
+    for round_index in range(round_count + 1):
+        for generator in builder.generators * (20 if round_index else 0):
+            generator.record_outcome(builder.add_write(generator.generate_mutation()))
+        for kind in (*JOINS, "marginals"):
+            builder.add_query(kind)
+    builder.add_query("audit")
+    checker = SafetyChecker(builder.history)
+    assert list(checker.check_history()) == []
+    assert {
+        violation.claim for violation in checker.sensitivity.check_coverage()
+    } == expected

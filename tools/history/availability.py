@@ -68,12 +68,14 @@ class AvailabilityChecker:
         self.writes = [
             write
             for write in history.writes
-            if write.scheduled >= 0 and is_success_required(write, graph, faults)
+            if write.scheduled >= 0
+            and not write.interruption
+            and is_success_required(write, graph, faults)
         ]
         self.queries = [
             query
             for query in history.queries
-            if is_success_required(query, graph, faults)
+            if not query.is_burst and is_success_required(query, graph, faults)
         ]
         self.summaries: list[str] = []
 

@@ -7,8 +7,10 @@ from collections import Counter
 from pathlib import Path
 
 from availability import AvailabilityChecker
-from faults import read_faults, read_graph
+from catalog_safety import CatalogChecker
+from faults import SCENARIOS, read_faults, read_graph
 from history import SUCCESS, read_history
+from liveness import LivenessChecker
 from safety import SafetyChecker
 
 MAX_EXAMPLE_COUNT = 10
@@ -24,6 +26,7 @@ def main() -> None:
         action="store_true",
         help="on a shared machine: report success rates and latency without enforcing them",
     )
+    parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
     graph, faults = read_graph(arguments.topology), read_faults(arguments.faults)
     history = read_history(arguments.history, list(graph))
@@ -37,12 +40,23 @@ def main() -> None:
         sum(any("replica" in notice for notice in query.notices) for query in answered),
     )
 
-    violations = list(SafetyChecker(history).check_history())
+    safety = SafetyChecker(history)
+    violations = list(safety.check_history())
     availability = AvailabilityChecker(history, graph, faults)
-    availability_violations = list(availability.check_history())
-    print(*availability.summaries, sep="\n")
+    timing_violations = list(availability.check_history())
+    print(*safety.sensitivity.format_summaries(), *availability.summaries, sep="\n")
+    if arguments.scenario == "lifecycle":
+        catalog = CatalogChecker(history, graph, faults)
+        liveness = LivenessChecker(history, graph, faults)
+        violations += [
+            *safety.sensitivity.check_coverage(),
+            *catalog.check_history(),
+            *liveness.check_final_state(),
+        ]
+        timing_violations += liveness.check_replies()
+        print(*catalog.format_summaries(), *liveness.format_summaries(), sep="\n")
     if not arguments.safety_only:
-        violations += availability_violations
+        violations += timing_violations
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.claim] += 1

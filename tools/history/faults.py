@@ -6,11 +6,28 @@ from pathlib import Path
 
 Graph = dict[str, set[str]]
 
+SCENARIOS = ["churn", "lifecycle"]
+
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
 MACHINE_KINDS = ["full_disk", "clock_skew"]
 # The hypervisor or the network must inject these.
 EXTERNAL_KINDS = ["power_loss", "partition", "slow_disk"]
-OUTAGE_KINDS = [*PROCESS_KINDS, "silent_crash", "power_loss"]
+# Each of these changes one byte in every matching file, while the node is down.
+CORRUPTION_PATTERNS = {
+    "corrupt_logs": "*.log",
+    "corrupt_segments": "*.segment",
+    "corrupt_catalog": "catalog*",
+}
+# The recorder injects these.
+OVERLOAD_KINDS = ["query_burst", "memory_overload"]
+OUTAGE_KINDS = [
+    *PROCESS_KINDS,
+    *CORRUPTION_PATTERNS,
+    "silent_crash",
+    "power_loss",
+    "shutdown",
+    "permanent_loss",
+]
 RECOVERY_SECONDS = 5
 
 
@@ -50,3 +67,7 @@ def find_reachable_nodes(graph: Graph, source: str, excluded: set[str]) -> list[
         reachable.extend(sorted(graph[node] - visited))
         visited |= graph[node]
     return reachable
+
+
+def find_lost_nodes(faults: list[Fault]) -> set[str]:
+    return {fault.nodes[0] for fault in faults if fault.kind == "permanent_loss"}

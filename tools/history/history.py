@@ -13,6 +13,9 @@ from typing import Any
 SUCCESS = "ok"
 NOT_CONNECTED = "not_connected"
 CONNECTION_LOST = "connection_lost"
+# The client closed its connection before it requested a commit.
+ABANDONED = "abandoned"
+UNKNOWN_OUTCOMES = (CONNECTION_LOST, "40003")
 
 Row = tuple[int, int]
 """A key and an amount. In `factors`, the key is 2 * variable + state, and the amount is the weight."""
@@ -43,7 +46,14 @@ class Operation:
     status: str = SUCCESS
     message: str = ""
     notices: list[str] = field(default_factory=list)
+    columns: list[str] = field(default_factory=list)
     rows: list[list[Any]] = field(default_factory=list)
+    # How the client makes the request fail, and after how many seconds. See client.py.
+    interruption: str = ""
+    interruption_delay: float = 0.0
+
+    def is_refused(self) -> bool:
+        return self.status not in (SUCCESS, *UNKNOWN_OUTCOMES)
 
     def format_interval(self) -> str:
         return f"at {self.node} [{self.start:.3f}, {self.end:.3f}] ({self.status})"
@@ -55,9 +65,7 @@ class Write(Operation):
 
     sequence: int
     changes: list[Change]
-
-    def is_refused(self) -> bool:
-        return self.status not in (SUCCESS, CONNECTION_LOST, "40003")
+    attempt_count: int = 1
 
     def __str__(self) -> str:
         return f"write {self.sequence} {self.format_interval()}"
@@ -70,9 +78,50 @@ class Query(Operation):
     homes: list[str]
     variables: list[int] = field(default_factory=list)
     evidence: list[tuple[int, int]] = field(default_factory=list)
+    # The homes of each pinned table. Other tables have a fragment on each of `homes`.
+    pinned_homes: dict[str, list[str]] = field(default_factory=dict)
+    is_burst: bool = False
 
     def __str__(self) -> str:
         return f"{self.kind} query {self.format_interval()}"
+
+
+@dataclass(kw_only=True)
+class CatalogChange(Operation):
+    """The statement that takes a table, view or role from `version` - 1 to `version`."""
+
+    object_name: str
+    version: int
+
+    def __str__(self) -> str:
+        return f"{self.sql!r} {self.format_interval()}"
+
+
+@dataclass(kw_only=True)
+class CatalogRead(Operation):
+    """A query of a table or view, or a request as a role with `password`."""
+
+    object_name: str
+    password: str = ""
+    is_http: bool = False
+    is_final: bool = False
+
+    def __str__(self) -> str:
+        protocol = "HTTP" if self.is_http else "SQL"
+        password = f" with password {self.password!r}" if self.password else ""
+        return (
+            f"{protocol} use of {self.object_name}{password} {self.format_interval()}"
+        )
+
+
+@dataclass(kw_only=True)
+class Probe(Operation):
+    """A request whose reply liveness.py checks against `claim`."""
+
+    claim: str
+
+    def __str__(self) -> str:
+        return f"{self.sql[:80]!r} {self.format_interval()}"
 
 
 @dataclass
@@ -80,6 +129,9 @@ class History:
     nodes: list[str]
     writes: list[Write] = field(default_factory=list)
     queries: list[Query] = field(default_factory=list)
+    catalog_changes: list[CatalogChange] = field(default_factory=list)
+    catalog_reads: list[CatalogRead] = field(default_factory=list)
+    probes: list[Probe] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -99,6 +151,12 @@ def read_history(path: Path, nodes: list[str]) -> History:
             if "changes" in record:
                 record["changes"] = [Change(**change) for change in record["changes"]]
                 history.writes.append(Write(**record))
+            elif "version" in record:
+                history.catalog_changes.append(CatalogChange(**record))
+            elif "object_name" in record:
+                history.catalog_reads.append(CatalogRead(**record))
+            elif "claim" in record:
+                history.probes.append(Probe(**record))
             else:
                 history.queries.append(Query(**record))
     return history

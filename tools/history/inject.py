@@ -13,10 +13,21 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from random import Random
 
-from faults import EXTERNAL_KINDS, MACHINE_KINDS, Fault, read_faults
+from faults import (
+    CORRUPTION_PATTERNS,
+    EXTERNAL_KINDS,
+    MACHINE_KINDS,
+    OVERLOAD_KINDS,
+    Fault,
+    read_faults,
+)
+
+SHUTDOWN_TIMEOUT_SECONDS = 15
 
 
 def fill_disk(path: Path) -> None:
@@ -31,6 +42,25 @@ def fill_disk(path: Path) -> None:
                 if error.errno != errno.ENOSPC:
                     raise
                 size //= 2
+
+
+def corrupt_files(directory: Path, pattern: str, random: Random) -> None:
+    """Changes one byte, in place, of each nonempty file in `directory` that matches `pattern`."""
+    for path in sorted(directory.glob(pattern)):
+        # A running node may delete a segment at any time.
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            if content := file.read():
+                offset = random.randrange(len(content))
+                os.pwrite(
+                    file.fileno(),
+                    bytes([content[offset] ^ random.randrange(1, 256)]),
+                    offset,
+                )
+                os.fsync(file.fileno())
+                print(
+                    f"corrupted byte {offset} of {len(content)} in {path.name}",
+                    file=sys.stderr,
+                )
 
 
 def shift_clock(seconds: float) -> None:
@@ -86,6 +116,17 @@ class Injector:
             self.process.send_signal(signal.SIGSTOP)
             self.wait_until(fault.end)
             self.process.send_signal(signal.SIGCONT)
+        elif fault.kind == "corrupt_open_segments":
+            corrupt_files(self.data_directory, "*.segment", Random(fault.start))
+        elif fault.kind == "permanent_loss":
+            self.kill_node()
+            sys.exit()
+        elif fault.kind == "shutdown":
+            self.process.terminate()
+            if status := self.process.wait(SHUTDOWN_TIMEOUT_SECONDS):
+                sys.exit(f"the node exited with status {status} after SIGTERM")
+            self.wait_until(fault.end)
+            self.start_node()
         else:
             self.process.send_signal(
                 signal.SIGSTOP if fault.kind == "silent_crash" else signal.SIGKILL
@@ -96,6 +137,8 @@ class Injector:
                 shutil.rmtree(self.data_directory)
             if fault.kind == "older_disk":
                 self.backup_directory.rename(self.data_directory)
+            if pattern := CORRUPTION_PATTERNS.get(fault.kind):
+                corrupt_files(self.data_directory, pattern, Random(fault.start))
             self.start_node()
 
     def run_schedule(self, faults: list[Fault]) -> None:
@@ -143,8 +186,15 @@ def main() -> None:
     faults = [
         fault
         for fault in read_faults(arguments.faults)
-        if arguments.id in fault.nodes and fault.kind not in EXTERNAL_KINDS
+        if arguments.id in fault.nodes
+        and fault.kind not in EXTERNAL_KINDS + OVERLOAD_KINDS
     ]
+    if any(
+        fault.kind == "permanent_loss"
+        and arguments.start_time + fault.start < time.time()
+        for fault in faults
+    ):
+        return
     if not arguments.dedicated_machine and any(
         fault.kind in MACHINE_KINDS for fault in faults
     ):

@@ -5,7 +5,35 @@ from math import prod
 from typing import Any
 
 from history import Change, Query
-from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT
+from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, JOINS
+
+
+class JoinAggregate:
+    """The row count and the sum of `summed_table` for each group of `grouping_table`."""
+
+    def __init__(self, summed_table: str, grouping_table: str) -> None:
+        self.summed_table = summed_table
+        self.grouping_table = grouping_table
+        self.key_counts: Counter[int] = Counter()
+        self.key_sums: Counter[int] = Counter()
+        self.key_groups: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        self.group_counts = [0] * GROUP_COUNT
+        self.group_sums = [0] * GROUP_COUNT
+
+    def add_row(self, table: str, key: int, amount: int, multiplicity: int) -> None:
+        if table == self.grouping_table:
+            group = amount % GROUP_COUNT
+            self.key_groups[key][group] += multiplicity
+            self.group_counts[group] += multiplicity * self.key_counts[key]
+            self.group_sums[group] += multiplicity * self.key_sums[key]
+        elif table == self.summed_table:
+            self.key_counts[key] += multiplicity
+            self.key_sums[key] += multiplicity * amount
+            if self.key_counts[key] == 0:
+                del self.key_counts[key]
+            for group, row_count in self.key_groups[key].items():
+                self.group_counts[group] += multiplicity * row_count
+                self.group_sums[group] += multiplicity * row_count * amount
 
 
 class Oracle:
@@ -13,12 +41,8 @@ class Oracle:
 
     def __init__(self, node_count: int) -> None:
         self.variable_count = node_count + 1
-        self.reading_counts: Counter[int] = Counter()
-        self.reading_sums: Counter[int] = Counter()
-        self.meter_groups: defaultdict[int, Counter[int]] = defaultdict(Counter)
         self.factor_weights: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        self.join_counts = [0] * GROUP_COUNT
-        self.join_sums = [0] * GROUP_COUNT
+        self.joins = {kind: JoinAggregate(*tables) for kind, tables in JOINS.items()}
 
     def apply_change(self, change: Change, sign: int) -> None:
         """Applies `change` if `sign` is 1, and reverts it if `sign` is -1."""
@@ -30,30 +54,19 @@ class Oracle:
     def add_row(self, table: str, key: int, amount: int, multiplicity: int) -> None:
         if table == "factors":
             self.factor_weights[key][amount] += multiplicity
-        elif table == "meters":
-            group = amount % GROUP_COUNT
-            self.meter_groups[key][group] += multiplicity
-            self.join_counts[group] += multiplicity * self.reading_counts[key]
-            self.join_sums[group] += multiplicity * self.reading_sums[key]
-        else:
-            self.reading_counts[key] += multiplicity
-            self.reading_sums[key] += multiplicity * amount
-            if self.reading_counts[key] == 0:
-                del self.reading_counts[key]
-            for group, meter_count in self.meter_groups[key].items():
-                self.join_counts[group] += multiplicity * meter_count
-                self.join_sums[group] += multiplicity * meter_count * amount
+        for join in self.joins.values():
+            join.add_row(table, key, amount, multiplicity)
 
     def evaluate_query(self, query: Query) -> list[list[Any]]:
         """Returns the rows that `query` tags as its answer."""
-        if query.kind == "join":
+        if join := self.joins.get(query.kind):
             return [
-                ["answer", str(group), count, self.join_sums[group], 0]
-                for group, count in enumerate(self.join_counts)
+                ["answer", str(group), count, join.group_sums[group], 0]
+                for group, count in enumerate(join.group_counts)
                 if count
             ]
         if query.kind == "distinct":
-            return [["answer", "", len(self.reading_counts), 0, 0]]
+            return [["answer", "", len(self.joins["join"].key_counts), 0, 0]]
         return self.compute_marginals(query) if query.kind == "marginals" else []
 
     def compute_marginals(self, query: Query) -> list[list[Any]]:

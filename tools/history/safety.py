@@ -3,10 +3,20 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from history import CONNECTION_LOST, NOT_CONNECTED, SUCCESS, History, Query, Violation
+from history import (
+    ABANDONED,
+    CONNECTION_LOST,
+    NOT_CONNECTED,
+    SUCCESS,
+    History,
+    Operation,
+    Query,
+    Violation,
+)
 from oracle import Oracle
+from sensitivity import SensitivityCounter
 from snapshots import Checksum, Fragment, Snapshot
-from workload import TABLES
+from workload import PINNED_TABLES, TABLES
 
 COMMON_STATUSES = {
     SUCCESS,
@@ -17,21 +27,25 @@ COMMON_STATUSES = {
     "57014",
     "54000",
 }
-WRITE_STATUSES = COMMON_STATUSES | {"40003", "58030"}
+WRITE_STATUSES = COMMON_STATUSES | {"40003", "58030", ABANDONED}
+MALFORMED_COPY_STATUSES = WRITE_STATUSES - {SUCCESS, "40003"} | {"22P02"}
 
 Snapshots = dict[Fragment, Snapshot]
 
 
+def check_status(operation: Operation, statuses: set[str]) -> Iterator[Violation]:
+    if operation.status not in statuses and not operation.status.startswith("53"):
+        yield Violation("errors", f"{operation}: {operation.message}")
+
+
 def check_statuses(history: History) -> Iterator[Violation]:
-    for operations, statuses in (
-        (history.writes, WRITE_STATUSES),
-        (history.queries, COMMON_STATUSES),
-    ):
-        for operation in operations:
-            if operation.status not in statuses and not operation.status.startswith(
-                "53"
-            ):
-                yield Violation("errors", f"{operation}: {operation.message}")
+    for write in history.writes:
+        is_malformed = write.interruption == "malformed_row"
+        yield from check_status(
+            write, MALFORMED_COPY_STATUSES if is_malformed else WRITE_STATUSES
+        )
+    for query in history.queries:
+        yield from check_status(query, COMMON_STATUSES)
 
 
 def check_visibility(query: Query, snapshots: Snapshots) -> Iterator[Violation]:
@@ -99,10 +113,12 @@ class SafetyChecker:
         for home in history.nodes:
             writes = [write for write in history.writes if write.node == home]
             self.fragments |= {
-                (table, home): Fragment(table, home, writes) for table in TABLES
+                (table, home): Fragment(table, home, writes)
+                for table in TABLES + PINNED_TABLES
             }
         self.oracle = Oracle(len(history.nodes))
         self.oracle_writes: Counter[Fragment] = Counter()
+        self.sensitivity = SensitivityCounter(self.fragments.values())
 
     def check_audit(self, audit: Query) -> Iterator[Violation]:
         batches: dict[tuple[str, str], dict[int, Checksum]] = {
@@ -125,7 +141,9 @@ class SafetyChecker:
     def find_snapshots(self, query: Query) -> Snapshots | Violation:
         rows = [row for row in query.rows if row[0] != "answer"]
         expected = Counter(
-            (table, home) for table in query.tables for home in query.homes
+            (table, home)
+            for table in query.tables
+            for home in query.pinned_homes.get(table, query.homes)
         )
         actual = Counter((row[0], row[1]) for row in rows)
         if actual != expected:
@@ -181,4 +199,5 @@ class SafetyChecker:
             yield from check_visibility(query, snapshots)
             yield from check_transactions(query, snapshots)
             yield from self.check_answer(query, snapshots)
+            self.sensitivity.add_answer(query, snapshots, self.oracle)
         yield from check_monotonicity(reads)

@@ -12,16 +12,21 @@ from pathlib import Path
 from random import Random
 
 from faults import (
+    CORRUPTION_PATTERNS,
     MACHINE_KINDS,
+    OVERLOAD_KINDS,
     PROCESS_KINDS,
     RECOVERY_SECONDS,
+    SCENARIOS,
     Fault,
     Graph,
     find_reachable_nodes,
     read_graph,
 )
 
-DEGRADATION_KINDS = ["slow_disk", "clock_skew"]
+DEGRADATION_KINDS = ["slow_disk", "clock_skew", *OVERLOAD_KINDS]
+# Covers failure detection, the 4 s until the seal, and an election.
+SEAL_SECONDS = 15
 
 
 class Schedule:
@@ -74,21 +79,75 @@ class Schedule:
                 self.random.choice(kinds), second, min(duration, end - second)
             )
 
-    def add_machine_faults(self, duration: int) -> None:
-        self.add_fault("silent_crash", 15, 10)
-        self.add_fault("silent_crash", 35, 10)
+    def add_partition(self, node_count: int, start: int, end: int) -> None:
         ordered = find_reachable_nodes(
             self.graph, self.random.choice(list(self.graph)), set()
         )
-        self.faults.append(
-            Fault("partition", sorted(ordered[: len(ordered) // 2]), 55, 70)
-        )
+        self.faults.append(Fault("partition", sorted(ordered[:node_count]), start, end))
+
+    def add_local_churn_faults(self, duration: int) -> None:
+        for second, kind in zip(range(3, duration - 5, 11), cycle(PROCESS_KINDS)):
+            self.add_fault(kind, second, self.random.choice([1, 3, 5]))
+
+    def add_machine_churn_faults(self, duration: int) -> None:
+        self.add_fault("silent_crash", 15, 10)
+        self.add_fault("silent_crash", 35, 10)
+        self.add_partition(len(self.graph) // 2, 55, 70)
         kinds = cycle(["power_loss", "partition", "power_loss", "slow_disk"])
         for second in range(85, duration - 45, 11):
             self.add_fault(next(kinds), second, 6)
         self.add_random_faults(PROCESS_KINDS + MACHINE_KINDS, 85, duration - 40)
         self.faults.append(
             Fault("power_loss", list(self.graph), duration - 25, duration - 19)
+        )
+
+    def add_open_segment_corruption(self, start: int) -> None:
+        """Corrupts the segments of a running node, and restarts it 3 s later.
+
+        A start verifies every segment, so no unread damage remains until a neighbour's disk fails.
+        """
+        fault_count = len(self.faults)
+        self.add_fault("corrupt_open_segments", start, 3.25)
+        for fault in self.faults[fault_count:]:
+            self.faults.append(Fault("kill", fault.nodes, start + 3, fault.end))
+
+    def add_permanent_loss(self, start: int, end: int, duration: int) -> None:
+        """Stops a hub at `start`, and restarts each of its neighbours before `end`."""
+        lost_node = max(
+            (node for node in self.graph if self.is_safe_outage(node, set())),
+            key=lambda node: len(self.graph[node]),
+        )
+        self.faults.append(Fault("permanent_loss", [lost_node], start, duration + 3600))
+        neighbours = sorted(self.graph[lost_node])
+        interval = (end - start - SEAL_SECONDS) / len(neighbours)
+        for index, (node, kind) in enumerate(
+            zip(neighbours, cycle(["kill", "shutdown"]))
+        ):
+            second = start + SEAL_SECONDS + index * interval
+            self.faults.append(Fault(kind, [node], second, second + 1))
+
+    def add_local_lifecycle_faults(self, duration: int) -> None:
+        self.add_open_segment_corruption(2)
+        kinds = cycle(["older_disk", *CORRUPTION_PATTERNS])
+        for second in range(11, duration - 40, 7):
+            self.add_fault(next(kinds), second, 1)
+        self.add_fault("query_burst", duration - 40, 1)
+        self.add_permanent_loss(duration - 36, duration - 7, duration)
+        self.faults.append(Fault("kill", list(self.graph), duration - 7, duration - 6))
+
+    def add_machine_lifecycle_faults(self, duration: int) -> None:
+        for second in range(21, duration - 150, 30):
+            self.add_fault("power_loss", second, 6)
+            self.add_open_segment_corruption(second + 10)
+        kinds = cycle([*CORRUPTION_PATTERNS, *PROCESS_KINDS, "shutdown"])
+        for second in range(10, duration - 150, 2):
+            self.add_fault(next(kinds), second, self.random.choice([0.25, 1, 3, 6]))
+        self.add_partition(len(self.graph) // 4, duration - 138, duration - 126)
+        self.add_fault("query_burst", duration - 118, 1)
+        self.add_fault("memory_overload", duration - 106, 1)
+        self.add_permanent_loss(duration - 90, duration - 28, duration)
+        self.faults.append(
+            Fault("power_loss", list(self.graph), duration - 28, duration - 22)
         )
 
 
@@ -102,15 +161,16 @@ def main() -> None:
         action="store_true",
         help="add faults of machines and of the network",
     )
+    parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
     schedule = Schedule(read_graph(arguments.topology), arguments.seed)
-    if arguments.dedicated_machines:
-        schedule.add_machine_faults(arguments.duration)
-    else:
-        for second, kind in zip(
-            range(3, arguments.duration - 5, 11), cycle(PROCESS_KINDS)
-        ):
-            schedule.add_fault(kind, second, schedule.random.choice([1, 3, 5]))
+    add_faults = {
+        ("churn", False): schedule.add_local_churn_faults,
+        ("churn", True): schedule.add_machine_churn_faults,
+        ("lifecycle", False): schedule.add_local_lifecycle_faults,
+        ("lifecycle", True): schedule.add_machine_lifecycle_faults,
+    }[arguments.scenario, arguments.dedicated_machines]
+    add_faults(arguments.duration)
     for fault in sorted(schedule.faults, key=lambda fault: fault.start):
         print(json.dumps(vars(fault)))
 

@@ -7,11 +7,19 @@ query returns the checksums of its fragments in the same statement as its answer
 """
 
 import json
+from collections import defaultdict
 from random import Random
 
 from history import SUCCESS, Change, Query, Row, Write
 
 TABLES = ["readings", "meters", "factors"]
+PINNED_TABLES = ["tariffs", "orders"]
+# For each kind of join, the table whose amounts it sums and the table by whose amounts it groups.
+JOINS = {
+    "join": ("readings", "meters"),
+    "tariff_join": ("readings", "tariffs"),
+    "order_join": ("orders", "tariffs"),
+}
 INITIAL_KEY_COUNT = 2000
 KEY_RANGE = 2500
 NODE_KEY_STRIDE = 1_000_000
@@ -46,7 +54,8 @@ class WriteGenerator:
         self.index = index
         self.random = Random(f"{seed}/{index}")
         self.sequence = 0
-        self.mutable_batches: dict[str, list[Change]] = {table: [] for table in TABLES}
+        self.mutation_weights = {"readings": 5, "meters": 4, "factors": 1}
+        self.mutable_batches: defaultdict[str, list[Change]] = defaultdict(list)
 
     def generate_initial_writes(self) -> list[Write]:
         keys = [
@@ -73,7 +82,8 @@ class WriteGenerator:
 
     def generate_mutation(self) -> Write:
         """Returns an UPDATE, a DELETE, an INSERT or a transaction over two tables."""
-        table = self.random.choices(TABLES, [5, 4, 1])[0]
+        weights = self.mutation_weights
+        table = self.random.choices(list(weights), list(weights.values()))[0]
         action = self.random.choices(
             ["update", "delete", "insert", "transaction"], [3, 3, 3, 1]
         )[0]
@@ -164,11 +174,11 @@ def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
     if kind == "pruned":
         query.homes = sorted({query.node, random.choice(nodes)})
         condition = f" WHERE cutwise_node IN ({', '.join(map(repr, query.homes))})"
-    elif kind == "join":
-        query.tables = ["readings", "meters"]
+    elif kind in JOINS:
+        query.tables = list(JOINS[kind])
         branches.append(
             f"SELECT 'answer', (m.amount % {GROUP_COUNT})::text, count(*), sum(r.amount)::bigint, 0::float8 "
-            f"FROM readings r JOIN meters m ON r.meter_id = m.meter_id GROUP BY m.amount % {GROUP_COUNT}"
+            f"FROM {query.tables[0]} r JOIN {query.tables[1]} m ON r.meter_id = m.meter_id GROUP BY m.amount % {GROUP_COUNT}"
         )
     elif kind == "distinct":
         query.tables = ["readings"]
@@ -192,10 +202,10 @@ def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
     return query
 
 
-def create_audit_query(nodes: list[str]) -> Query:
+def create_audit_query(nodes: list[str], tables: list[str]) -> Query:
     """Returns the final query, which lists the row count and the sum of every batch."""
     branches = []
-    for table in TABLES:
+    for table in tables:
         batch_column, amount_column = get_column_names(table)
         branches.append(
             f"SELECT '{table}', cutwise_node, {batch_column}, count(*), sum({amount_column})::bigint "
@@ -205,6 +215,6 @@ def create_audit_query(nodes: list[str]) -> Query:
         node=nodes[0],
         sql=" UNION ALL ".join(branches),
         kind="audit",
-        tables=TABLES,
+        tables=tables,
         homes=nodes,
     )

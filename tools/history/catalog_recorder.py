@@ -1,0 +1,133 @@
+"""Changes tables, views and roles through random nodes, and uses them through others."""
+
+import time
+from collections.abc import Callable
+from contextlib import closing
+from functools import partial
+from itertools import count, cycle
+from random import Random
+
+from catalog_workload import (
+    CONCLUSIVE_STATUSES,
+    ROLE_STATEMENT,
+    STATEMENTS,
+    get_object_kind,
+)
+from client import Client
+from endpoints import Endpoints
+from faults import OUTAGE_KINDS, RECOVERY_SECONDS, Fault
+from history import NOT_CONNECTED, SUCCESS, CatalogChange, CatalogRead
+from recorder import Recorder, run_concurrently
+
+CHANGE_INTERVAL_SECONDS = 1.5
+
+
+class CatalogRecorder:
+    def __init__(
+        self, recorder: Recorder, endpoints: Endpoints, faults: list[Fault], seed: int
+    ) -> None:
+        self.recorder = recorder
+        self.endpoints = endpoints
+        self.faults = faults
+        self.random = Random(f"{seed}/catalog")
+        self.object_names: list[str] = []
+        self.last_changed = {kind: f"{kind}_0" for kind in STATEMENTS}
+
+    def record_read(self, read: CatalogRead) -> None:
+        start = self.recorder.get_time()
+        if read.is_http:
+            read.status, _ = self.endpoints.fetch_metrics(
+                read.node, read.object_name, read.password
+            )
+            read.end = self.recorder.get_time()
+        else:
+            dsn = self.endpoints.dsns[read.node]
+            if read.password:
+                dsn += f" user={read.object_name} password={read.password}"
+            with closing(Client(dsn, self.recorder.origin)) as client:
+                client.execute_operation(read)
+        # The login is part of the read.
+        read.scheduled = read.start = start
+        self.recorder.write_record(read)
+
+    def read_object(self, node: str, object_name: str, is_final: bool = False) -> bool:
+        """Records the reads that identify the object's version. Returns whether one was conclusive."""
+        create_read = partial(
+            CatalogRead, node=node, object_name=object_name, is_final=is_final
+        )
+        if get_object_kind(object_name) == "role":
+            reads = [
+                create_read(sql=ROLE_STATEMENT, password=password)
+                for password in ("first", "second")
+            ]
+            reads.append(
+                create_read(
+                    is_http=True, password=self.random.choice(["first", "second"])
+                )
+            )
+        else:
+            reads = [create_read(sql=f"SELECT * FROM {object_name}")]
+        run_concurrently([partial(self.record_read, read) for read in reads])
+        return any(
+            read.status in CONCLUSIVE_STATUSES and not read.is_http for read in reads
+        )
+
+    def change_object(self, object_name: str, version: int) -> bool:
+        """Records one change and a read after it. Returns whether the change was acknowledged."""
+        sql = STATEMENTS[get_object_kind(object_name)][version - 1].format(object_name)
+        nodes = self.recorder.nodes
+        for node in self.random.sample(nodes, 3):
+            change = CatalogChange(
+                node=node, sql=sql, object_name=object_name, version=version
+            )
+            self.recorder.record_query(change, self.recorder.get_time())
+            if change.status != NOT_CONNECTED:
+                break
+        if change.status == SUCCESS:
+            self.last_changed[get_object_kind(object_name)] = object_name
+        self.read_object(self.random.choice(nodes), object_name)
+        self.recorder.wait_until(change.start + CHANGE_INTERVAL_SECONDS)
+        return change.status == SUCCESS
+
+    def run_changes(self, kind: str, duration: int) -> None:
+        """Takes each object to its last or to a random version, or to its first failed change."""
+        version_count = len(STATEMENTS[kind])
+        for number in count():
+            self.object_names.append(object_name := f"{kind}_{number}")
+            last_version = self.random.choice(
+                [version_count, self.random.randint(1, version_count)]
+            )
+            for version in range(1, last_version + 1):
+                if self.recorder.get_time() > duration:
+                    return
+                if not self.change_object(object_name, version):
+                    break
+
+    def read_after_outage(self, node: str, kind: str, end: float) -> None:
+        """Reads the most recently changed object of `kind` as soon as `node` accepts a client."""
+        self.recorder.wait_until(end)
+        while (
+            not self.read_object(node, self.last_changed[kind])
+            and self.recorder.get_time() < end + RECOVERY_SECONDS
+        ):
+            time.sleep(0.02)
+
+    def plan_tasks(self, duration: int) -> list[Callable[[], None]]:
+        tasks: list[Callable[[], None]] = []
+        for kind in STATEMENTS:
+            tasks.append(partial(self.run_changes, kind, duration))
+            tasks += [
+                partial(self.read_after_outage, fault.nodes[0], kind, fault.end)
+                for fault in self.faults
+                if fault.kind in OUTAGE_KINDS and fault.end < duration
+            ]
+        return tasks
+
+    def record_final_reads(self, nodes: list[str]) -> None:
+        """Reads every object on two of `nodes`."""
+        reads = [
+            partial(self.read_object, node, object_name, is_final=True)
+            for object_name, node in zip(sorted(2 * self.object_names), cycle(nodes))
+        ]
+        for index in range(0, len(reads), 16):
+            run_concurrently(reads[index : index + 16])

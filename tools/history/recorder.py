@@ -1,0 +1,164 @@
+"""Runs the peak load of writes and queries, and records every request and reply."""
+
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+from random import Random
+from typing import ClassVar, TextIO
+
+from client import Client
+from history import SUCCESS, Operation, Query, format_operation
+from workload import JOINS, TABLES, WriteGenerator, create_audit_query, generate_query
+
+QUERIES_PER_SECOND = 5
+MUTATION_PROBABILITY = 0.4
+
+
+def run_concurrently(tasks: Sequence[Callable[[], object]]) -> None:
+    """Runs each of `tasks` on its own thread, waits for all, and raises the first exception."""
+    with ThreadPoolExecutor(max(1, len(tasks))) as pool:
+        list(pool.map(lambda task: task(), tasks))
+
+
+class Recorder:
+    query_weights: ClassVar = {
+        "join": 8,
+        "marginals": 4,
+        "aggregate": 3,
+        "distinct": 2,
+        "pruned": 3,
+    }
+
+    def __init__(self, dsns: dict[str, str], start_time: float, output: TextIO) -> None:
+        self.dsns = dsns
+        self.nodes = list(dsns)
+        self.origin = time.monotonic() + start_time - time.time()
+        self.output = output
+        self.output_lock = threading.Lock()
+
+    def open_client(self, node: str) -> closing[Client]:
+        return closing(Client(self.dsns[node], self.origin))
+
+    def get_time(self) -> float:
+        return time.monotonic() - self.origin
+
+    def wait_until(self, seconds: float) -> None:
+        time.sleep(max(0, seconds - self.get_time()))
+
+    def record_operation(
+        self, client: Client, operation: Operation, scheduled: float
+    ) -> None:
+        self.wait_until(scheduled)
+        operation.scheduled = scheduled
+        client.execute_operation(operation)
+        self.write_record(operation)
+
+    def write_record(self, operation: Operation) -> None:
+        with self.output_lock:
+            self.output.write(format_operation(operation))
+
+    def record_query(self, query: Operation, scheduled: float) -> None:
+        with self.open_client(query.node) as client:
+            self.record_operation(client, query, scheduled)
+
+    def retry_statement(self, node: str, sql: str) -> Operation:
+        """Repeats `sql`, unrecorded, until it succeeds or 60 s pass. Returns the last attempt."""
+        deadline = time.monotonic() + 60
+        with self.open_client(node) as client:
+            while True:
+                operation = Operation(node=node, sql=sql)
+                client.execute_operation(operation)
+                if operation.status == SUCCESS or time.monotonic() > deadline:
+                    return operation
+                time.sleep(0.5)
+
+    def load_initial_rows(self, generator: WriteGenerator) -> None:
+        node = self.nodes[generator.index]
+        self.retry_statement(
+            node, "SELECT count(*) FROM meters WHERE cutwise_node = current_node()"
+        )
+        with self.open_client(node) as client:
+            for write in generator.generate_initial_writes():
+                self.record_operation(client, write, self.get_time())
+                if write.status != SUCCESS:
+                    raise RuntimeError(f"initial {write} failed: {write.message}")
+
+    def run_writer(self, generator: WriteGenerator, duration: int) -> None:
+        random = Random(generator.random.random())
+        phase = random.random()
+        with self.open_client(self.nodes[generator.index]) as client:
+            for tick in range(2 * duration - 2):
+                if tick % 2 == 0:
+                    write = generator.generate_insertion("readings")
+                elif random.random() < MUTATION_PROBABILITY:
+                    write = generator.generate_mutation()
+                else:
+                    continue
+                self.record_operation(client, write, phase + tick / 2)
+                generator.record_outcome(write)
+
+    def generate_query(self, random: Random, kind: str) -> Query:
+        return generate_query(random, self.nodes, kind)
+
+    def generate_random_query(self, random: Random) -> Query:
+        weights = self.query_weights
+        return self.generate_query(
+            random, random.choices(list(weights), list(weights.values()))[0]
+        )
+
+    def prepare_load(
+        self, random: Random, generators: Sequence[WriteGenerator]
+    ) -> None:
+        """Loads the initial rows, builds the indexes and prints the plan of each join."""
+        with ThreadPoolExecutor(len(generators)) as pool:
+            list(pool.map(self.load_initial_rows, generators))
+        joins = [
+            self.generate_query(random, kind)
+            for kind in self.query_weights
+            if kind in JOINS
+        ]
+        for sql in ("ANALYZE", *(f"EXPLAIN {join.sql}" for join in joins)):
+            result = self.retry_statement(self.nodes[0], sql)
+            print(
+                sql,
+                result.status,
+                *(row[0] for row in result.rows),
+                sep="\n",
+                flush=True,
+            )
+        if (delay := self.get_time()) > 0:
+            raise RuntimeError(
+                f"the initial load ended {delay:.1f} s after --start-time"
+            )
+
+    def run_queries(self, random: Random, duration: int) -> None:
+        with ThreadPoolExecutor(100 * QUERIES_PER_SECOND) as pool:
+            tasks = []
+            for tick in range(duration * QUERIES_PER_SECOND):
+                scheduled = tick / QUERIES_PER_SECOND
+                self.wait_until(scheduled)
+                tasks.append(
+                    pool.submit(
+                        self.record_query, self.generate_random_query(random), scheduled
+                    )
+                )
+            for task in tasks:
+                task.result()
+
+    def run_load(self, duration: int, seed: int) -> None:
+        random = Random(seed)
+        generators = [
+            WriteGenerator(self.nodes, index, seed) for index in range(len(self.nodes))
+        ]
+        self.prepare_load(random, generators)
+        run_concurrently(
+            [partial(self.run_writer, generator, duration) for generator in generators]
+            + [partial(self.run_queries, random, duration)]
+        )
+        self.retry_statement(
+            self.nodes[0], self.generate_query(random, "aggregate").sql
+        )
+        self.record_query(create_audit_query(self.nodes, TABLES), self.get_time())
