@@ -86,6 +86,20 @@ def test_accepts_either_version_during_change(kind):
         ),
         pytest.param("view_0", 2, {"status": "XX000"}, "errors", id="internal_error"),
         pytest.param(
+            "role_0",
+            2,
+            {"is_old_session": True},
+            "access",
+            id="session_of_read_only_role",
+        ),
+        pytest.param(
+            "role_0",
+            6,
+            {"is_old_session": True},
+            "access",
+            id="session_of_replaced_role",
+        ),
+        pytest.param(
             "role_0", 1, {"password": "second"}, "access", id="wrong_password"
         ),
         pytest.param(

@@ -2,11 +2,12 @@
 
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import count, cycle
 from random import Random
 
+import psycopg
 from catalog_workload import (
     CONCLUSIVE_STATUSES,
     ROLE_STATEMENT,
@@ -41,10 +42,11 @@ class CatalogRecorder:
             )
             read.end = self.recorder.get_time()
         else:
-            dsn = self.endpoints.dsns[read.node]
-            if read.password:
-                dsn += f" user={read.object_name} password={read.password}"
-            with closing(Client(dsn, self.recorder.origin)) as client:
+            with (
+                self.open_session(read.node, read.object_name, read.password)
+                if read.password
+                else self.recorder.open_client(read.node) as client
+            ):
                 client.execute_operation(read)
         # The login is part of the read.
         read.scheduled = read.start = start
@@ -89,19 +91,58 @@ class CatalogRecorder:
         self.recorder.wait_until(change.start + CHANGE_INTERVAL_SECONDS)
         return change.status == SUCCESS
 
+    def open_session(self, node: str, role: str, password: str) -> closing[Client]:
+        return closing(
+            Client(
+                f"{self.endpoints.dsns[node]} user={role} password={password}",
+                self.recorder.origin,
+            )
+        )
+
+    def run_object_changes(
+        self, object_name: str, last_version: int, duration: int
+    ) -> None:
+        """Takes the object to `last_version`, unless a change fails or the load ends."""
+        sessions: list[tuple[str, Client]] = []
+        with ExitStack() as stack:
+            for version in range(1, last_version + 1):
+                if self.recorder.get_time() > duration or not self.change_object(
+                    object_name, version
+                ):
+                    return
+                if sessions:
+                    node, client = sessions.pop()
+                    read = CatalogRead(
+                        node=node,
+                        sql=ROLE_STATEMENT,
+                        object_name=object_name,
+                        is_old_session=True,
+                    )
+                    self.recorder.record_operation(
+                        client, read, self.recorder.get_time()
+                    )
+                elif version == 1 and get_object_kind(object_name) == "role":
+                    # One session is used after each later change.
+                    for node in self.random.choices(
+                        self.recorder.nodes, k=last_version - 1
+                    ):
+                        client = stack.enter_context(
+                            self.open_session(node, object_name, "first")
+                        )
+                        with suppress(psycopg.Error):
+                            client.open_connection()
+                            sessions.append((node, client))
+
     def run_changes(self, kind: str, duration: int) -> None:
-        """Takes each object to its last or to a random version, or to its first failed change."""
         version_count = len(STATEMENTS[kind])
         for number in count():
+            if self.recorder.get_time() > duration:
+                return
             self.object_names.append(object_name := f"{kind}_{number}")
             last_version = self.random.choice(
                 [version_count, self.random.randint(1, version_count)]
             )
-            for version in range(1, last_version + 1):
-                if self.recorder.get_time() > duration:
-                    return
-                if not self.change_object(object_name, version):
-                    break
+            self.run_object_changes(object_name, last_version, duration)
 
     def read_after_outage(self, node: str, kind: str, end: float) -> None:
         """Reads the most recently changed object of `kind` as soon as `node` accepts a client."""

@@ -27,6 +27,7 @@ STATEMENTS = {
         "ALTER ROLE {} PASSWORD 'second'",
         "ALTER ROLE {} READWRITE",
         "DROP ROLE {}",
+        "CREATE ROLE {} READWRITE PASSWORD 'second'",
     ],
 }
 ROLE_STATEMENT = "INSERT INTO probes VALUES (1)"
@@ -54,7 +55,10 @@ ROLE_STATUSES = [
     {"second": "42501"},
     {"second": SUCCESS},
     {},
+    {"second": SUCCESS},
 ]
+# A new password leaves a session valid. A new role with the name of a dropped one does not restore it.
+OLD_SESSION_STATUSES = ["42501", SUCCESS, "42501", "42501", SUCCESS, "42501", "42501"]
 # A read with any other status was refused, and says nothing about the object.
 CONCLUSIVE_STATUSES = {SUCCESS, "42P01", "42501", "28P01", "401"}
 
@@ -67,6 +71,8 @@ def get_expected_reply(read: CatalogRead, version: int) -> Reply:
     kind = get_object_kind(read.object_name)
     if kind != "role":
         return RELATION_REPLIES[kind][version]
+    if read.is_old_session:
+        return OLD_SESSION_STATUSES[version], [], []
     if read.is_http:
         return SUCCESS if read.password in ROLE_STATUSES[version] else "401", [], []
     return ROLE_STATUSES[version].get(read.password, "28P01"), [], []

@@ -104,14 +104,16 @@ class CatalogRead(Operation):
     object_name: str
     password: str = ""
     is_http: bool = False
+    # Whether the session logged in at version 1 of the role, before this read began.
+    is_old_session: bool = False
     is_final: bool = False
 
     def __str__(self) -> str:
         protocol = "HTTP" if self.is_http else "SQL"
-        password = f" with password {self.password!r}" if self.password else ""
-        return (
-            f"{protocol} use of {self.object_name}{password} {self.format_interval()}"
-        )
+        login = f" with password {self.password!r}" if self.password else ""
+        if self.is_old_session:
+            login = " in an old session"
+        return f"{protocol} use of {self.object_name}{login} {self.format_interval()}"
 
 
 @dataclass(kw_only=True)
