@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_types::{Batch, Column, ColumnData, Result};
-use roaring::RoaringBitmap;
+use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -54,16 +54,62 @@ impl TableSnapshot {
         SnapshotVersion(xxh3_128(&description))
     }
 
+    pub fn list_live_row_ids(&self) -> RoaringTreemap {
+        let mut row_ids = RoaringTreemap::new();
+        for part in &self.parts {
+            row_ids.insert_range(part.first_row_id..part.next_row_id());
+            for offset in part.deleted.iter().flat_map(|deleted| deleted.iter()) {
+                row_ids.remove(part.first_row_id + u64::from(offset));
+            }
+        }
+        row_ids
+    }
+
     /// Returns the view that has only the rows whose row id is at least `first_row_id`.
     pub fn select_rows_from(&self, first_row_id: u64) -> Self {
-        let later_parts = self.parts.iter().filter(|part| part.next_row_id() > first_row_id);
-        let mut parts: Vec<Part> = later_parts.cloned().collect();
-        if let Some(part) = parts.first_mut().filter(|part| part.first_row_id < first_row_id) {
-            let skipped_count = (first_row_id - part.first_row_id) as u32;
-            Arc::make_mut(part.deleted.get_or_insert_default()).insert_range(..skipped_count);
-        }
-        Self { parts }
+        self.select_row_range(first_row_id..u64::MAX)
     }
+
+    /// Returns the view that has only the rows whose row id is in `row_ids`. A part inside the
+    /// range keeps its version.
+    pub fn select_row_range(&self, row_ids: Range<u64>) -> Self {
+        self.select_offsets(|part| {
+            let [start, end] = [row_ids.start, row_ids.end].map(|row_id| {
+                (row_id.clamp(part.first_row_id, part.next_row_id()) - part.first_row_id) as u32
+            });
+            create_bitmap(start..end)
+        })
+    }
+
+    /// As [`Self::select_row_range`], for any set of row ids.
+    pub fn select_row_ids(&self, row_ids: &RoaringTreemap) -> Self {
+        self.select_offsets(|part| {
+            let mut later_ids = row_ids.iter();
+            later_ids.advance_to(part.first_row_id);
+            let part_ids = later_ids.take_while(|&row_id| row_id < part.next_row_id());
+            part_ids.map(|row_id| (row_id - part.first_row_id) as u32).collect()
+        })
+    }
+
+    /// Marks the rows of each part as deleted, except those at the offsets of `list_offsets`.
+    fn select_offsets(&self, list_offsets: impl Fn(&Part) -> RoaringBitmap) -> Self {
+        let restrict_part = |part: &Part| {
+            let offsets = Some(list_offsets(part)).filter(|offsets| !offsets.is_empty())?;
+            let mut part = part.clone();
+            if offsets.len() < part.row_count() as u64 {
+                let excluded_offsets = create_bitmap(0..part.row_count() as u32) - offsets;
+                *Arc::make_mut(part.deleted.get_or_insert_default()) |= excluded_offsets;
+            }
+            Some(part)
+        };
+        Self { parts: self.parts.iter().filter_map(restrict_part).collect() }
+    }
+}
+
+fn create_bitmap(offsets: Range<u32>) -> RoaringBitmap {
+    let mut bitmap = RoaringBitmap::new();
+    bitmap.insert_range(offsets);
+    bitmap
 }
 
 impl Part {

@@ -13,7 +13,6 @@ use cutwise_segment::TableSnapshot;
 use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{decode_rows, encode_rows};
@@ -72,7 +71,7 @@ impl SliceServer {
             return Ok(Announcement { stamp: None, changes: None });
         };
         let snapshot = self.get_snapshot()?;
-        let live_rows = list_live_rows(snapshot);
+        let live_rows = snapshot.list_live_row_ids();
         let stamp = Stamp { last_row_id: live_rows.max().unwrap_or(0), row_count: live_rows.len() };
         let previous_stamp = {
             let mut history = history.lock();
@@ -183,11 +182,11 @@ impl SliceServer {
         };
         let Some(other) = self.history.as_ref().and_then(find_snapshot) else { return Ok(None) };
         let snapshots = [self.get_snapshot()?, &other];
-        let changed_rows = list_live_rows(snapshots[0]) ^ list_live_rows(snapshots[1]);
+        let changed_rows = snapshots[0].list_live_row_ids() ^ snapshots[1].list_live_row_ids();
         let mut keys = Vec::new();
         for snapshot in snapshots.into_iter().filter(|_| !changed_rows.is_empty()) {
             let mut context = self.context.clone();
-            context.tables.insert(self.scan.table, Arc::new(select_rows(snapshot, &changed_rows)));
+            context.tables.insert(self.scan.table, Arc::new(snapshot.select_row_ids(&changed_rows)));
             let rows = execute_local(&Plan::Scan(self.scan.clone()), &context)?;
             keys.push(evaluate_keys(&self.scan_keys, &rows.fields, &rows.batch)?);
         }
@@ -200,33 +199,4 @@ impl SliceServer {
             .get(&self.scan.table)
             .ok_or_else(|| Error::internal("the home of a lookup did not pin"))
     }
-}
-
-fn list_live_rows(snapshot: &TableSnapshot) -> RoaringTreemap {
-    let mut rows = RoaringTreemap::new();
-    for part in &snapshot.parts {
-        rows.insert_range(part.first_row_id..part.next_row_id());
-        for offset in part.deleted.iter().flat_map(|deleted| deleted.iter()) {
-            rows.remove(part.first_row_id + u64::from(offset));
-        }
-    }
-    rows
-}
-
-/// Returns the view of `snapshot` in which only `rows` can be live.
-fn select_rows(snapshot: &TableSnapshot, rows: &RoaringTreemap) -> TableSnapshot {
-    let mut selected = snapshot.clone();
-    selected.parts.retain_mut(|part| {
-        let (first_row_id, next_row_id) = (part.first_row_id, part.next_row_id());
-        let mut hidden = roaring::RoaringBitmap::new();
-        hidden.insert_range(0..part.row_count() as u32);
-        let mut part_rows = rows.iter();
-        part_rows.advance_to(first_row_id);
-        for row_id in part_rows.take_while(|&row_id| row_id < next_row_id) {
-            hidden.remove((row_id - first_row_id) as u32);
-        }
-        *Arc::make_mut(part.deleted.get_or_insert_default()) |= hidden;
-        part.count_live_rows() > 0
-    });
-    selected
 }

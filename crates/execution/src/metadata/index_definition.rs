@@ -9,7 +9,6 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_holders::{KeyCode, KeySet, Side, compute_codes};
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::encode_message;
-use cutwise_segment::TableSnapshot;
 use cutwise_types::{DataType, NodeSet, Result, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +111,7 @@ impl IndexDefinition {
             return Ok(Vec::new());
         };
         let mut context = context.clone();
-        context.tables.insert(source.table, Arc::new(select_rows(snapshot, rows)));
+        context.tables.insert(source.table, Arc::new(snapshot.select_row_range(rows)));
 
         let mut fields = BTreeMap::new();
         for key in &source.keys {
@@ -140,14 +139,4 @@ impl IndexDefinition {
             .aggregate((FIRST_DERIVED_COLUMN + 1..).map(ColumnId).zip(keys).collect(), Vec::new());
         Ok(compute_codes(&execute_local(&plan, &context)?.batch))
     }
-}
-
-fn select_rows(snapshot: &TableSnapshot, rows: Range<u64>) -> TableSnapshot {
-    let mut selected = snapshot.select_rows_from(rows.start);
-    selected.parts.retain(|part| part.first_row_id < rows.end);
-    if let Some(last) = selected.parts.last_mut().filter(|part| part.next_row_id() > rows.end) {
-        let excluded_offsets = (rows.end - last.first_row_id) as u32..last.row_count() as u32;
-        Arc::make_mut(last.deleted.get_or_insert_default()).insert_range(excluded_offsets);
-    }
-    selected
 }

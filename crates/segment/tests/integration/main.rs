@@ -140,6 +140,19 @@ fn view_from_a_row_id_has_exactly_the_later_live_rows() {
 }
 
 #[test]
+fn views_of_a_range_and_of_a_set_have_exactly_the_selected_live_rows() {
+    let snapshot = create_snapshot();
+    let live_row_ids = [0, 1, 3, 10, 11];
+    assert_eq!(Vec::from_iter(snapshot.list_live_row_ids()), live_row_ids);
+    for range in (0..14).flat_map(|start| (0..14).map(move |end| start..end)) {
+        let selected_ids = live_row_ids.into_iter().filter(|id| range.contains(id));
+        let expected: Vec<_> = selected_ids.map(|id| Some(id as i64)).collect();
+        assert_eq!(read_live_column(&snapshot.select_row_range(range.clone()), 0), expected);
+        assert_eq!(read_live_column(&snapshot.select_row_ids(&range.collect()), 0), expected);
+    }
+}
+
+#[test]
 fn version_changes_with_any_content() {
     let version = create_snapshot().compute_version();
     assert_eq!(create_snapshot().compute_version(), version);
