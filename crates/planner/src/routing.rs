@@ -102,12 +102,12 @@ impl Planner<'_> {
             let cut = graph.find_min_cut(&graph.get_nodes().difference(&endpoint), &endpoint);
             return (cut, stage.busiest_link_bytes);
         };
-        let find_cut = |terminals: &NodeSet| match direction {
-            Direction::ToRoot => graph.find_min_cut(terminals, &NodeSet::single(*root)),
-            Direction::FromRoot => graph.find_min_cut(
-                &NodeSet::single(*root),
-                &terminals.difference(&NodeSet::single(*root)),
-            ),
+        let find_cut = |terminals: &NodeSet| {
+            let mut cut = graph.find_cut_around(*root, terminals);
+            if *direction == Direction::FromRoot {
+                cut.links.iter_mut().for_each(|link| *link = (link.1, link.0));
+            }
+            cut
         };
         let farthest = NodeSet::single(self.network.get_span(*root, terminals).farthest_terminal);
         let cuts = [(find_cut(&farthest), *terminal_bytes), (find_cut(terminals), *total_bytes)];

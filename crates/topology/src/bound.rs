@@ -47,7 +47,7 @@ impl Graph {
         required_nodes: &NodeSet,
         cut_bytes: f64,
     ) -> LowerBound {
-        let cut = self.find_min_cut(required_nodes, &NodeSet::single(coordinator));
+        let cut = self.find_cut_around(coordinator, required_nodes);
         let bytes_per_round = cut.bytes_per_second * self.get_round_seconds();
         LowerBound {
             hop_rounds: 2.0 * self.get_eccentricity(coordinator, required_nodes) as f64,

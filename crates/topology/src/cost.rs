@@ -197,27 +197,6 @@ impl Graph {
         }
         Some(edge_bytes)
     }
-
-    /// Estimates the seconds of the route that `pack_trees` would return, from cached distances
-    /// and cuts. The result is infinite if a terminal is unreachable.
-    pub fn estimate_seconds(&self, demand: &Demand) -> f64 {
-        let latencies = self.get_latencies(demand.root);
-        let remote_terminals = demand.terminals.iter().filter(|&node| node != demand.root);
-        let Some(farthest) = remote_terminals.max_by_key(|node| latencies[node.index()].to_bits())
-        else {
-            return 0.0;
-        };
-        let Some(hop_count) = self.get_hop_count(demand.root, farthest) else {
-            return f64::INFINITY;
-        };
-        let total_bytes = demand.get_link_bytes(demand.count_remote_terminals());
-        let terminal_bytes = demand.get_link_bytes(1);
-        let total_rate = self.get_cut_capacity(demand.root, demand.terminals);
-        let terminal_rate = self.get_cut_capacity(demand.root, &NodeSet::single(farthest));
-        f64::from(latencies[farthest.index()])
-            + hop_count as f64 * terminal_bytes.min(FRAME_BYTES) / self.get_median_rate()
-            + (total_bytes / total_rate).max(terminal_bytes / terminal_rate)
-    }
 }
 
 fn load_route(model: &CostModel, route: &Route) -> Option<(Vec<LoadedTree>, Vec<f64>)> {

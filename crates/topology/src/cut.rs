@@ -71,6 +71,15 @@ impl Graph {
         Cut { bytes_per_second, links }
     }
 
+    /// Returns the cut of least idle capacity between `node` and those of `others` that are on
+    /// another machine. A home and its replica host share one, but only the data of that pair can
+    /// use their free link.
+    pub fn find_cut_around(&self, node: NodeId, others: &NodeSet) -> Cut {
+        let hop_counts = self.get_hop_counts(node);
+        let remote_nodes = others.iter().filter(|other| hop_counts[other.index()] > 0).collect();
+        self.find_min_cut(&remote_nodes, &NodeSet::single(node))
+    }
+
     /// Returns the links whose removal would disconnect their endpoints.
     pub fn list_bridges(&self) -> Vec<(NodeId, NodeId)> {
         let pairs = self.get_edges().iter().map(|edge| (edge.source, edge.target));

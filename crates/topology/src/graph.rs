@@ -60,7 +60,6 @@ struct Structure {
     hop_counts: Vec<OnceLock<Box<[u16]>>>,
     latencies: Vec<OnceLock<Box<[f32]>>>,
     cut_capacities: Mutex<BTreeMap<(NodeId, NodeSet), f64>>,
-    median_rate: f64,
 }
 
 /// A directed view of the live mesh. Clones are cheap and share their distance caches.
@@ -162,17 +161,13 @@ impl Graph {
         self.get_edges()[edge_index].bytes_per_second * (1.0 - load * (1.0 - MIN_AVAILABLE_SHARE))
     }
 
-    pub(crate) fn get_median_rate(&self) -> f64 {
-        self.structure.median_rate
-    }
-
-    /// Returns the idle bytes per second of the minimum cut between `node` and `others`, cached.
+    /// Returns the idle bytes per second of [`Self::find_cut_around`], cached.
     pub fn get_cut_capacity(&self, node: NodeId, others: &NodeSet) -> f64 {
         let mut cache = self.structure.cut_capacities.lock();
         if cache.len() >= MAX_CACHED_CUT_COUNT {
             cache.clear();
         }
-        let compute = || self.find_min_cut(others, &NodeSet::single(node)).bytes_per_second;
+        let compute = || self.find_cut_around(node, others).bytes_per_second;
         *cache.entry((node, others.clone())).or_insert_with(compute)
     }
 
@@ -265,13 +260,8 @@ impl Structure {
         let edge_offsets = (0..=index_count)
             .map(|index| edges.partition_point(|edge| edge.source.index() < index))
             .collect();
-        let mut rates: Vec<_> = edges.iter().map(|edge| edge.bytes_per_second).collect();
-        rates.sort_by(f64::total_cmp);
         Self {
             cut_capacities: Mutex::default(),
-            median_rate: rates
-                .get(rates.len().saturating_sub(1) / 2)
-                .map_or(f64::INFINITY, |&rate| rate),
             nodes,
             edges,
             edge_offsets,

@@ -47,6 +47,9 @@ fn dead_home_is_a_free_leaf_of_its_replica_host() {
     let graph = Graph::with_outages(&topology, &outages);
     assert_eq!(graph.get_hop_counts(NodeId(0)), [0, 4, 4, 3, 2, 1]);
     assert_eq!(graph.get_cut_capacity(NodeId(1), &create_set([2])), f64::INFINITY);
+    for node in [NodeId(1), NodeId(2)] {
+        assert_eq!(graph.get_cut_capacity(node, graph.get_nodes()), 250_000.0);
+    }
     let tree = graph.build_shallow_tree(NodeId(0), graph.get_nodes(), 0).unwrap();
     assert_eq!(tree.get_parent(NodeId(1)), Some(NodeId(2)));
     assert_eq!(Tree::decode(&tree.encode(&topology).unwrap(), &topology).unwrap(), tree);
@@ -64,7 +67,6 @@ fn partition_makes_terminals_unreachable() {
     let demand = create_merge(NodeId(0), &terminals, 1e6);
     assert_eq!(graph.list_reachable(NodeId(0)), create_set([0, 1, 5]));
     assert_eq!(graph.pack_trees(&demand, 0), None);
-    assert_eq!(graph.estimate_seconds(&demand), f64::INFINITY);
     assert_eq!(graph.find_centre(&terminals), None);
 }
 
