@@ -74,6 +74,7 @@ fn create_bundle_options() -> BundleOptions {
         scale: Scale {
             min_reading_count: MIN_READING_COUNT,
             max_reading_count: MIN_READING_COUNT * DEFAULT_SKEW,
+            interval_count: None,
         },
         node_names: Vec::new(),
         includes_data: true,

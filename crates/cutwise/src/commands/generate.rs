@@ -1,6 +1,7 @@
 //! `cutwise generate`: writes a topology, or a bundle of the grid workload.
 
 use std::io::Write;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,10 @@ pub struct BundleArguments {
     /// The readings of the largest node [default: 30 times --readings].
     #[arg(long, value_name = "COUNT")]
     max_readings: Option<u64>,
+    /// The readings of one meter; fewer give more meters and larger other tables
+    /// [default: 1536 at full size, and fewer at a smaller one].
+    #[arg(long, value_name = "COUNT")]
+    readings_per_meter: Option<NonZeroU16>,
     /// Write only this node's fragments and writes. Repeatable.
     #[arg(long, value_name = "ID")]
     node: Vec<String>,
@@ -107,6 +112,7 @@ fn write_bundle(arguments: BundleArguments) -> Result<()> {
             max_reading_count: arguments
                 .max_readings
                 .unwrap_or(arguments.readings.saturating_mul(DEFAULT_SKEW)),
+            interval_count: arguments.readings_per_meter,
         },
         node_names: arguments.node,
         includes_data: !arguments.no_data,

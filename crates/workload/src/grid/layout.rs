@@ -1,5 +1,7 @@
 //! The facts that all nodes' generators share: sizes, districts, table homes and identifiers.
 
+use std::num::NonZeroU16;
+
 use anyhow::{Result, ensure};
 use cutwise_topology::{Graph, Topology, Tree};
 use cutwise_types::NodeId;
@@ -16,6 +18,7 @@ const MAX_READING_COUNT: u64 = 1_000_000_000;
 /// Meters are bought in lots with nearly consecutive serial numbers.
 const METERS_PER_LOT: usize = 128;
 const LOTS_PER_NODE: usize = 8192;
+const MIN_METER_COUNT: u64 = 9;
 /// Half of a node's serial numbers remain for unregistered and newly installed meters.
 const MAX_METER_COUNT: usize = METERS_PER_LOT * LOTS_PER_NODE / 2;
 const REGION_NAMES: [&str; 8] =
@@ -28,6 +31,8 @@ pub struct Scale {
     pub min_reading_count: u64,
     /// The rows of the largest fragment: 60 million in the reference deployment.
     pub max_reading_count: u64,
+    /// The readings of one meter. `None` derives it from `min_reading_count`.
+    pub interval_count: Option<NonZeroU16>,
 }
 
 /// Names an independent sequence of random numbers.
@@ -67,7 +72,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(topology: Topology, scale: Scale, seed: u64) -> Result<Self> {
-        let Scale { min_reading_count, max_reading_count } = scale;
+        let Scale { min_reading_count, max_reading_count, interval_count } = scale;
         ensure!(
             (MIN_READING_COUNT..=max_reading_count).contains(&min_reading_count)
                 && max_reading_count <= MAX_READING_COUNT,
@@ -83,7 +88,13 @@ impl Layout {
         let districts = assign_districts(&supply_tree);
 
         // 2 million readings are 1,300 meters read hourly; both factors shrink with the scale.
-        let interval_count = (1536.0 * (min_reading_count as f64 / 2e6).sqrt()).round() as usize;
+        let default_count = (1536.0 * (min_reading_count as f64 / 2e6).sqrt()).round() as usize;
+        let interval_count = interval_count.map_or(default_count, |count| count.get().into());
+        ensure!(
+            interval_count as u64 * MIN_METER_COUNT <= min_reading_count,
+            "{interval_count} readings for each of at least {MIN_METER_COUNT} meters exceed the \
+             smallest reading count ({min_reading_count})"
+        );
         let mut nodes = Vec::from_iter(all_nodes.iter());
         let mut meter_counts: Vec<_> = (0..nodes.len())
             .map(|rank| draw_reading_count(scale, rank, &mut rng).div_ceil(interval_count))

@@ -8,7 +8,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use tempfile::TempDir;
 
 fn create_options(query_count: usize) -> BundleOptions {
-    let scale = Scale { min_reading_count: 2000, max_reading_count: 20_000 };
+    let scale = Scale { min_reading_count: 2000, max_reading_count: 20_000, interval_count: None };
     BundleOptions {
         seed: 5,
         scale,
@@ -94,7 +94,7 @@ fn mix_has_its_shapes_shares_and_both_boolean_answers() {
 
 #[test]
 fn every_topology_kind_has_a_bundle_at_the_smallest_scale() {
-    let scale = Scale { min_reading_count: 100, max_reading_count: 100 };
+    let scale = Scale { min_reading_count: 100, max_reading_count: 100, interval_count: None };
     for (kind, node_count) in TopologyKind::ALL.into_iter().cartesian_product([2, 9]) {
         let bundle = generate(kind, node_count, &BundleOptions { scale, ..create_options(70) });
         assert_eq!(read_records::<Query>(&bundle.path().join(QUERIES_FILE)).unwrap().len(), 71);
