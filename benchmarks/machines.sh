@@ -32,7 +32,7 @@ format_manifest() {
   for address in "$@"; do
     local host=${address%:*} port=${address##*:}
     printf '%s{"id": "s%03d", "dsn": "%s", "metrics_url": "%s"}\n' "$separator" $((index++)) \
-      "postgresql://operator:$password@$host:$((port + 1000))/cutwise" "http://$host:$((port + 2000))/metrics"
+      "postgresql://operator:$password@$host:$((port + 1000))/cutwise" "https://$host:$((port + 2000))/metrics"
     separator=,
   done
   echo ']}'

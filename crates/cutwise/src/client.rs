@@ -31,10 +31,6 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Prints the node's notices to standard error.
     pub async fn connect(&self) -> Result<Client> {
-        ensure!(
-            self.ca_file.is_some() || is_local(&self.dsn.parse()?),
-            "a node on another machine must be verified before it gets the password; pass --ca-file"
-        );
         open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("notice: {notice}"))
             .await
     }
@@ -51,17 +47,21 @@ fn is_local(config: &Config) -> bool {
         && config.get_hosts().iter().all(is_local_host)
 }
 
-/// Discards the node's notices.
+/// Connects to a node on this machine, and discards its notices.
 pub async fn connect(dsn: &str) -> Result<Client> {
     open_connection(dsn, None, |_| {}).await
 }
 
-async fn open_connection(
+pub async fn open_connection(
     dsn: &str,
     ca_file: Option<&Path>,
     handle_notice: fn(&str),
 ) -> Result<Client> {
     let mut config: Config = dsn.parse()?;
+    ensure!(
+        ca_file.is_some() || is_local(&config),
+        "a node on another machine must be verified before it gets the password; pass --ca-file"
+    );
     if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
         config.password(password);
     }

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod addresses;
+mod bench_connector;
 mod client;
 mod cluster;
 mod commands;

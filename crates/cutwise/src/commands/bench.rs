@@ -1,11 +1,14 @@
 //! `cutwise bench`: replays a bundle against a running cluster and checks every answer.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cutwise_workload::bench::{Cluster, Driver, Scenario, ScenarioReport, Settings};
 
+use crate::bench_connector::BenchConnector;
+use crate::configuration::CREDENTIALS_DIRECTORY;
 use crate::process::{raise_file_limit, run_async};
 
 #[derive(clap::Args)]
@@ -16,6 +19,10 @@ pub struct Arguments {
     /// The cluster.json of the running cluster, or its directory.
     #[arg(long, alias = "data-dir", value_name = "PATH")]
     cluster: PathBuf,
+    /// The cluster's ca.pem, which verifies the nodes. Nodes on other machines require it
+    /// [default: credentials/ca.pem beside cluster.json, if that exists].
+    #[arg(long, value_name = "FILE", env = "PGSSLROOTCERT")]
+    ca_file: Option<PathBuf>,
     /// The scenarios to run, in order, separated by commas:
     ///   shapes      one query of each shape, one at a time
     ///   sequential  every query, one at a time
@@ -75,9 +82,11 @@ fn parse_quantity(text: &str) -> Result<f64> {
     Ok(quantity)
 }
 
-fn read_cluster(path: &Path) -> Result<Cluster> {
+fn read_cluster(path: &Path, ca_file: Option<PathBuf>) -> Result<Cluster> {
     let path = if path.is_dir() { &path.join("cluster.json") } else { path };
-    Cluster::read_file(path, |dsn| Box::pin(crate::client::connect(dsn)))
+    let default_file = path.with_file_name(CREDENTIALS_DIRECTORY).join("ca.pem");
+    let ca_file = ca_file.or(default_file.exists().then_some(default_file));
+    Cluster::read_file(path, Arc::new(BenchConnector::new(ca_file)?))
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -94,7 +103,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         write_nodes: arguments.write_node,
         seed: arguments.seed,
     };
-    let mut driver = Driver::open(&arguments.bundle, read_cluster(&arguments.cluster)?, settings)?;
+    let cluster = read_cluster(&arguments.cluster, arguments.ca_file)?;
+    let mut driver = Driver::open(&arguments.bundle, cluster, settings)?;
     run_async(async {
         let mut reports = Vec::new();
         for scenario in arguments.scenario {

@@ -1,3 +1,5 @@
+use serde_json::json;
+
 use crate::harness::{Workspace, assert_failure, run_sql};
 
 #[test]
@@ -44,4 +46,32 @@ fn client_verifies_the_node_against_the_cluster_authority() {
     };
     connect("run/cluster-config/credentials/ca.pem").unwrap();
     assert_failure(connect("foreign/ca.pem"), "certificate");
+}
+
+#[test]
+fn benchmark_driver_verifies_the_nodes_and_reads_link_load_over_tls() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    workspace
+        .run_cutwise(&["credentials", "--topology=bundle/topology.json", "--output=credentials"])
+        .unwrap();
+    let node = &cluster.nodes[0];
+    let query = json!({"id": 1, "class": "scan", "node": node.id, "sql": "SELECT count(*) FROM readings", "expected": [[2]]});
+    workspace.write_file("bundle/queries.jsonl", &query.to_string());
+    let run_bench = |manifest_path, dsn: &str, options: &[&str]| {
+        let metrics_url = node.metrics_url.replace("http:", "https:");
+        let manifest = json!({"nodes": [{"id": node.id, "dsn": dsn, "metrics_url": metrics_url}]});
+        workspace.write_file(manifest_path, &manifest.to_string());
+        let arguments =
+            ["bench", "--bundle=bundle", "--scenario=shapes", "--cluster", manifest_path];
+        workspace.run_cutwise(&[&arguments, options].concat())
+    };
+    let report = run_bench("run/cluster-config/cluster.json", &node.dsn, &[]).unwrap();
+    assert!(report.contains("link load"), "{report}");
+    assert_failure(run_bench("cluster.json", &node.dsn, &[]), "certificate");
+    run_bench("cluster.json", &node.dsn, &["--ca-file=run/cluster-config/credentials/ca.pem"])
+        .unwrap();
+    // This spelling of the node's loopback address does not count as local.
+    let remote_dsn = node.dsn.replace("127.0.0.1", "127.1");
+    assert_failure(run_bench("bundle/cluster.json", &remote_dsn, &[]), "--ca-file");
 }

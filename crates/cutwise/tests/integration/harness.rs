@@ -111,8 +111,10 @@ pub struct Cluster {
 
 #[derive(Deserialize)]
 pub struct Node {
+    pub id: String,
     pub pid: u32,
     pub dsn: String,
+    pub metrics_url: String,
     pub data_dir: PathBuf,
     pub command: Vec<String>,
 }

@@ -186,7 +186,9 @@ impl SliceServer {
         let mut keys = Vec::new();
         for snapshot in snapshots.into_iter().filter(|_| !changed_rows.is_empty()) {
             let mut context = self.context.clone();
-            context.tables.insert(self.scan.table, Arc::new(snapshot.select_row_ids(&changed_rows)));
+            context
+                .tables
+                .insert(self.scan.table, Arc::new(snapshot.select_row_ids(&changed_rows)));
             let rows = execute_local(&Plan::Scan(self.scan.clone()), &context)?;
             keys.push(evaluate_keys(&self.scan_keys, &rows.fields, &rows.batch)?);
         }

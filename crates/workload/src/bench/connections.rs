@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,8 +20,13 @@ const CONCURRENT_CONNECT_COUNT: usize = 32;
 /// Limits the wait for a dead node before a run.
 const INITIAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Opens a connection, given a connection string.
-pub type Connect = fn(&str) -> BoxFuture<'_, Result<Client>>;
+/// Reaches the nodes. An implementation verifies a remote node before it sends a password.
+pub trait Connector: Send + Sync {
+    fn connect<'a>(&'a self, dsn: &'a str) -> BoxFuture<'a, Result<Client>>;
+
+    /// Returns the text at `url`, as the role of `dsn`. Blocking.
+    fn fetch_metrics(&self, url: &str, dsn: &str) -> Result<String>;
+}
 
 /// The fields of a node in `cluster.json` that the driver needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,12 +38,12 @@ pub struct Endpoint {
 
 pub struct Cluster {
     pub(super) endpoints: BTreeMap<String, Endpoint>,
-    connect: Connect,
+    pub(super) connector: Arc<dyn Connector>,
 }
 
 impl Cluster {
     /// Reads `cluster.json`.
-    pub fn read_file(path: &Path, connect: Connect) -> Result<Self> {
+    pub fn read_file(path: &Path, connector: Arc<dyn Connector>) -> Result<Self> {
         #[derive(Deserialize)]
         struct Manifest {
             nodes: Vec<Endpoint>,
@@ -47,7 +53,7 @@ impl Cluster {
         let manifest: Manifest = serde_json::from_str(text.trim_start_matches('\u{feff}'))
             .with_context(format_context)?;
         let endpoints = manifest.nodes.into_iter().map(|node| (node.id.clone(), node)).collect();
-        Ok(Self { endpoints, connect })
+        Ok(Self { endpoints, connector })
     }
 
     pub(super) fn find_endpoint(&self, node: &str) -> Result<&Endpoint> {
@@ -109,7 +115,7 @@ struct Pool {
 
 pub(super) struct Pools {
     pools_by_node: BTreeMap<String, Pool>,
-    connect: Connect,
+    connector: Arc<dyn Connector>,
 }
 
 impl Pools {
@@ -126,7 +132,8 @@ impl Pools {
             let pool = &pools_by_node[node];
             let format_context = || format!("cannot connect to node {node}");
             for _ in 0..initial_count.min(limit) {
-                let result = timeout(INITIAL_CONNECT_TIMEOUT, (cluster.connect)(&pool.dsn)).await;
+                let result =
+                    timeout(INITIAL_CONNECT_TIMEOUT, cluster.connector.connect(&pool.dsn)).await;
                 let client = result.with_context(format_context)?.with_context(format_context)?;
                 pool.idle_clients.lock().push(client);
             }
@@ -135,7 +142,7 @@ impl Pools {
         let results =
             futures::stream::iter(&sizes).map(fill_pool).buffer_unordered(CONCURRENT_CONNECT_COUNT);
         results.collect::<Vec<_>>().await.into_iter().reduce(Result::or).transpose()?;
-        Ok(Self { pools_by_node, connect: cluster.connect })
+        Ok(Self { pools_by_node, connector: cluster.connector.clone() })
     }
 
     /// Runs `action` on a connection of its own. The connection is dropped at `deadline`.
@@ -151,7 +158,7 @@ impl Pools {
             let idle_client = pool.idle_clients.lock().pop().filter(|client| !client.is_closed());
             let client = match idle_client {
                 Some(client) => client,
-                None => (self.connect)(&pool.dsn).await?,
+                None => self.connector.connect(&pool.dsn).await?,
             };
             let result = action(&client).await;
             pool.idle_clients.lock().push(client);

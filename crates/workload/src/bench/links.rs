@@ -7,11 +7,10 @@ use cutwise_topology::Topology;
 use futures::StreamExt;
 use serde::Serialize;
 
-use super::{Cluster, Endpoint};
+use super::{Cluster, Connector, Endpoint};
 
 const COUNTER_PREFIX: &str = "cutwise_link_sent_bytes_total{peer=\"";
 const CONCURRENT_REQUEST_COUNT: usize = 32;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The bytes sent so far, by sender and receiver.
 type Counters = BTreeMap<(String, String), f64>;
@@ -30,21 +29,22 @@ pub struct LinkLoad {
 
 /// Leaves out the nodes that do not answer.
 pub(super) async fn read_counters(cluster: &Cluster) -> Counters {
-    let read =
-        |endpoint: Endpoint| tokio::task::spawn_blocking(move || read_node_counters(&endpoint));
+    let read = |endpoint: Endpoint| {
+        let connector = cluster.connector.clone();
+        tokio::task::spawn_blocking(move || read_node_counters(&*connector, &endpoint))
+    };
     let requests = futures::stream::iter(cluster.endpoints.values().cloned()).map(read);
     let responses: Vec<_> = requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).collect().await;
     responses.into_iter().filter_map(|response| response.ok()?).flatten().collect()
 }
 
-fn read_node_counters(endpoint: &Endpoint) -> Option<Counters> {
-    let request = ureq::get(endpoint.metrics_url.as_ref()?).config().proxy(None);
-    let mut response = request.timeout_global(Some(REQUEST_TIMEOUT)).build().call().ok()?;
+fn read_node_counters(connector: &dyn Connector, endpoint: &Endpoint) -> Option<Counters> {
+    let text = connector.fetch_metrics(endpoint.metrics_url.as_ref()?, &endpoint.dsn).ok()?;
     let parse_line = |line: &str| {
         let (peer, value) = line.strip_prefix(COUNTER_PREFIX)?.split_once("\"} ")?;
         Some(((endpoint.id.clone(), peer.to_owned()), value.parse().ok()?))
     };
-    Some(response.body_mut().read_to_string().ok()?.lines().filter_map(parse_line).collect())
+    Some(text.lines().filter_map(parse_line).collect())
 }
 
 pub(super) fn compute_load(

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub use analysis::Analysis;
 pub use answer::{TextRow, compare_answer};
-pub use connections::{Cluster, Connect, Endpoint, run_statement};
+pub use connections::{Cluster, Connector, Endpoint, run_statement};
 use connections::{Failure, Pools};
 pub use report::{Outcome, QueryRecord, ScenarioReport};
 pub use scenario::{Scenario, Settings};
