@@ -193,8 +193,19 @@ async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
     }
     pair.write(REGISTRY_HOME, "DELETE FROM registry WHERE class = 1").await;
     assert!(has_operator(&pair.check_query(LOOKUP).await, |plan| matches!(plan, Plan::Lookup(_))));
+    pair.write(REGISTRY_HOME, "INSERT INTO registry VALUES (7919, 12)").await;
     pair.mesh.crash_node(NodeId(REGISTRY_HOME));
+    let failover_bytes = pair.measure_bytes(LOOKUP).await;
+    assert!(failover_bytes < first_bytes / 2, "{failover_bytes} bytes, {first_bytes} to fill");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_refills_slices_that_missed_an_update() {
+    let pair = Pair::start().await;
     pair.check_query(LOOKUP).await;
+    pair.write(REGISTRY_HOME, "UPDATE registry SET class = 9 WHERE part = 7919").await;
+    pair.mesh.crash_node(NodeId(REGISTRY_HOME));
+    assert!(has_operator(&pair.check_query(LOOKUP).await, |plan| matches!(plan, Plan::Lookup(_))));
 }
 
 #[tokio::test(start_paused = true)]

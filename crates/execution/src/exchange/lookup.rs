@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::slice_rows::SliceLayout;
 use super::slice_server::{Announcement, History, SliceRequest, SliceResponse, SliceServer, Stamp};
 use crate::interpreter::Interpreter;
 
@@ -60,6 +61,7 @@ impl Default for SliceCache {
 struct Slice {
     fields: Vec<Field>,
     keys: Vec<Expr>,
+    layout: SliceLayout,
     stamp: Option<Stamp>,
     covered_keys: KeySet,
     rows: Batch,
@@ -90,6 +92,7 @@ impl Interpreter<'_> {
             Arc::new(SliceServer {
                 scan: lookup.scan.clone(),
                 scan_keys: lookup.scan_keys.clone(),
+                layout: SliceLayout::new(lookup),
                 context: self.rank.local.clone(),
                 history: self.rank.snapshot_sequence.map(|_| history),
             })
@@ -159,7 +162,11 @@ impl Interpreter<'_> {
             communicator.open_channel(REQUEST_CHANNEL).send(started.home, &request);
             let response =
                 communicator.open_channel(RESPONSE_CHANNEL).receive(started.home).await?;
-            slice.apply_response(&missing_keys, &response)?;
+            slice = self
+                .compute_rows(missing_keys.row_count, move |_| {
+                    slice.apply_response(&request, &response).map(|()| slice)
+                })
+                .await?;
             is_current = true;
         }
         let rows = slice.rows.clone();
@@ -230,6 +237,7 @@ impl Slice {
                 .map(|(_, field)| renamed_fields[&field.id].clone())
                 .collect(),
             keys: lookup.scan_keys.iter().map(rename_key).collect(),
+            layout: SliceLayout::new(lookup),
             stamp: None,
             covered_keys: KeySet::default(),
             rows: Batch::empty(lookup.scan.columns.len()),
@@ -254,14 +262,15 @@ impl Slice {
         Ok(self.stamp.is_some() && self.stamp == announcement.stamp)
     }
 
-    fn apply_response(&mut self, requested_keys: &Batch, response: &SliceResponse) -> Result<()> {
-        let rows = decode_rows(&response.rows, self.fields.len())?;
+    fn apply_response(&mut self, request: &SliceRequest, response: &SliceResponse) -> Result<()> {
+        let requested_keys = decode_rows(&request.keys, self.keys.len())?;
+        let rows = self.layout.decode_rows(&response.rows, &requested_keys)?;
         match &response.changed_keys {
             Some(changed_keys) => self.remove_keys(changed_keys)?,
             None => self.clear(),
         }
         self.rows = Batch::concatenate(self.fields.len(), &[&self.rows, &rows]);
-        self.covered_keys.extend(iterate_key_forms(requested_keys));
+        self.covered_keys.extend(iterate_key_forms(&requested_keys));
         self.stamp = response.stamp;
         Ok(())
     }

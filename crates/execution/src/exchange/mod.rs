@@ -6,6 +6,7 @@ mod keyed;
 mod lookup;
 mod merge_buffer;
 mod reduce;
+mod slice_rows;
 mod slice_server;
 
 use cutwise_algebra::{Combine, Exchange, ExchangeKind};

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::slice_rows::{SliceLayout, SliceRows};
 
 /// How many earlier versions of a table the home can compute changes from.
 const HISTORY_LENGTH: usize = 64;
@@ -29,6 +30,13 @@ const MAX_ANNOUNCED_BYTES: usize = 2000;
 pub(super) struct Stamp {
     last_row_id: u64,
     row_count: u64,
+}
+
+impl Stamp {
+    fn new(snapshot: &TableSnapshot) -> Self {
+        let row_ids = snapshot.list_live_row_ids();
+        Self { last_row_id: row_ids.max().unwrap_or(0), row_count: row_ids.len() }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,7 +59,7 @@ pub(super) struct SliceResponse {
     /// The keys of the rows that differ from the request's version, or `None` if that is unknown.
     pub changed_keys: Option<Bytes>,
     /// The rows of the requested keys.
-    pub rows: Bytes,
+    pub rows: SliceRows,
 }
 
 pub(super) type History = Arc<Mutex<VecDeque<(Stamp, Arc<TableSnapshot>)>>>;
@@ -59,6 +67,7 @@ pub(super) type History = Arc<Mutex<VecDeque<(Stamp, Arc<TableSnapshot>)>>>;
 pub(super) struct SliceServer {
     pub scan: Scan,
     pub scan_keys: Vec<Expr>,
+    pub layout: SliceLayout,
     pub context: LocalContext,
     /// `None` if the snapshot includes uncommitted writes.
     pub history: Option<History>,
@@ -71,8 +80,7 @@ impl SliceServer {
             return Ok(Announcement { stamp: None, changes: None });
         };
         let snapshot = self.get_snapshot()?;
-        let live_rows = snapshot.list_live_row_ids();
-        let stamp = Stamp { last_row_id: live_rows.max().unwrap_or(0), row_count: live_rows.len() };
+        let stamp = Stamp::new(snapshot);
         let previous_stamp = {
             let mut history = history.lock();
             history.retain(|(other, _)| *other != stamp);
@@ -126,23 +134,40 @@ impl SliceServer {
                 entry.insert(self.find_changed_keys(request.stamp)?);
             }
         }
-        let create_response = |(request, rows): (&SliceRequest, Batch)| SliceResponse {
+        let create_response = |(request, rows): (&SliceRequest, SliceRows)| SliceResponse {
             stamp,
             changed_keys: changes[&request.stamp].clone(),
-            rows: encode_rows(&rows),
+            rows,
         };
         Ok(requests.iter().zip(self.find_requested_rows(requests)?).map(create_response).collect())
     }
 
-    /// Joins the table with all requests' keys, each tagged with its request's index.
-    fn find_requested_rows(&self, requests: &[SliceRequest]) -> Result<Vec<Batch>> {
-        let (key_count, column_count) = (self.scan_keys.len(), self.scan.columns.len());
-        let tag_keys = |(index, request): (i64, &SliceRequest)| {
-            let mut keys = decode_rows(&request.keys, key_count)?;
-            keys.columns.push(Column::repeat(&Value::Integer(index), keys.row_count).into());
-            Ok(keys)
+    fn find_requested_rows(&self, requests: &[SliceRequest]) -> Result<Vec<SliceRows>> {
+        let key_count = self.scan_keys.len();
+        let keys = requests.iter().map(|request| decode_rows(&request.keys, key_count));
+        let keys: Vec<Batch> = keys.collect::<Result<_>>()?;
+        let all_keys = Batch::concatenate(key_count, &keys);
+        let mut match_counts = vec![0; all_keys.row_count];
+        let (rows, key_indexes) = self.join_keys(all_keys)?;
+        key_indexes.iter().for_each(|&index| match_counts[index] += 1);
+        let mut row_indexes = Vec::from_iter(0..rows.row_count as u32);
+        row_indexes.sort_by_key(|&row| key_indexes[row as usize]);
+
+        let (mut match_counts, mut row_indexes) =
+            (match_counts.into_iter(), row_indexes.into_iter());
+        let encode_response = |keys: &Batch| {
+            let counts: Vec<u32> = match_counts.by_ref().take(keys.row_count).collect();
+            let row_count = counts.iter().sum::<u32>() as usize;
+            let indexes: Vec<u32> = row_indexes.by_ref().take(row_count).collect();
+            self.layout.encode_rows(&rows.take(&indexes), &counts)
         };
-        let keys: Vec<Batch> = (0..).zip(requests).map(tag_keys).collect::<Result<_>>()?;
+        Ok(keys.iter().map(encode_response).collect())
+    }
+
+    /// Returns the table's rows that match `keys`, and for each the index of its key.
+    fn join_keys(&self, mut keys: Batch) -> Result<(Batch, Vec<usize>)> {
+        let (key_count, column_count) = (self.scan_keys.len(), self.scan.columns.len());
+        keys.columns.push(Column::from_iter((0..keys.row_count as i64).map(Value::Integer)).into());
         let first_id = self.scan.columns.iter().map(|(_, field)| field.id.0 + 1).max().unwrap_or(0);
         let types =
             self.scan_keys.iter().map(|key| key.get_type().clone()).chain([DataType::BigInt]);
@@ -159,28 +184,33 @@ impl SliceServer {
 
         let mut context = self.context.clone();
         let id = RelationId(0);
-        context
-            .relations
-            .insert(id, Relation::new(fields.clone(), Batch::concatenate(key_count + 1, &keys)));
+        context.relations.insert(id, Relation::new(fields.clone(), keys));
         let scan = Scan { homes: NodeSet::single(context.rank), ..self.scan.clone() };
         let plan =
             Plan::Scan(scan).join(JoinKind::Inner, Plan::Reference { id, fields }, join_keys, None);
         let joined = execute_local(&plan, &context)?.batch;
-        let mut row_indexes = vec![Vec::new(); requests.len()];
-        for (row, tag) in (0..).zip(joined.columns[column_count + key_count].iter()) {
-            row_indexes[tag.as_integer().unwrap_or(0) as usize].push(row);
-        }
-        let rows = joined.select_columns(&Vec::from_iter(0..column_count));
-        Ok(row_indexes.iter().map(|indexes| rows.take(indexes)).collect())
+        let key_indexes = joined.columns[column_count + key_count].iter();
+        Ok((
+            joined.select_columns(&Vec::from_iter(0..column_count)),
+            key_indexes.map(|index| index.as_integer().unwrap_or(0) as usize).collect(),
+        ))
+    }
+
+    /// Returns the version `stamp` of the table. After a failover or a restart the history is empty,
+    /// but a version that has only gained rows since is a prefix of the pinned one.
+    fn find_version(&self, stamp: Stamp) -> Option<Arc<TableSnapshot>> {
+        let recorded = self.history.as_ref()?.lock().iter().find(|entry| entry.0 == stamp).cloned();
+        recorded.map(|(_, snapshot)| snapshot).or_else(|| {
+            let row_ids = 0..stamp.last_row_id.saturating_add(1);
+            let prefix = self.get_snapshot().ok()?.select_row_range(row_ids);
+            (Stamp::new(&prefix) == stamp).then(|| Arc::new(prefix))
+        })
     }
 
     /// Returns the keys of the rows that only one of the pinned version and `stamp` has, or `None`
-    /// if `stamp` is not in the history.
+    /// if that version is unknown.
     fn find_changed_keys(&self, stamp: Option<Stamp>) -> Result<Option<Bytes>> {
-        let find_snapshot = |history: &History| {
-            Some(history.lock().iter().find(|entry| Some(entry.0) == stamp)?.1.clone())
-        };
-        let Some(other) = self.history.as_ref().and_then(find_snapshot) else { return Ok(None) };
+        let Some(other) = stamp.and_then(|stamp| self.find_version(stamp)) else { return Ok(None) };
         let snapshots = [self.get_snapshot()?, &other];
         let changed_rows = snapshots[0].list_live_row_ids() ^ snapshots[1].list_live_row_ids();
         let mut keys = Vec::new();
