@@ -184,3 +184,15 @@ def test_allows_old_version_only_on_cut_off_node(object_name, fault, expected):
     history = create_history(object_name, 2)
     history.catalog_reads.append(create_read(object_name, 10, 1))
     assert get_violated_claims(history, fault) == expected
+
+
+def test_requires_each_statement_to_succeed_once():
+    changes = [
+        change
+        for kind, statements in STATEMENTS.items()
+        for change in create_history(f"{kind}_0", len(statements)).catalog_changes
+    ]
+    checker = CatalogChecker(History(list(RING), catalog_changes=changes), RING, [])
+    assert list(checker.check_coverage()) == []
+    changes[-1].status = "57P03"
+    assert [violation.claim for violation in checker.check_coverage()] == ["coverage"]

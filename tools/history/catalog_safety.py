@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from catalog_workload import (
     CONCLUSIVE_STATUSES,
     ROLE_STATUSES,
+    STATEMENTS,
     get_expected_reply,
     get_object_kind,
 )
@@ -129,6 +130,18 @@ class CatalogChecker:
                 yield Violation(
                     "catalog",
                     f"the final reads of {object_name} agree on no valid version",
+                )
+
+    def check_coverage(self) -> Iterator[Violation]:
+        acknowledged = {
+            (get_object_kind(change.object_name), change.version)
+            for change in self.history.catalog_changes
+            if change.status == SUCCESS
+        }
+        for kind, statements in STATEMENTS.items():
+            if (kind, len(statements)) not in acknowledged:
+                yield Violation(
+                    "coverage", f"no {kind} reached version {len(statements)}"
                 )
 
     def format_summaries(self) -> list[str]:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from availability import AvailabilityChecker
 from catalog_safety import CatalogChecker
+from diagnostics import check_diagnostics
 from faults import SCENARIOS, read_faults, read_graph
 from history import SUCCESS, read_history
 from liveness import LivenessChecker
@@ -50,7 +51,9 @@ def main() -> None:
         liveness = LivenessChecker(history, graph, faults)
         violations += [
             *safety.sensitivity.check_coverage(),
+            *catalog.check_coverage(),
             *catalog.check_history(),
+            *check_diagnostics(history, faults),
             *liveness.check_final_state(),
         ]
         timing_violations += liveness.check_replies()
