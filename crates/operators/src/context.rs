@@ -63,7 +63,9 @@ impl LocalContext {
         }
     }
 
+    /// Also lets shorter computations run first, so call it without holding a lock.
     pub fn check_cancellation(&self) -> Result<()> {
+        cutwise_runtime::yield_if_preempted();
         if self.is_cancelled.load(Ordering::Relaxed) {
             return Err(Error::new(SqlState::CANCELLED, "the query was cancelled"));
         }

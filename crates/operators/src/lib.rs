@@ -8,7 +8,6 @@ mod context;
 mod execute;
 mod join;
 mod keys;
-mod memory;
 mod relation;
 mod runtime_filter;
 mod scan;
@@ -19,9 +18,9 @@ mod unnest;
 mod window;
 
 pub use context::{LocalContext, NodeResources};
+pub use cutwise_runtime::{MemoryBudget, Reservation};
 pub use execute::{apply_operator, combine_batches, execute_local};
 pub use keys::RowSet;
-pub use memory::{MemoryBudget, Reservation};
 pub use relation::Relation;
 pub use scan::{CacheStatistics, PartialCache};
 pub use summary::{FragmentSummary, summarize_fragment};

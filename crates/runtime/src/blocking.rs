@@ -1,9 +1,9 @@
 //! Work that must not run on the thread that serves the links.
 
 use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::resume_unwind;
 
-use cutwise_types::{Error, Result};
+use tokio::task::JoinError;
 
 thread_local! {
     static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
@@ -14,26 +14,23 @@ pub fn run_inline_on_this_thread() {
     RUNS_INLINE.set(true);
 }
 
+pub(crate) fn runs_inline() -> bool {
+    RUNS_INLINE.get()
+}
+
 /// Runs disk I/O on another thread.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if RUNS_INLINE.get() {
+    if runs_inline() {
         return work();
     }
-    match tokio::task::spawn_blocking(work).await {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    match task.await {
         Ok(output) => output,
         Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
         // The runtime is shutting down and is about to drop this task.
         Err(_) => std::future::pending().await,
     }
-}
-
-/// Runs CPU-bound query work on another thread. A panic fails that work only.
-pub async fn run_compute<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    run_blocking(|| {
-        catch_unwind(AssertUnwindSafe(work))
-            .unwrap_or_else(|_| Err(Error::internal("an operator panicked")))
-    })
-    .await
 }

@@ -1,15 +1,19 @@
-//! Blocking work and message serialization, shared by the protocol crates.
+//! Blocking work, CPU scheduling, memory budgets and message serialization.
 //!
 //! Protocol code reads time only from `tokio::time` and leaves its thread only through
 //! [`run_blocking`] and [`run_compute`], so that a simulation can run it deterministically on one
 //! thread with a paused clock.
 
 mod blocking;
+mod compute;
+mod memory;
 mod message;
 mod planted_fault;
 mod task;
 
-pub use blocking::{run_blocking, run_compute, run_inline_on_this_thread};
+pub use blocking::{run_blocking, run_inline_on_this_thread};
+pub use compute::{run_compute, run_compute_unless, run_without_preemption, yield_if_preempted};
+pub use memory::{MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};
 pub use task::{PauseSwitch, spawn_task};

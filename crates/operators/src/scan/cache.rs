@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_expression::Expr;
+use cutwise_runtime::run_without_preemption;
 use cutwise_segment::SnapshotVersion;
 use cutwise_types::{Batch, Result};
 use lru::LruCache;
@@ -102,7 +103,7 @@ impl PartialCache {
             self.state.lock().statistics.hit_count += 1;
             return Ok(partial.clone());
         }
-        let partial = content.insert(compute()?).clone();
+        let partial = content.insert(run_without_preemption(compute)?).clone();
         let mut state = self.state.lock();
         state.statistics.miss_count += 1;
         if let Partial::Groups(groups) = &partial

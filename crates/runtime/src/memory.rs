@@ -1,4 +1,4 @@
-//! The memory that all queries on a node share.
+//! The memory that a node's queries, uncommitted writes and queued messages share.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,6 +15,10 @@ pub struct MemoryBudget {
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, used_bytes: Arc::default() }
+    }
+
+    pub fn unlimited() -> Self {
+        Self::new(usize::MAX)
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -56,12 +60,27 @@ impl Reservation {
         Ok(())
     }
 
+    /// Grows even beyond the limit, for memory that has a bound of its own and must not fail because
+    /// of a query. Other reservations then fail sooner.
+    pub fn grow_unconditionally(&mut self, byte_count: usize) {
+        self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.byte_count += byte_count;
+    }
+
+    pub fn shrink(&mut self, byte_count: usize) {
+        self.byte_count -= byte_count;
+        self.budget.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn resize(&mut self, byte_count: usize) -> Result<()> {
         if byte_count > self.byte_count {
             return self.grow(byte_count - self.byte_count);
         }
-        self.budget.used_bytes.fetch_sub(self.byte_count - byte_count, Ordering::Relaxed);
-        self.byte_count = byte_count;
+        self.shrink(self.byte_count - byte_count);
         Ok(())
     }
 }

@@ -1,0 +1,179 @@
+//! Runs CPU-bound work off the thread that serves the links, one computation for each core.
+//!
+//! The order is a multi-level feedback queue. A computation sinks one level each time that its
+//! running time quadruples, and the oldest computation of the top level runs. So short computations
+//! overtake long ones without a size estimate. Preemption is cooperative: a computation that never
+//! calls [`yield_if_preempted`] loses its core to the next one, but keeps running beside it.
+
+mod cores;
+mod preemption;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_types::{Error, Result};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::cores::{CoreQueue, Priority};
+use self::preemption::PreemptionSwitch;
+pub use self::preemption::{run_without_preemption, yield_if_preempted};
+use crate::blocking::{join_task, runs_inline};
+
+/// The longest wait of a new computation for a core that a long one has.
+const TIME_SLICE: Duration = Duration::from_millis(5);
+const LEVEL_GROWTH: u128 = 4;
+/// Bounds the threads of preempted computations. At the bound, a new computation waits.
+const MAX_PREEMPTED_COUNT: usize = 48;
+
+thread_local! {
+    /// A node has one thread for asynchronous tasks, and so one scheduler.
+    static SCHEDULER: Arc<Scheduler> =
+        Scheduler::new(std::thread::available_parallelism().map_or(1, usize::from));
+}
+
+/// Runs CPU-bound query work on another thread. A panic fails that work only. Dropping the future
+/// discards `work` if it has not started.
+pub async fn run_compute<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    run_compute_unless(false, work).await
+}
+
+/// As [`run_compute`], but runs `work` on this thread if it `is_short`: under about a millisecond.
+pub async fn run_compute_unless<T: Send + 'static>(
+    is_short: bool,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let work = || {
+        catch_unwind(AssertUnwindSafe(work))
+            .unwrap_or_else(|_| Err(Error::internal("an operator panicked")))
+    };
+    if is_short || runs_inline() {
+        return work();
+    }
+    let (sender, receiver) = oneshot::channel();
+    let task = SCHEDULER.with(Arc::clone).spawn_computation(Box::new(|| drop(sender.send(work()))));
+    join_task(task).await;
+    receiver.await.expect("a finished computation has sent its output")
+}
+
+type Work = Box<dyn FnOnce() + Send>;
+
+struct Scheduler {
+    cores: Arc<CoreQueue>,
+    threads: Arc<Semaphore>,
+}
+
+impl Scheduler {
+    fn new(core_count: usize) -> Arc<Self> {
+        let threads = Arc::new(Semaphore::new(core_count + MAX_PREEMPTED_COUNT));
+        Arc::new(Self { cores: CoreQueue::new(core_count), threads })
+    }
+
+    /// A task of its own releases the core even while the caller does not poll for the result.
+    fn spawn_computation(self: Arc<Self>, work: Work) -> AbortOnDropHandle<()> {
+        AbortOnDropHandle::new(tokio::spawn(async move { self.run_computation(work).await }))
+    }
+
+    async fn run_computation(&self, work: Work) {
+        let thread = self.threads.clone().acquire_owned().await;
+        let sequence = self.cores.allocate_sequence();
+        let mut core = self.cores.acquire_core(Priority { level: 0, sequence }).await;
+        let switch = PreemptionSwitch::default();
+        let work = switch.control_work(work);
+        let completion = join_task(tokio::task::spawn_blocking(|| {
+            work();
+            drop(thread);
+        }));
+        let share_core = async {
+            let mut running_time = Duration::ZERO;
+            loop {
+                let start_time = Instant::now();
+                // A timer costs a system call, so none is set while no computation waits.
+                self.cores.wait_for_contention().await;
+                sleep_until(start_time + TIME_SLICE).await;
+                running_time += start_time.elapsed();
+                let slice_count = running_time.as_micros() / TIME_SLICE.as_micros();
+                let priority = Priority { level: 1 + slice_count.ilog(LEVEL_GROWTH), sequence };
+                if self.cores.has_waiter_before(priority) {
+                    switch.set_preempted(true);
+                    drop(core);
+                    core = self.cores.acquire_core(priority).await;
+                    switch.set_preempted(false);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = completion => {}
+            () = share_core => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    fn spin_until(flag: &AtomicBool) {
+        while !flag.load(SeqCst) {
+            yield_if_preempted();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_short_computation_overtakes_long_ones_on_one_core() {
+        static HAS_SHORT_RUN: AtomicBool = AtomicBool::new(false);
+        static FINISHED_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let scheduler = Scheduler::new(1);
+        let run_long = || {
+            spin_until(&HAS_SHORT_RUN);
+            FINISHED_COUNT.fetch_add(1, SeqCst);
+        };
+        let mut tasks: Vec<_> =
+            (0..8).map(|_| scheduler.clone().spawn_computation(Box::new(run_long))).collect();
+        tasks.push(scheduler.spawn_computation(Box::new(|| HAS_SHORT_RUN.store(true, SeqCst))));
+        for task in tasks {
+            task.await.unwrap();
+        }
+        assert_eq!(FINISHED_COUNT.load(SeqCst), 8);
+    }
+
+    #[tokio::test]
+    async fn a_preempted_lock_holder_gets_the_core_back_from_a_blocked_computation() {
+        static LOG: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+        static HAS_WAITER: AtomicBool = AtomicBool::new(false);
+        let scheduler = Scheduler::new(1);
+        let (locked, is_locked) = oneshot::channel();
+        let holder = scheduler.clone().spawn_computation(Box::new(|| {
+            let mut log = LOG.lock();
+            locked.send(()).unwrap();
+            spin_until(&HAS_WAITER);
+            yield_if_preempted();
+            log.push("holder");
+        }));
+        is_locked.await.unwrap();
+        let waiter = scheduler.spawn_computation(Box::new(|| {
+            HAS_WAITER.store(true, SeqCst);
+            LOG.lock().push("waiter");
+        }));
+        tokio::try_join!(holder, waiter).unwrap();
+        assert_eq!(*LOG.lock(), ["holder", "waiter"]);
+    }
+
+    #[tokio::test]
+    async fn a_panic_fails_only_its_computation() {
+        for is_short in [false, true] {
+            let error = run_compute_unless::<()>(is_short, || panic!("planted")).await.unwrap_err();
+            assert!(error.message.contains("panicked"), "{error}");
+            assert_eq!(run_compute(|| Ok(7)).await.unwrap(), 7);
+        }
+    }
+}

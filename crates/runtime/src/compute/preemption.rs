@@ -1,0 +1,63 @@
+//! Suspends the thread of a computation at the points that the computation chooses.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+
+thread_local! {
+    static CURRENT_STATE: RefCell<Option<Arc<State>>> = const { RefCell::new(None) };
+}
+
+#[derive(Default)]
+struct State {
+    is_preempted: Mutex<bool>,
+    resumption: Condvar,
+}
+
+/// Dropping it resumes the computation, so that a cancelled one can end.
+#[derive(Default)]
+pub(super) struct PreemptionSwitch(Arc<State>);
+
+impl PreemptionSwitch {
+    pub fn set_preempted(&self, is_preempted: bool) {
+        *self.0.is_preempted.lock() = is_preempted;
+        self.0.resumption.notify_one();
+    }
+
+    /// Subjects `work` to this switch.
+    pub fn control_work<F: FnOnce()>(&self, work: F) -> impl FnOnce() + use<F> {
+        let state = self.0.clone();
+        || run_with_state(Some(state), work)
+    }
+}
+
+impl Drop for PreemptionSwitch {
+    fn drop(&mut self) {
+        self.set_preempted(false);
+    }
+}
+
+/// Blocks while shorter computations have this one's core. Does nothing outside
+/// [`run_compute`](crate::run_compute).
+pub fn yield_if_preempted() {
+    CURRENT_STATE.with_borrow(|state| {
+        if let Some(state) = state {
+            state
+                .resumption
+                .wait_while(&mut state.is_preempted.lock(), |is_preempted| *is_preempted);
+        }
+    });
+}
+
+/// Runs `work`, which holds a lock that other computations may wait for, without yielding.
+pub fn run_without_preemption<T>(work: impl FnOnce() -> T) -> T {
+    run_with_state(None, work)
+}
+
+fn run_with_state<T>(state: Option<Arc<State>>, work: impl FnOnce() -> T) -> T {
+    let previous_state = CURRENT_STATE.replace(state);
+    let output = work();
+    CURRENT_STATE.set(previous_state);
+    output
+}
