@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_runtime::MemoryBudget;
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
@@ -36,6 +37,8 @@ impl Outbox for LocalNetwork {
         *self.sent_bytes.lock().entry((message.source, destination)).or_default() +=
             message.payload.len();
         message.logical_time += 1;
-        self.mailboxes[destination.index()].deliver_message(message);
+        self.mailboxes[destination.index()]
+            .deliver_message(message, &MemoryBudget::unlimited())
+            .expect("the budget is unlimited");
     }
 }

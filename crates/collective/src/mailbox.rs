@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use cutwise_types::NodeId;
+use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,7 @@ pub struct Mailbox {
 
 #[derive(Default)]
 struct Channel {
-    messages: BTreeMap<(NodeId, u32), Message>,
+    messages: BTreeMap<(NodeId, u32), (Message, Reservation)>,
     next_sequences: BTreeMap<NodeId, u32>,
     wakers: Vec<Waker>,
 }
@@ -54,20 +55,23 @@ impl Channel {
             keys.find(|(source, sequence)| *sequence == self.get_next_sequence(*source))
                 .map(|(source, _)| *source)
         })?;
-        let message = self.messages.remove(&(source, self.get_next_sequence(source)))?;
+        let (message, _) = self.messages.remove(&(source, self.get_next_sequence(source)))?;
         self.next_sequences.insert(source, message.sequence + 1);
         Some(message)
     }
 }
 
 impl Mailbox {
-    pub fn deliver_message(&self, message: Message) {
+    /// Charges `memory` until the message is consumed. After an error, the job cannot finish.
+    pub fn deliver_message(&self, message: Message, memory: &MemoryBudget) -> Result<()> {
+        let reservation = memory.reserve(size_of::<Message>() + message.payload.len())?;
         let mut channels = self.channels.lock();
         let channel = channels.entry(message.channel.clone()).or_default();
         if message.sequence >= channel.get_next_sequence(message.source) {
-            channel.messages.insert((message.source, message.sequence), message);
+            channel.messages.insert((message.source, message.sequence), (message, reservation));
             channel.wakers.drain(..).for_each(Waker::wake);
         }
+        Ok(())
     }
 
     /// Takes the next message from `source`, or from any source if it is `None`.
@@ -94,13 +98,17 @@ mod tests {
     use super::*;
 
     fn deliver_sequence(mailbox: &Mailbox, sequence: u32) {
-        mailbox.deliver_message(Message {
+        mailbox.deliver_message(create_message(sequence), &MemoryBudget::unlimited()).unwrap();
+    }
+
+    fn create_message(sequence: u32) -> Message {
+        Message {
             source: NodeId(1),
             channel: ChannelId::default(),
             sequence,
             logical_time: 0,
-            payload: Bytes::new(),
-        });
+            payload: Bytes::from_static(&[0; 1000]),
+        }
     }
 
     fn poll_sequence(mailbox: &Mailbox) -> Poll<u32> {
@@ -116,6 +124,18 @@ mod tests {
         deliver_sequence(&mailbox, 0);
         assert_eq!(poll_sequence(&mailbox), Poll::Ready(0));
         assert_eq!(poll_sequence(&mailbox), Poll::Ready(1));
+    }
+
+    #[test]
+    fn a_message_is_charged_until_it_is_consumed_or_the_mailbox_is_dropped() {
+        let (mailbox, memory) = (Mailbox::default(), MemoryBudget::new(1500));
+        mailbox.deliver_message(create_message(0), &memory).unwrap();
+        let error = mailbox.deliver_message(create_message(1), &memory).unwrap_err();
+        assert_eq!(error.state, cutwise_types::SqlState::OUT_OF_MEMORY);
+        assert_eq!(poll_sequence(&mailbox), Poll::Ready(0));
+        mailbox.deliver_message(create_message(1), &memory).unwrap();
+        drop(mailbox);
+        assert_eq!(memory.get_used_bytes(), 0);
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod upsert;
 mod write_set;
 
 pub use command::Command;
+pub use cutwise_execution::AdmissionLimits;
 pub use export::CopyOut;
 pub use genesis::create_genesis;
 pub use node::{Node, NodeConfig, WallClock};

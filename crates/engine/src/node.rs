@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
-use cutwise_execution::{Executor, ExecutorConfig};
+use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_operators::NodeResources;
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{Connector, Mesh, MeshConfig};
 use cutwise_types::{NodeId, NodeSet, Result};
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
@@ -29,10 +28,9 @@ pub struct NodeConfig {
     pub genesis: Arc<CatalogSnapshot>,
     /// Must differ between runs of a node.
     pub seed: u64,
-    /// Bounds the memory of queries, uncommitted writes and caches.
+    /// Bounds the memory of queries, uncommitted writes, queued messages and caches.
     pub memory_limit_bytes: usize,
-    /// The most queries that this node coordinates at once.
-    pub max_query_count: usize,
+    pub admission_limits: AdmissionLimits,
     /// Adds each link's `latency_ms`, for links that have no delay of their own.
     pub emulates_latency: bool,
     pub wall_clock: WallClock,
@@ -40,7 +38,6 @@ pub struct NodeConfig {
 
 impl NodeConfig {
     pub const DEFAULT_MEMORY_LIMIT_BYTES: usize = 2 << 30;
-    pub const DEFAULT_MAX_QUERY_COUNT: usize = 48;
 
     pub fn new(node: NodeId, genesis: Arc<CatalogSnapshot>, seed: u64) -> Self {
         Self {
@@ -48,7 +45,7 @@ impl NodeConfig {
             genesis,
             seed,
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
-            max_query_count: Self::DEFAULT_MAX_QUERY_COUNT,
+            admission_limits: AdmissionLimits::DEFAULT,
             emulates_latency: false,
             wall_clock: Arc::new(|| {
                 SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
@@ -70,7 +67,7 @@ pub struct Node {
     pub shutdown: CancellationToken,
     /// Set while a topology change may remove this node.
     pub(crate) is_leaving: tokio::sync::watch::Sender<bool>,
-    pub(crate) query_permits: Arc<Semaphore>,
+    pub(crate) admission: Arc<Admission>,
 }
 
 impl Node {
@@ -81,12 +78,15 @@ impl Node {
         disk: Arc<dyn Disk>,
         shutdown: CancellationToken,
     ) -> Result<Self> {
+        let cache_bytes = config.memory_limit_bytes / 4;
+        let resources = NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
         let mesh_config = MeshConfig {
             node: config.node,
             topology: config.genesis.topology.clone(),
             connector,
             emulates_latency: config.emulates_latency,
             is_unreadable: true,
+            memory: resources.memory.clone(),
             seed: config.seed,
         };
         let mesh = Mesh::start(mesh_config, shutdown.clone());
@@ -99,9 +99,9 @@ impl Node {
         let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;
         let store_configuration = build_store_configuration(&catalog.get_snapshot());
         let store = Store::start(disk, mesh.clone(), store_configuration, shutdown.clone()).await?;
-        let cache_bytes = config.memory_limit_bytes / 4;
-        let resources = NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
+        let admission = Admission::new(config.admission_limits);
         let executor_config = ExecutorConfig {
+            admission: admission.clone(),
             mesh: mesh.clone(),
             catalog: catalog.clone(),
             store: store.clone(),
@@ -109,7 +109,6 @@ impl Node {
             seed: config.seed,
         };
         let executor = Executor::start(executor_config, shutdown.clone());
-        let query_permits = Arc::new(Semaphore::new(config.max_query_count));
         let node = Self {
             config: Arc::new(config),
             mesh,
@@ -119,7 +118,7 @@ impl Node {
             resources,
             shutdown,
             is_leaving: Default::default(),
-            query_permits,
+            admission,
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));

@@ -6,17 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
-use cutwise_execution::{QueryOptions, QueryRequest, SnapshotOverlay};
+use cutwise_execution::{QueryOptions, QueryPermit, QueryRequest, SnapshotOverlay};
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
-use cutwise_types::{Batch, Error, Result, SqlState, TableId};
-use tokio::sync::OwnedSemaphorePermit;
+use cutwise_types::{Batch, Error, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::settings::{MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
-use crate::{ResultSet, Session, StatementResult};
+use crate::{Node, ResultSet, Session, StatementResult};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
 const MAX_INLINE_ROW_COUNT: usize = 1000;
@@ -42,7 +41,7 @@ impl Session {
         query: Query,
         is_analyze: bool,
     ) -> Result<StatementResult> {
-        let _permit = self.admit_query()?;
+        let _permit = admit_query(&self.node).await?;
         let request = self.build_request(query.plan)?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
@@ -50,7 +49,7 @@ impl Session {
     }
 
     pub(crate) async fn analyze_tables(&mut self) -> Result<StatementResult> {
-        let _permit = self.admit_query()?;
+        let _permit = admit_query(&self.node).await?;
         self.node.executor.prepare_metadata().await?;
         Ok(StatementResult::from_tag("ANALYZE"))
     }
@@ -75,7 +74,7 @@ impl Session {
     async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
         // A query that waits for other nodes must not block this node's writers.
         self.transaction.write_guard = None;
-        let _permit = self.admit_query()?;
+        let _permit = admit_query(&self.node).await?;
         let request = self.build_request(plan)?;
         let output = self.node.executor.run_query(request).await?;
         self.notices.extend(output.notices);
@@ -177,16 +176,12 @@ impl Session {
             _ => plan.try_map_children(|child| self.inline_provisional_tables(child)),
         }
     }
+}
 
-    fn admit_query(&self) -> Result<OwnedSemaphorePermit> {
-        self.node.query_permits.clone().try_acquire_owned().map_err(|_| {
-            let (name, limit) = (self.node.get_name(), self.node.config.max_query_count);
-            Error::new(
-                SqlState::OVERLOADED,
-                format!("node {name} is overloaded: all of its {limit} query slots are in use"),
-            )
-        })
-    }
+async fn admit_query(node: &Node) -> Result<QueryPermit> {
+    let result = node.admission.admit_query().await;
+    result
+        .map_err(|error| error.add_context(format_args!("node {} is overloaded", node.get_name())))
 }
 
 /// Stops an operator on another thread when the statement's future is dropped.

@@ -16,13 +16,14 @@ use crate::job::{self, ProgramCache, Registry};
 use crate::mesh_view::MeshViewCache;
 use crate::metadata::{self, Metadata};
 use crate::query::{Mode, QueryLog, QueryRun, WarmedShapes};
-use crate::{QueryMetrics, QueryOutput, QueryRecord, QueryRequest, requests};
+use crate::{Admission, QueryMetrics, QueryOutput, QueryRecord, QueryRequest, requests};
 
 pub struct ExecutorConfig {
     pub mesh: Mesh,
     pub catalog: Catalog,
     pub store: Store,
     pub resources: NodeResources,
+    pub admission: Arc<Admission>,
     /// Must differ between runs of a node, so that job identifiers are not reused.
     pub seed: u64,
 }
@@ -40,6 +41,7 @@ pub(crate) struct NodeState {
     pub catalog: Catalog,
     pub store: Store,
     pub resources: NodeResources,
+    pub admission: Arc<Admission>,
     pub registry: Registry,
     pub programs: ProgramCache,
     pub metadata: Metadata,
@@ -72,6 +74,7 @@ impl Executor {
             catalog: config.catalog,
             store: config.store,
             resources: config.resources,
+            admission: config.admission,
             registry: Registry::default(),
             programs: ProgramCache::default(),
             metadata: Metadata::default(),

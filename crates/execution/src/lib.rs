@@ -4,6 +4,7 @@
 //! *rank*: a home, whose work runs on a replica while the home is down. Any fault fails the whole
 //! job, and the coordinator starts another on the surviving links.
 
+mod admission;
 mod exchange;
 mod executor;
 mod interpreter;
@@ -15,6 +16,7 @@ mod query;
 mod recursion;
 mod requests;
 
+pub use admission::{Admission, AdmissionLimits, QueryPermit};
 pub use executor::{Executor, ExecutorConfig};
 pub use query::{
     Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest,

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::NodeId;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{Class, Message, Service};
 
 /// A service's messages are dropped while it has this many unread bytes.
-pub const MAX_UNREAD_BYTES: usize = 256 << 20;
+const MAX_UNREAD_BYTES: usize = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MeshEvent {
@@ -32,14 +33,14 @@ pub enum MeshEvent {
 /// The messages of one service.
 pub struct Subscription {
     receiver: mpsc::UnboundedReceiver<Message>,
-    unread_bytes: Arc<AtomicUsize>,
+    unread_memory: Arc<Mutex<Reservation>>,
 }
 
 impl Subscription {
     /// Returns the next message, or `None` after shutdown. Cancellation safe.
     pub async fn recv(&mut self) -> Option<Message> {
         let message = self.receiver.recv().await?;
-        self.unread_bytes.fetch_sub(get_memory_bytes(&message), Ordering::Relaxed);
+        self.unread_memory.lock().shrink(get_memory_bytes(&message));
         Some(message)
     }
 }
@@ -50,17 +51,17 @@ fn get_memory_bytes(message: &Message) -> usize {
 
 struct ServiceQueue {
     sender: mpsc::UnboundedSender<Message>,
-    unread_bytes: Arc<AtomicUsize>,
+    unread_memory: Arc<Mutex<Reservation>>,
     /// Holds the messages that arrive before the service subscribes.
     subscription: Option<Subscription>,
 }
 
-impl Default for ServiceQueue {
-    fn default() -> Self {
+impl ServiceQueue {
+    fn new(memory: &MemoryBudget) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let unread_bytes = Arc::<AtomicUsize>::default();
-        let subscription = Subscription { receiver, unread_bytes: unread_bytes.clone() };
-        Self { sender, unread_bytes, subscription: Some(subscription) }
+        let unread_memory = Arc::new(Mutex::new(memory.create_reservation()));
+        let subscription = Subscription { receiver, unread_memory: unread_memory.clone() };
+        Self { sender, unread_memory, subscription: Some(subscription) }
     }
 }
 
@@ -72,19 +73,28 @@ pub(crate) struct PendingCall {
     pub reply: oneshot::Sender<Bytes>,
 }
 
-#[derive(Default)]
 pub(crate) struct Delivery {
     services: BTreeMap<Service, ServiceQueue>,
     pub calls: BTreeMap<u64, PendingCall>,
     event_subscribers: Vec<mpsc::UnboundedSender<MeshEvent>>,
+    memory: MemoryBudget,
     is_closed: bool,
 }
 
 impl Delivery {
+    pub fn new(memory: MemoryBudget) -> Self {
+        let (services, calls) = Default::default();
+        Self { services, calls, event_subscribers: Vec::new(), memory, is_closed: false }
+    }
+
+    fn get_queue(&mut self, service: Service) -> &mut ServiceQueue {
+        self.services.entry(service).or_insert_with(|| ServiceQueue::new(&self.memory))
+    }
+
     pub fn subscribe_service(&mut self, service: Service) -> Subscription {
         let subscription = match self.is_closed {
-            true => ServiceQueue::default().subscription,
-            false => self.services.entry(service).or_default().subscription.take(),
+            true => ServiceQueue::new(&self.memory).subscription,
+            false => self.get_queue(service).subscription.take(),
         };
         subscription.unwrap_or_else(|| panic!("{service:?} already has a subscriber"))
     }
@@ -98,13 +108,12 @@ impl Delivery {
     }
 
     pub fn deliver_message(&mut self, service: Service, class: Class, message: Message) {
-        let queue = self.services.entry(service).or_default();
-        if queue.unread_bytes.load(Ordering::Relaxed) < MAX_UNREAD_BYTES {
-            queue.unread_bytes.fetch_add(get_memory_bytes(&message), Ordering::Relaxed);
-            if queue.sender.send(message).is_ok() {
-                return;
-            }
+        let (queue, byte_count) = (self.get_queue(service), get_memory_bytes(&message));
+        let mut unread_memory = queue.unread_memory.lock();
+        if unread_memory.get_byte_count() < MAX_UNREAD_BYTES && queue.sender.send(message).is_ok() {
+            return unread_memory.grow_unconditionally(byte_count);
         }
+        drop(unread_memory);
         self.report_loss(class);
     }
 
@@ -131,6 +140,6 @@ impl Delivery {
 
     /// Ends every subscription and fails every call.
     pub fn close(&mut self) {
-        *self = Self { is_closed: true, ..Self::default() };
+        *self = Self { is_closed: true, ..Self::new(self.memory.clone()) };
     }
 }

@@ -38,6 +38,10 @@ pub(crate) enum Envelope {
     },
     /// A list of advertisements, or a heartbeat if the payload is empty.
     LinkState,
+    /// Passes [`Mesh::cancel_flow`](crate::Mesh::cancel_flow) to a neighbour.
+    Cancellation {
+        flow: u64,
+    },
 }
 
 /// The position of a frame in its message.
@@ -189,7 +193,8 @@ pub(crate) mod tests {
             Envelope::Request { service, call_id },
             Envelope::Reply { call_id },
             Envelope::LinkState,
-        ][random.random_range(0..4)];
+            Envelope::Cancellation { flow },
+        ][random.random_range(0..5)];
         let message_id = u32::MAX - random.random_range(0..3);
         let index = [0, 1, 2, u32::MAX][random.random_range(0..4)];
         let parts = [

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cutwise_types::{NodeId, NodeSet};
+use cutwise_runtime::MemoryBudget;
+use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
 use crate::Class;
@@ -72,10 +73,16 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(node: NodeId, neighbour: NodeId, parameters: LinkParameters, now: Instant) -> Self {
+    pub fn new(
+        node: NodeId,
+        neighbour: NodeId,
+        parameters: LinkParameters,
+        memory: &MemoryBudget,
+        now: Instant,
+    ) -> Self {
         Self {
             parameters,
-            scheduler: Scheduler::default(),
+            scheduler: Scheduler::new(memory),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
             encoder: FrameEncoder::default(),
             unsent_advertisements: NodeSet::new(),
@@ -144,12 +151,12 @@ impl Link {
         self.silent_tick_count
     }
 
-    pub fn enqueue_entry(&mut self, entry: Entry, now: Instant) {
+    pub fn enqueue_entry(&mut self, entry: Entry, now: Instant) -> Result<()> {
         self.schedule_frames(now);
         if self.scheduler.is_empty() {
             self.shaper.skip_idle_time(now);
         }
-        self.scheduler.push_entry(entry, now);
+        self.scheduler.push_entry(entry, now)
     }
 
     /// Moves the frames whose transmission has started by `now` from the scheduler to the shaper.

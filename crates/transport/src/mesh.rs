@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use futures::task::AtomicWaker;
@@ -33,6 +34,8 @@ pub struct MeshConfig {
     pub is_unreadable: bool,
     /// Must differ between runs of a node, so that a reply to an earlier run is not accepted.
     pub seed: u64,
+    /// Is charged for queued, incomplete and unread messages.
+    pub memory: MemoryBudget,
 }
 
 impl MeshConfig {
@@ -102,8 +105,9 @@ impl Mesh {
         self.update_router(|router, now| router.set_topology(topology, now));
     }
 
-    /// Queues a message. Fails with 57P03 without a live path, with 53000 if the first link's queue
-    /// is full, and with 54000 above [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
+    /// Queues a message. Fails with 57P03 without a live path, with 53000 or 53200 if the first
+    /// link's queue or the memory budget is full, and with 54000 above
+    /// [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES).
     pub fn send(
         &self,
         destination: NodeId,
@@ -196,10 +200,10 @@ impl Mesh {
         self.shared.router.lock().delivery.subscribe_events()
     }
 
-    /// Drops this node's queued frames and incomplete messages of `flow`. Losses of the frames
-    /// that were already sent are no longer reported.
+    /// Ends `flow` for good. This node, and the relays that have its frames, drop its queued and
+    /// later frames, whichever node sent them, and report no loss.
     pub fn cancel_flow(&self, flow: u64) {
-        self.shared.router.lock().cancel_flow(flow);
+        self.update_router(|router, now| router.cancel_flow(flow, None, now));
     }
 
     /// Returns the bytes of `flow` that this node has sent, with all headers, or queued, by

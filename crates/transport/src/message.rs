@@ -1,7 +1,8 @@
 //! Messages, their services and their scheduling classes.
 
 use bytes::Bytes;
-use cutwise_types::NodeId;
+use cutwise_runtime::Reservation;
+use cutwise_types::{NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 /// The largest payload of one message.
@@ -34,6 +35,22 @@ pub enum Class {
     },
     /// Uses idle capacity, and a minimum share of a busy link.
     Background,
+}
+
+impl Class {
+    /// Adds `byte_count` bytes of this class to `reservation`. Only queries fail at the memory limit,
+    /// so that they cannot stop writes or link state.
+    pub(crate) fn reserve_memory(
+        self,
+        reservation: &mut Reservation,
+        byte_count: usize,
+    ) -> Result<()> {
+        match self {
+            Self::Query { .. } => return reservation.grow(byte_count),
+            _ => reservation.grow_unconditionally(byte_count),
+        }
+        Ok(())
+    }
 }
 
 /// A received message.

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::NodeId;
 use tokio::time::Instant;
 
@@ -14,7 +15,10 @@ use crate::{Class, MAX_MESSAGE_BYTES};
 
 /// An incomplete message is dropped when no frame of it has arrived for this long.
 const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_BUFFERED_FRAMES: usize = 4 * MAX_MESSAGE_BYTES / MAX_FRAME_PAYLOAD_BYTES;
+/// Bounds the incomplete messages of all classes but queries, which the memory budget bounds.
+const MAX_BUFFERED_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
+/// The memory charged for a frame: its payload and its entry in the message.
+const FRAME_BYTES: usize = MAX_FRAME_PAYLOAD_BYTES + 64;
 
 struct PartialMessage {
     class: Class,
@@ -32,13 +36,21 @@ pub(crate) enum Reassembly {
     Overflow,
 }
 
-#[derive(Default)]
 pub(crate) struct Reassembler {
     messages: BTreeMap<(NodeId, u32), PartialMessage>,
-    frame_count: usize,
+    query_memory: Reservation,
+    other_memory: Reservation,
 }
 
 impl Reassembler {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        Self {
+            messages: BTreeMap::new(),
+            query_memory: memory.create_reservation(),
+            other_memory: memory.create_reservation(),
+        }
+    }
+
     pub fn add_frame(&mut self, source: NodeId, frame: Frame, now: Instant) -> Reassembly {
         let (message_id, index, envelope, is_last) = match frame.part {
             Part::Whole(envelope) => return Reassembly::Complete(envelope, frame.payload),
@@ -46,12 +58,13 @@ impl Reassembler {
             Part::Next { message_id, index, is_last } => (message_id, index, None, is_last),
         };
         let key = (source, message_id);
-        if self.frame_count >= MAX_BUFFERED_FRAMES {
+        let class = self.messages.get(&key).map_or(frame.class, |message| message.class);
+        if !self.reserve_frame(class) {
             self.remove_message(key);
             return Reassembly::Overflow;
         }
         let message = self.messages.entry(key).or_insert_with(|| PartialMessage {
-            class: frame.class,
+            class,
             is_routed: frame.route.is_some(),
             envelope: None,
             last_index: None,
@@ -61,7 +74,10 @@ impl Reassembler {
         message.update_time = now;
         message.envelope = message.envelope.or(envelope);
         message.last_index = message.last_index.or(is_last.then_some(index));
-        self.frame_count += usize::from(message.payloads.insert(index, frame.payload).is_none());
+        if message.payloads.insert(index, frame.payload).is_some() {
+            self.get_reservation(class).shrink(FRAME_BYTES);
+            return Reassembly::Incomplete;
+        }
 
         let has_every_frame = message.last_index == Some(message.payloads.len() as u32 - 1);
         let Some(envelope) = message.envelope.filter(|_| has_every_frame) else {
@@ -87,15 +103,27 @@ impl Reassembler {
     }
 
     fn drop_messages(&mut self, matches: impl Fn(NodeId, &PartialMessage) -> bool) -> Vec<Class> {
-        let mut classes = Vec::new();
-        for (_, message) in self.messages.extract_if(.., |key, message| matches(key.0, message)) {
-            self.frame_count -= message.payloads.len();
-            classes.push(message.class);
-        }
-        classes
+        let selected = self.messages.iter().filter(|(key, message)| matches(key.0, message));
+        let keys: Vec<_> = selected.map(|(&key, _)| key).collect();
+        keys.into_iter().filter_map(|key| self.remove_message(key)).collect()
     }
 
-    fn remove_message(&mut self, key: (NodeId, u32)) {
-        self.frame_count -= self.messages.remove(&key).map_or(0, |message| message.payloads.len());
+    fn remove_message(&mut self, key: (NodeId, u32)) -> Option<Class> {
+        let message = self.messages.remove(&key)?;
+        self.get_reservation(message.class).shrink(message.payloads.len() * FRAME_BYTES);
+        Some(message.class)
+    }
+
+    fn reserve_frame(&mut self, class: Class) -> bool {
+        let reservation = self.get_reservation(class);
+        (matches!(class, Class::Query { .. }) || reservation.get_byte_count() < MAX_BUFFERED_BYTES)
+            && class.reserve_memory(reservation, FRAME_BYTES).is_ok()
+    }
+
+    fn get_reservation(&mut self, class: Class) -> &mut Reservation {
+        match class {
+            Class::Query { .. } => &mut self.query_memory,
+            _ => &mut self.other_memory,
+        }
     }
 }

@@ -7,13 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_types::Result;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Class;
 use crate::frame::Frame;
 
-/// A class accepts no message while it has this many bytes queued on the link.
+/// A class accepts no message while it has this many bytes queued on the link. Queries have the
+/// node's memory budget as their limit instead.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The memory charged for a queue entry besides its payload, which bounds the count of entries.
 const ENTRY_BYTES: usize = 128;
@@ -43,7 +46,7 @@ impl Queue {
         self.entries.push_back(entry);
     }
 
-    fn pop_frame(&mut self) -> Option<Frame> {
+    fn pop_frame(&mut self, memory: &mut Reservation) -> Option<Frame> {
         let frame = match self.entries.front_mut()?.frame.split_front() {
             Some(frame) => frame,
             None => {
@@ -51,10 +54,12 @@ impl Queue {
                 if let Some(completion) = entry.completion {
                     let _ = completion.send(());
                 }
+                memory.shrink(ENTRY_BYTES);
                 entry.frame
             }
         };
         self.payload_bytes -= frame.payload.len();
+        memory.shrink(frame.payload.len());
         Some(frame)
     }
 
@@ -73,7 +78,6 @@ struct Flow {
     is_cancelled: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct Scheduler {
     control: Queue,
     write: Queue,
@@ -81,33 +85,47 @@ pub(crate) struct Scheduler {
     flows: BTreeMap<u64, Flow>,
     /// Invariant: holds `(sent_bytes, flow)` for exactly the flows that have queued frames.
     ready_flows: BTreeSet<(u64, u64)>,
-    query_memory_bytes: usize,
+    /// Invariant: covers the entries of all queues.
+    memory: Reservation,
     /// Background frames go ahead of writes and queries while this is positive.
     background_credit: i64,
 }
 
 impl Scheduler {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        Self {
+            control: Queue::default(),
+            write: Queue::default(),
+            background: Queue::default(),
+            flows: BTreeMap::new(),
+            ready_flows: BTreeSet::new(),
+            memory: memory.create_reservation(),
+            background_credit: 0,
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.get_queued_bytes() == 0
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        let queues = [&self.control, &self.write, &self.background];
-        self.query_memory_bytes + queues.map(Queue::get_memory_bytes).iter().sum::<usize>()
+        self.memory.get_byte_count()
     }
 
     pub fn is_full(&self, class: Class) -> bool {
         let queued_bytes = match class {
             Class::Control => self.control.get_memory_bytes(),
             Class::Write => self.write.get_memory_bytes(),
-            Class::Query { .. } => self.query_memory_bytes,
+            Class::Query { .. } => return false,
             Class::Background => self.background.get_memory_bytes(),
         };
         queued_bytes >= MAX_QUEUED_BYTES
     }
 
-    pub fn push_entry(&mut self, entry: Entry, now: Instant) {
-        match entry.frame.class {
+    pub fn push_entry(&mut self, entry: Entry, now: Instant) -> Result<()> {
+        let class = entry.frame.class;
+        class.reserve_memory(&mut self.memory, entry.frame.payload.len() + ENTRY_BYTES)?;
+        match class {
             Class::Control => self.control.push_entry(entry),
             Class::Write => self.write.push_entry(entry),
             Class::Background => self.background.push_entry(entry),
@@ -121,28 +139,28 @@ impl Scheduler {
                 });
                 state.is_routed |= entry.frame.route.is_some();
                 state.is_cancelled = false;
-                self.query_memory_bytes += entry.frame.payload.len() + ENTRY_BYTES;
                 state.queue.push_entry(entry);
                 self.ready_flows.insert((state.sent_bytes, flow));
             }
         }
+        Ok(())
     }
 
     /// Passes the next frame, if any, to `transmit`, which returns the bytes that it charged.
     pub fn send_next_frame(&mut self, now: Instant, mut transmit: impl FnMut(&Frame) -> usize) {
-        if let Some(frame) = self.control.pop_frame() {
+        if let Some(frame) = self.control.pop_frame(&mut self.memory) {
             transmit(&frame);
             return;
         }
         let has_foreground = !self.write.entries.is_empty() || !self.ready_flows.is_empty();
         if (self.background_credit > 0 || !has_foreground)
-            && let Some(frame) = self.background.pop_frame()
+            && let Some(frame) = self.background.pop_frame(&mut self.memory)
         {
             let debt = transmit(&frame) as i64 * BYTES_PER_BACKGROUND_BYTE;
             self.background_credit = self.background_credit.max(0) - debt;
             return;
         }
-        let charged_bytes = match self.write.pop_frame() {
+        let charged_bytes = match self.write.pop_frame(&mut self.memory) {
             Some(frame) => transmit(&frame),
             None => self.send_query_frame(now, transmit).unwrap_or(0),
         };
@@ -158,9 +176,7 @@ impl Scheduler {
     ) -> Option<usize> {
         let (_, flow) = self.ready_flows.pop_first()?;
         let state = self.flows.get_mut(&flow)?;
-        let previous_bytes = state.queue.get_memory_bytes();
-        let charged_bytes = transmit(&state.queue.pop_frame()?);
-        self.query_memory_bytes -= previous_bytes - state.queue.get_memory_bytes();
+        let charged_bytes = transmit(&state.queue.pop_frame(&mut self.memory)?);
         state.sent_bytes += charged_bytes as u64;
         state.last_send_time = now;
         if state.queue.entries.is_empty() {
@@ -174,10 +190,15 @@ impl Scheduler {
 
     pub fn cancel_flow(&mut self, flow: u64) {
         if let Some(state) = self.flows.get_mut(&flow) {
-            self.query_memory_bytes -= std::mem::take(&mut state.queue).get_memory_bytes();
+            self.memory.shrink(std::mem::take(&mut state.queue).get_memory_bytes());
             self.ready_flows.remove(&(state.sent_bytes, flow));
             state.is_cancelled = true;
         }
+    }
+
+    /// Whether the neighbour may hold frames of `flow` that it has to forward or reassemble.
+    pub fn has_routed_flow(&self, flow: u64) -> bool {
+        self.flows.get(&flow).is_some_and(|state| state.is_routed && state.sent_bytes > 0)
     }
 
     /// Drops every queued frame and returns the flows that may have lost frames with the session.
@@ -189,7 +210,10 @@ impl Scheduler {
         let lost_flows = self.flows.iter().filter(|(_, state)| may_have_lost(state));
         let lost_flows: Vec<u64> = lost_flows.map(|(&flow, _)| flow).collect();
         lost_flows.iter().for_each(|&flow| self.cancel_flow(flow));
-        *self = Self { flows: std::mem::take(&mut self.flows), ..Self::default() };
+        for queue in [&mut self.control, &mut self.write, &mut self.background] {
+            self.memory.shrink(std::mem::take(queue).get_memory_bytes());
+        }
+        self.background_credit = 0;
         lost_flows
     }
 

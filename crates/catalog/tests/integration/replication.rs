@@ -46,6 +46,7 @@ impl Cluster {
             (CancellationToken::new(), self.run_count, self.genesis.clone());
         let (topology, connector) = (genesis.topology.clone(), self.network.create_connector(node));
         let config = MeshConfig {
+            memory: cutwise_runtime::MemoryBudget::unlimited(),
             node,
             topology,
             connector,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cutwise_engine::{Node, NodeConfig};
+use cutwise_engine::{AdmissionLimits, Node, NodeConfig};
 use cutwise_server::http::serve_http;
 use cutwise_server::postgres::{PostgresConfig, serve_postgres};
 use cutwise_storage::FileSystemDisk;
@@ -57,12 +57,15 @@ pub struct Arguments {
     /// Delay each link by its latency_ms, for links that have no delay of their own.
     #[arg(long, env = "CUTWISE_EMULATE_LATENCY")]
     emulate_latency: bool,
-    /// The memory for queries, uncommitted writes and caches.
+    /// The memory for queries, uncommitted writes, queued messages and caches.
     #[arg(long, value_name = "MIB", env = "CUTWISE_MEMORY_LIMIT_MIB", default_value_t = NodeConfig::DEFAULT_MEMORY_LIMIT_BYTES >> 20)]
     memory_limit_mib: usize,
     /// The most queries that this node coordinates at once.
-    #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_QUERIES", default_value_t = NodeConfig::DEFAULT_MAX_QUERY_COUNT as u16)]
+    #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_QUERIES", default_value_t = AdmissionLimits::DEFAULT.max_query_count as u16)]
     max_queries: u16,
+    /// The mesh-wide query rate that is never refused for load. More is admitted while few queries run.
+    #[arg(long, value_name = "PER_MINUTE", env = "CUTWISE_GUARANTEED_QUERY_RATE", default_value_t = AdmissionLimits::DEFAULT.guaranteed_queries_per_minute)]
+    guaranteed_query_rate: u32,
     /// The most client connections.
     #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_CONNECTIONS", default_value_t = 1024)]
     max_connections: u16,
@@ -116,7 +119,10 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     let addresses = arguments.resolve_addresses(&definition.topology, id)?;
     let config = NodeConfig {
         memory_limit_bytes: arguments.memory_limit_mib.saturating_mul(1 << 20),
-        max_query_count: arguments.max_queries.into(),
+        admission_limits: AdmissionLimits {
+            max_query_count: arguments.max_queries.into(),
+            guaranteed_queries_per_minute: arguments.guaranteed_query_rate,
+        },
         emulates_latency: arguments.emulate_latency,
         ..NodeConfig::new(
             id,

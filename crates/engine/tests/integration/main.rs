@@ -6,6 +6,7 @@ mod factoring;
 mod harness;
 mod membership;
 mod outages;
+mod overload;
 mod roles;
 mod sessions;
 mod system_tables;

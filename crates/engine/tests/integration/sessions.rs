@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_types::NodeId;
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::harness::{
@@ -44,25 +43,6 @@ async fn read_only_role_cannot_write_until_it_is_altered() {
     }
     check_script(&cluster, "0: ALTER ROLE analyst READWRITE => ALTER ROLE").await;
     assert_eq!(run_statement(&mut session, writes[0]).await, "INSERT 0 1");
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_queries_above_the_limit_are_refused() {
-    let cluster = start_cluster().await;
-    let mut clients = JoinSet::new();
-    for _ in 0..NodeConfig::DEFAULT_MAX_QUERY_COUNT + 5 {
-        let mut session = cluster.open_session(NodeId(0));
-        clients.spawn(
-            async move { run_statement(&mut session, "SELECT count(*) FROM counters").await },
-        );
-    }
-    let results = clients.join_all().await;
-    assert_eq!(
-        results.iter().filter(|result| *result == "[0]").count(),
-        NodeConfig::DEFAULT_MAX_QUERY_COUNT
-    );
-    assert_eq!(results.iter().filter(|result| result.starts_with("53000")).count(), 5);
-    check_script(&cluster, "0: SELECT count(*) FROM counters => [0]").await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,6 +31,8 @@ pub(crate) struct Job<'a> {
     pub tables: Vec<(TableId, u64)>,
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
+    /// Whether the job is the first attempt of a query.
+    pub is_new_query: bool,
     /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
     /// job's own work cannot delay its pins, and an expired lease discards no work.
     pub pins_first: bool,
@@ -141,6 +143,7 @@ impl Job<'_> {
             catalog_version: self.catalog.version,
             topology_version: self.catalog.topology_version,
             control_tree: control_tree.encode(topology)?.into(),
+            is_new_query: self.is_new_query,
             hosts: self.hosts.clone(),
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),

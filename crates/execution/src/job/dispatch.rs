@@ -38,7 +38,13 @@ fn handle_envelope(node: &Arc<NodeState>, envelope: Envelope) {
         Body::Start { header, logical_time } => {
             start_rank(node, job, destination, header, logical_time, None)
         }
-        Body::Data(message) => node.registry.deliver_message(job, destination, message),
+        Body::Data(message) => {
+            let memory = &node.resources.memory;
+            if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
+                report_failure(node, job, error.into());
+                node.registry.end_rank(job, destination);
+            }
+        }
         Body::Abort => node.registry.end_rank(job, destination),
     }
 }

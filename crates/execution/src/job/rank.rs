@@ -144,6 +144,7 @@ pub(super) fn start_rank(
     let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
+    let load = node.admission.record_rank(header.is_new_query && root.is_none() && rank == node.id);
     let task =
         RankTask { node: node.clone(), job, rank, header, started_children: Mutex::default() };
     node.spawn_task(async move {
@@ -157,6 +158,7 @@ pub(super) fn start_rank(
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
         };
         task.node.registry.end_rank(job, rank);
+        drop(load);
         if !is_complete {
             task.abort_subtree();
         }

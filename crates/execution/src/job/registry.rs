@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_collective::{Mailbox, Message};
-use cutwise_types::{NodeId, NodeSet};
+use cutwise_runtime::MemoryBudget;
+use cutwise_types::{NodeId, NodeSet, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -40,13 +41,19 @@ enum Entry {
 }
 
 impl Registry {
-    pub(super) fn deliver_message(&self, job: JobId, rank: NodeId, message: Message) {
+    pub(super) fn deliver_message(
+        &self,
+        job: JobId,
+        rank: NodeId,
+        message: Message,
+        memory: &MemoryBudget,
+    ) -> Result<()> {
         let create_entry = || Entry::Expected { mailbox: Arc::default(), since: Instant::now() };
         match self.ranks.lock().entry((job, rank)).or_insert_with(create_entry) {
             Entry::Expected { mailbox, .. } | Entry::Running { mailbox, .. } => {
-                mailbox.deliver_message(message);
+                mailbox.deliver_message(message, memory)
             }
-            Entry::Ended { .. } => {}
+            Entry::Ended { .. } => Ok(()),
         }
     }
 

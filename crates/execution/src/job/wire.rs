@@ -60,6 +60,8 @@ pub(crate) struct Header {
     pub lease_milliseconds: Option<u32>,
     /// A rank that has not finished by then stops, which bounds the life of an orphan.
     pub timeout_seconds: u32,
+    /// Whether the job is the first attempt of a query, which admission control counts.
+    pub is_new_query: bool,
 }
 
 impl Header {

@@ -166,6 +166,7 @@ async fn run_refresh_job(
         homes: homes.difference(&unavailable_homes),
         tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
         is_fenced: false,
+        is_new_query: false,
         pins_first: false,
         program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),

@@ -226,6 +226,7 @@ impl<'a> QueryRun<'a> {
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
             is_fenced: true,
+            is_new_query: self.attempt_count == 1,
             pins_first: self.retry.has_lease_expired,
             shape: compute_shape(&plan.root),
             program: Program::Query(program),

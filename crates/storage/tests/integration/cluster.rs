@@ -152,6 +152,7 @@ impl Cluster {
         self.start_count += 1;
         let shutdown = CancellationToken::new();
         let config = MeshConfig {
+            memory: cutwise_runtime::MemoryBudget::unlimited(),
             node,
             topology: self.topology.clone(),
             connector: self.network.create_connector(node),

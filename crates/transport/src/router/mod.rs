@@ -1,18 +1,22 @@
 //! The state machine of one node's links. It performs no I/O and takes the time as a parameter.
 //!
-//! This file forwards frames; `sessions` keeps the link state current.
+//! This file forwards frames; `sessions` keeps the link state current, and `cancellation` drops the
+//! frames of cancelled flows.
 
+mod cancellation;
 mod sessions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::cancellation::CancelledFlow;
 use crate::delivery::Delivery;
 use crate::failure_detector::{FailureDetector, has_long_run_queue};
 use crate::flooding::LinkStateDatabase;
@@ -41,6 +45,8 @@ pub(crate) struct Router {
     pub delivery: Delivery,
     pub detector: FailureDetector,
     reassembler: Reassembler,
+    cancelled_flows: BTreeMap<u64, CancelledFlow>,
+    memory: MemoryBudget,
     emulates_latency: bool,
     is_shaped: bool,
     is_unreadable: bool,
@@ -56,18 +62,19 @@ impl Router {
             node: config.node,
             links: BTreeMap::new(),
             database: LinkStateDatabase::new(config.node, config.topology.clone()),
-            delivery: Delivery::default(),
+            delivery: Delivery::new(config.memory.clone()),
             detector: FailureDetector::new(match config.connector.uses_system_clock() {
                 true => has_long_run_queue,
                 false => || false,
             }),
-            reassembler: Reassembler::default(),
+            reassembler: Reassembler::new(&config.memory),
+            cancelled_flows: BTreeMap::new(),
+            memory: config.memory.clone(),
             emulates_latency: config.emulates_latency,
             is_shaped: true,
             is_unreadable: config.is_unreadable,
             next_message_id: config.derive_first_identifier() as u32,
             last_dropped_message: None,
-
             tick_count: 0,
         };
         router.set_topology(config.topology.clone(), now);
@@ -99,6 +106,9 @@ impl Router {
                 format!("a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
+        if self.is_cancelled(class) {
+            return Ok(self.node);
+        }
         if destination == self.node {
             self.deliver_envelope(self.node, envelope, class, payload);
             completion.map(|completion| completion.send(()));
@@ -116,7 +126,7 @@ impl Router {
         };
         let frame =
             Frame { route: (first_hop != destination).then_some(route), class, part, payload };
-        self.get_link(first_hop).enqueue_entry(Entry { frame, completion }, now);
+        self.get_link(first_hop).enqueue_entry(Entry { frame, completion }, now)?;
         Ok(first_hop)
     }
 
@@ -152,6 +162,10 @@ impl Router {
 
     /// Handles a frame from `neighbour`. After an error the caller must close the session.
     pub fn handle_frame(&mut self, neighbour: NodeId, frame: Frame, now: Instant) -> Result<()> {
+        if self.is_cancelled(frame.class) {
+            self.reject_cancelled_frame(neighbour, &frame, now);
+            return Ok(());
+        }
         if let Some(route) = frame.route.filter(|route| route.destination != self.node) {
             self.forward_frame(route, frame, now);
             return Ok(());
@@ -160,6 +174,9 @@ impl Router {
         match self.reassembler.add_frame(source, frame, now) {
             Reassembly::Complete(Envelope::LinkState, payload) => {
                 self.handle_advertisements(neighbour, &payload, now)?;
+            }
+            Reassembly::Complete(Envelope::Cancellation { flow }, _) => {
+                self.cancel_flow(flow, Some(neighbour), now);
             }
             Reassembly::Complete(envelope, payload) => {
                 self.deliver_envelope(source, envelope, class, payload);
@@ -171,24 +188,27 @@ impl Router {
     }
 
     fn forward_frame(&mut self, route: RouteHeader, mut frame: Frame, now: Instant) {
-        let next_hop = self.choose_next_hop(route.destination, frame.class, false).ok();
+        let (class, part) = (frame.class, frame.part);
+        let next_hop = self.choose_next_hop(route.destination, class, false).ok();
         let Some((next_hop, hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1)) else {
-            return self.report_dropped_frame(route.source, &frame);
+            return self.report_dropped_frame(route.source, class, part);
         };
         frame.route = Some(RouteHeader { hop_limit, ..route });
         let link = self.get_link(next_hop);
-        link.record_forwarded_frame();
-        link.enqueue_entry(Entry { frame, completion: None }, now);
+        match link.enqueue_entry(Entry { frame, completion: None }, now) {
+            Ok(()) => link.record_forwarded_frame(),
+            Err(_) => self.report_dropped_frame(route.source, class, part),
+        }
     }
 
     /// Reports a run of frames of one message once.
-    fn report_dropped_frame(&mut self, source: NodeId, frame: &Frame) {
-        if let Part::First { message_id, .. } | Part::Next { message_id, .. } = frame.part
+    fn report_dropped_frame(&mut self, source: NodeId, class: Class, part: Part) {
+        if let Part::First { message_id, .. } | Part::Next { message_id, .. } = part
             && self.last_dropped_message.replace((source, message_id)) == Some((source, message_id))
         {
             return;
         }
-        self.delivery.report_loss(frame.class);
+        self.delivery.report_loss(class);
     }
 
     fn deliver_envelope(
@@ -206,14 +226,9 @@ impl Router {
             Envelope::Reply { call_id } => {
                 return self.delivery.deliver_reply(source, call_id, payload);
             }
-            Envelope::LinkState => return,
+            Envelope::LinkState | Envelope::Cancellation { .. } => return,
         };
         self.delivery.deliver_message(service, class, Message { source, payload, reply_address });
-    }
-
-    pub fn cancel_flow(&mut self, flow: u64) {
-        self.links.values_mut().for_each(|link| link.scheduler.cancel_flow(flow));
-        self.reassembler.drop_flow(flow);
     }
 
     pub fn set_shaping(&mut self, is_shaped: bool) {

@@ -68,8 +68,10 @@ impl Router {
         self.links.retain(|&neighbour, _| neighbours.contains(neighbour));
         for (neighbour, parameters) in list_neighbours(&topology, self.node) {
             let link = self.links.entry(neighbour);
-            link.or_insert_with(|| Link::new(self.node, neighbour, parameters, now)).parameters =
-                parameters;
+            link.or_insert_with(|| {
+                Link::new(self.node, neighbour, parameters, &self.memory, now)
+            })
+            .parameters = parameters;
         }
         self.set_shaping(self.is_shaped);
         self.database.set_topology(topology);
@@ -104,6 +106,7 @@ impl Router {
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(TICKS_PER_EXPIRY) {
             self.links.values_mut().for_each(|link| link.scheduler.expire_flows(now));
+            self.expire_cancelled_flows(now);
             for class in self.reassembler.drop_expired_messages(now) {
                 self.delivery.report_loss(class);
             }

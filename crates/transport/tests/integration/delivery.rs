@@ -46,12 +46,60 @@ async fn oversized_messages_and_full_queues_are_refused_and_reported() {
         mesh[0].send(NodeId(1), SERVICE, Class::Query { flow }, vec![0; length].into())
     };
     assert_eq!(send(1, MAX_MESSAGE_BYTES + 1).unwrap_err().state, SqlState::LIMIT_EXCEEDED);
-    send(2, MAX_QUEUED_BYTES).unwrap();
-    assert_eq!(send(3, 1).unwrap_err().state, SqlState::OVERLOADED);
+    send(2, MEMORY_BYTES - 1000).unwrap();
+    assert_eq!(send(3, 5000).unwrap_err().state, SqlState::OUT_OF_MEMORY);
     assert_eq!(drain_events(&mut events), [1, 3].map(|flow| MeshEvent::FlowLost { flow }));
-    mesh[0].send(NodeId(1), SERVICE, Class::Write, create_payload(1)).unwrap();
+    let send_write =
+        |length| mesh[0].send(NodeId(1), SERVICE, Class::Write, vec![0; length].into());
+    send_write(5000).unwrap();
     mesh[0].cancel_flow(2);
-    send(3, 1).unwrap();
+    send(3, 5000).unwrap();
+    send_write(MAX_QUEUED_BYTES).unwrap();
+    assert_eq!(send_write(1).unwrap_err().state, SqlState::OVERLOADED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_or_destination_without_memory_reports_a_query_and_passes_a_write() {
+    for node in [1, 2] {
+        let mesh = TestMesh::start(TopologyKind::Line, 3).await;
+        let mut events = mesh[node].subscribe_events();
+        let reservation = mesh.memory[node].reserve(MEMORY_BYTES - 1000).unwrap();
+        mesh[0].send(NodeId(2), SERVICE, Class::Query { flow: 1 }, create_payload(9000)).unwrap();
+        sleep(SECOND).await;
+        assert_eq!(events.try_recv(), Ok(MeshEvent::FlowLost { flow: 1 }));
+        mesh[0].send(NodeId(2), SERVICE, Class::Write, create_payload(8000)).unwrap();
+        assert_eq!(mesh[2].subscribe(SERVICE).recv().await.unwrap().payload.len(), 8000);
+        drop(reservation);
+        mesh[0].cancel_flow(1);
+        sleep(SECOND).await;
+        assert!(mesh.memory.iter().all(|memory| memory.get_used_bytes() == 0));
+    }
+}
+
+/// Nodes 0 and 1 each fill a link to the relay 2, whose queue for the path 2, 3, 4 therefore grows.
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_at_either_end_empties_the_queue_of_a_relay() {
+    for cancelling_node in [0, 4] {
+        let topology = Topology::from_pairs(5, &[(0, 2), (1, 2), (2, 3), (3, 4)]).unwrap();
+        let mesh = TestMesh::start_with(topology, true).await;
+        let mut events = mesh[2].subscribe_events();
+        let send = |source: usize, flow, length| {
+            mesh[source].send(NodeId(4), SERVICE, Class::Query { flow }, create_payload(length))
+        };
+        (0..2).for_each(|source| send(source, 1, 500_000).unwrap());
+        sleep(2 * SECOND).await;
+        assert!(mesh.memory[2].get_used_bytes() > 400_000);
+
+        let initial_bytes = mesh.count_sent_bytes(2, 3);
+        mesh[cancelling_node].cancel_flow(1);
+        sleep(5 * SECOND).await;
+        let sent_bytes = mesh.count_sent_bytes(2, 3) - initial_bytes;
+        assert!(sent_bytes < 10_000, "{sent_bytes} bytes");
+        assert!(mesh.memory.iter().all(|memory| memory.get_used_bytes() == 0));
+        assert_eq!(drain_events(&mut events), []);
+        send(0, 2, 3000).unwrap();
+        assert_eq!(mesh[4].subscribe(SERVICE).recv().await.unwrap().payload.len(), 3000);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::MemoryBudget;
 use cutwise_topology::{Outages, Topology, TopologyKind};
 use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig, MeshEvent, Service};
 use cutwise_types::NodeId;
@@ -18,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const SERVICE: Service = Service::ENGINE;
+const MEMORY_BYTES: usize = 16 << 20;
 const SECOND: Duration = Duration::from_secs(1);
 
 struct TestMesh {
@@ -26,6 +28,7 @@ struct TestMesh {
     nodes: Vec<(Mesh, CancellationToken)>,
     emulates_latency: bool,
     run_count: u64,
+    memory: Vec<MemoryBudget>,
 }
 
 impl TestMesh {
@@ -35,8 +38,10 @@ impl TestMesh {
 
     async fn start_with(topology: Topology, emulates_latency: bool) -> Self {
         let (network, topology) = (MemoryNetwork::new(), Arc::new(topology));
+        let memory =
+            (0..topology.get_node_count()).map(|_| MemoryBudget::new(MEMORY_BYTES)).collect();
         let mut mesh =
-            Self { network, topology, nodes: Vec::new(), emulates_latency, run_count: 0 };
+            Self { network, topology, nodes: Vec::new(), emulates_latency, run_count: 0, memory };
         mesh.nodes = mesh.topology.list_nodes().iter().map(|node| mesh.start_node(node)).collect();
         mesh.wait_until_converged().await;
         sleep(SECOND / 5).await;
@@ -52,6 +57,7 @@ impl TestMesh {
             emulates_latency: self.emulates_latency,
             is_unreadable: false,
             seed: self.run_count,
+            memory: self.memory[node.index()].clone(),
         };
         let shutdown = CancellationToken::new();
         (Mesh::start(config, shutdown.clone()), shutdown)

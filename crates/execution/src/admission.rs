@@ -1,0 +1,214 @@
+//! Decides whether this node starts another query, without sending a message.
+//!
+//! A node runs a rank of nearly every job, so its ranks show the load of the whole mesh. Their number
+//! alone does not prove overload: jobs also pile up behind a fault or on a slow machine. So a token
+//! bucket, which every coordinator's new queries drain, guarantees a rate that is always admitted.
+//! Only the queries beyond it depend on the number of ranks. See journal/admission-control.md.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout};
+
+/// The bucket holds the guaranteed queries of this many seconds.
+const BURST_SECONDS: f64 = 10.0;
+/// A query beyond the guaranteed rate waits while this many ranks run on the node.
+const MAX_RANK_COUNT: usize = 24;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct AdmissionLimits {
+    /// The most queries that the node coordinates or queues at once.
+    pub max_query_count: usize,
+    /// The rate of queries, from all coordinators together, that is admitted under any load.
+    pub guaranteed_queries_per_minute: u32,
+}
+
+impl AdmissionLimits {
+    pub const DEFAULT: Self = Self { max_query_count: 256, guaranteed_queries_per_minute: 480 };
+
+    fn get_token_rate(&self) -> f64 {
+        f64::from(self.guaranteed_queries_per_minute) / 60.0
+    }
+}
+
+pub struct Admission {
+    limits: AdmissionLimits,
+    query_slots: Arc<Semaphore>,
+    /// Held by the first waiting query. The lock is fair, so the others wait in order of arrival.
+    queue: tokio::sync::Mutex<()>,
+    load: Mutex<Load>,
+    load_decrease: Notify,
+}
+
+struct Load {
+    token_count: f64,
+    refill_time: Instant,
+    rank_count: usize,
+    /// The admitted queries that had no token. Those that are being planned have no rank yet.
+    excess_query_count: usize,
+}
+
+/// One unit of a counter of [`Load`], until it is dropped.
+pub(crate) struct LoadGuard {
+    admission: Arc<Admission>,
+    select_counter: fn(&mut Load) -> &mut usize,
+}
+
+/// Held while the query runs.
+pub struct QueryPermit {
+    _slot: OwnedSemaphorePermit,
+    _excess: Option<LoadGuard>,
+}
+
+impl Admission {
+    pub fn new(limits: AdmissionLimits) -> Arc<Self> {
+        let load = Load {
+            token_count: limits.get_token_rate() * BURST_SECONDS,
+            refill_time: Instant::now(),
+            rank_count: 0,
+            excess_query_count: 0,
+        };
+        Arc::new(Self {
+            limits,
+            query_slots: Arc::new(Semaphore::new(limits.max_query_count)),
+            queue: Default::default(),
+            load: Mutex::new(load),
+            load_decrease: Notify::new(),
+        })
+    }
+
+    /// Waits for at most a second, and fails with SQLSTATE 53000 under overload.
+    pub async fn admit_query(self: &Arc<Self>) -> Result<QueryPermit> {
+        let AdmissionLimits { max_query_count, guaranteed_queries_per_minute } = self.limits;
+        let slot = self.query_slots.clone().try_acquire_owned().map_err(|_| {
+            let message = format!("all of its {max_query_count} query slots are in use");
+            Error::new(SqlState::OVERLOADED, message)
+        })?;
+        let excess = timeout(QUEUE_TIMEOUT, self.wait_for_capacity()).await.map_err(|_| {
+            let message = format!(
+                "queries arrive faster than the guaranteed {guaranteed_queries_per_minute} a minute, \
+                 and the mesh had no free capacity within {QUEUE_TIMEOUT:?}"
+            );
+            Error::new(SqlState::OVERLOADED, message)
+        })?;
+        Ok(QueryPermit { _slot: slot, _excess: excess })
+    }
+
+    /// Counts a running rank. It `takes_token` if it announces another coordinator's new query.
+    pub(crate) fn record_rank(self: &Arc<Self>, takes_token: bool) -> LoadGuard {
+        let load = &mut self.load.lock();
+        if takes_token {
+            self.refill_tokens(load);
+            load.token_count = (load.token_count - 1.0).max(0.0);
+        }
+        self.add_load(load, |load| &mut load.rank_count)
+    }
+
+    async fn wait_for_capacity(self: &Arc<Self>) -> Option<LoadGuard> {
+        let _first_in_queue = self.queue.lock().await;
+        loop {
+            let missing_token_count = {
+                let load = &mut self.load.lock();
+                self.refill_tokens(load);
+                if load.token_count >= 1.0 {
+                    load.token_count -= 1.0;
+                    return None;
+                }
+                if load.rank_count.max(load.excess_query_count) < MAX_RANK_COUNT {
+                    load.token_count = 0.0;
+                    return Some(self.add_load(load, |load| &mut load.excess_query_count));
+                }
+                1.0 - load.token_count
+            };
+            let refill_seconds =
+                (missing_token_count / self.limits.get_token_rate()).clamp(1e-3, 1.0);
+            timeout(Duration::from_secs_f64(refill_seconds), self.load_decrease.notified())
+                .await
+                .ok();
+        }
+    }
+
+    fn refill_tokens(&self, load: &mut Load) {
+        let (rate, now) = (self.limits.get_token_rate(), Instant::now());
+        let added_count = rate * (now - load.refill_time).as_secs_f64();
+        load.token_count = (load.token_count + added_count).min(rate * BURST_SECONDS);
+        load.refill_time = now;
+    }
+
+    fn add_load(
+        self: &Arc<Self>,
+        load: &mut Load,
+        select_counter: fn(&mut Load) -> &mut usize,
+    ) -> LoadGuard {
+        *select_counter(load) += 1;
+        LoadGuard { admission: self.clone(), select_counter }
+    }
+}
+
+impl Drop for LoadGuard {
+    fn drop(&mut self) {
+        *(self.select_counter)(&mut self.admission.load.lock()) -= 1;
+        self.admission.load_decrease.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    fn record_ranks(admission: &Arc<Admission>, count: usize, takes_token: bool) -> Vec<LoadGuard> {
+        (0..count).map(|_| admission.record_rank(takes_token)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn peak_load_and_a_burst_never_wait_behind_stalled_and_retried_jobs() {
+        let admission = Admission::new(AdmissionLimits::DEFAULT);
+        let (_retries, _burst) =
+            (record_ranks(&admission, 500, false), record_ranks(&admission, 30, true));
+        let (start_time, mut permits) = (Instant::now(), Vec::new());
+        for _ in 0..200 {
+            permits.push(admission.admit_query().await.unwrap());
+            sleep(Duration::from_millis(200)).await;
+        }
+        assert_eq!(start_time.elapsed(), Duration::from_secs(40));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_rate_is_admitted_while_few_ranks_run() {
+        let (admission, start_time) = (Admission::new(AdmissionLimits::DEFAULT), Instant::now());
+        let _ranks = record_ranks(&admission, MAX_RANK_COUNT - 1, true);
+        for _ in 0..1000 {
+            admission.admit_query().await.unwrap();
+        }
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_excess_of_other_coordinators_causes_a_refusal_until_it_ends() {
+        let admission = Admission::new(AdmissionLimits::DEFAULT);
+        let mut ranks = record_ranks(&admission, 200, true);
+        let start_remote_queries = async {
+            for _ in 0..100 {
+                ranks.push(admission.record_rank(true));
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (result, ()) = tokio::join!(admission.admit_query(), start_remote_queries);
+        assert_eq!(result.err().unwrap().state, SqlState::OVERLOADED);
+        admission.admit_query().await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_at_one_node_admits_the_burst_and_a_bounded_excess() {
+        let admission = Admission::new(AdmissionLimits::DEFAULT);
+        let results = futures::future::join_all((0..1000).map(|_| admission.admit_query())).await;
+        let admitted_count = results.iter().flatten().count();
+        assert!((80 + MAX_RANK_COUNT..=88 + MAX_RANK_COUNT).contains(&admitted_count));
+    }
+}
