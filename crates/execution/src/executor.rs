@@ -68,6 +68,7 @@ impl NodeState {
 impl Executor {
     pub fn start(config: ExecutorConfig, shutdown: CancellationToken) -> Self {
         let id = config.mesh.get_node();
+        let inference_cache = InferenceCache::new(config.resources.memory.clone());
         let node = Arc::new(NodeState {
             id,
             mesh: config.mesh,
@@ -80,7 +81,7 @@ impl Executor {
             metadata: Metadata::default(),
             slices: SliceCache::default(),
             mesh_views: MeshViewCache::default(),
-            inference_cache: Arc::default(),
+            inference_cache,
             query_log: QueryLog::default(),
             warmed_shapes: WarmedShapes::default(),
             random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),

@@ -10,8 +10,10 @@
 
 mod cache;
 mod contract;
+mod digest;
 mod forest;
 mod load;
+mod local_stage;
 mod model;
 mod ordering;
 mod plan;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cutwise_segment::{BLOCK_ROW_COUNT, TableSnapshot};
+use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_segment::{BLOCK_ROW_COUNT, Part};
 use cutwise_types::{Error, Result, SqlState, Value};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -12,39 +13,51 @@ use crate::table::Table;
 use crate::weight::{Weight, WideWeight};
 
 const MAX_FACTOR_VARIABLES: usize = 256;
-const ROWS_PER_READ: usize = 16 * BLOCK_ROW_COUNT;
+/// The memory charged for a row besides its states, and for a factor besides its rows.
+const ROW_BYTES: usize = 48;
+const FACTOR_BYTES: usize = 400;
 
-/// `column_indexes` are those of `factor_id`, `variables`, `states` and `weight`.
-pub fn load_model<W: Weight>(
-    snapshot: &TableSnapshot,
-    column_indexes: &[usize; 4],
-    precision: usize,
-) -> Result<Model<W>> {
-    let mut loader = Loader::default();
-    for part in &snapshot.parts {
-        for start in (0..part.row_count()).step_by(ROWS_PER_READ) {
-            let batch =
-                part.read_live(column_indexes, start..part.row_count().min(start + ROWS_PER_READ))?;
-            for row in 0..batch.row_count {
-                loader.add_row(std::array::from_fn(|index| batch.columns[index].get_value(row)))?;
-            }
+/// The values of `factor_id`, `variables`, `states` and `weight`.
+pub type Row = [Value; 4];
+/// The indexes of the columns of a [`Row`] in the table.
+pub type ColumnIndexes = [usize; 4];
+/// The position of each `factor_id` in a model.
+pub type FactorIndexes = HashMap<i64, usize>;
+
+/// Visits the rows of `part` at the ascending `offsets`, and reads only their blocks.
+pub fn visit_rows(
+    part: &Part,
+    column_indexes: &ColumnIndexes,
+    offsets: impl Iterator<Item = usize>,
+    mut visit: impl FnMut(Row) -> Result<()>,
+) -> Result<()> {
+    for (block_index, offsets) in &offsets.chunk_by(|offset| offset / BLOCK_ROW_COUNT) {
+        let start = block_index * BLOCK_ROW_COUNT;
+        let batch =
+            part.read(column_indexes, start..part.row_count().min(start + BLOCK_ROW_COUNT))?;
+        for offset in offsets {
+            visit(std::array::from_fn(|index| batch.columns[index].get_value(offset - start)))?;
         }
     }
-    let Loader { mut variables, factors, .. } = loader;
-    for variable in &mut variables.list {
-        variable.states.sort_unstable();
-        variable.states.dedup();
-    }
-    let factors =
-        factors.into_iter().map(|rows| rows.build_table(&variables, precision).map(Arc::new));
-    Ok(Model { factors: factors.collect::<Result<_>>()?, variables })
+    Ok(())
 }
 
-#[derive(Default)]
-struct Loader {
+pub fn iterate_live_offsets(part: &Part) -> impl Iterator<Item = usize> {
+    let is_deleted = |offset: usize| {
+        part.deleted.as_ref().is_some_and(|deleted| deleted.contains(offset as u32))
+    };
+    (0..part.row_count()).filter(move |&offset| !is_deleted(offset))
+}
+
+pub fn get_factor_id(row: &Row) -> Result<i64> {
+    row[0].as_integer().ok_or_else(|| create_factor_error("NULL", "factor_id must not be NULL"))
+}
+
+pub struct Loader {
     variables: Variables,
     factors: Vec<FactorRows>,
-    factor_indexes: HashMap<i64, usize>,
+    factor_indexes: FactorIndexes,
+    reservation: Reservation,
 }
 
 struct FactorRows {
@@ -59,10 +72,24 @@ fn create_factor_error(id: impl std::fmt::Display, cause: impl std::fmt::Display
 }
 
 impl Loader {
-    fn add_row(&mut self, [id, names, states, weight]: [Value; 4]) -> Result<()> {
-        let id = id
-            .as_integer()
-            .ok_or_else(|| create_factor_error("NULL", "factor_id must not be NULL"))?;
+    pub fn new(memory: &MemoryBudget) -> Self {
+        let (variables, factors, factor_indexes) = Default::default();
+        Self { variables, factors, factor_indexes, reservation: memory.create_reservation() }
+    }
+
+    pub fn build_model<W: Weight>(self, precision: usize) -> Result<(Model<W>, FactorIndexes)> {
+        let Self { mut variables, factors, factor_indexes, .. } = self;
+        for variable in &mut variables.list {
+            variable.states.sort_unstable();
+            variable.states.dedup();
+        }
+        let factors =
+            factors.into_iter().map(|rows| rows.build_table(&variables, precision).map(Arc::new));
+        Ok((Model { factors: factors.collect::<Result<_>>()?, variables }, factor_indexes))
+    }
+
+    pub fn add_row(&mut self, row: &Row) -> Result<()> {
+        let (id, [_, names, states, weight]) = (get_factor_id(row)?, row);
         let (Some(names), Some(states), Some(weight)) =
             (names.as_array(), states.as_array(), weight.as_float())
         else {
@@ -80,6 +107,7 @@ impl Loader {
             );
             return Err(create_factor_error(id, cause));
         }
+        self.reservation.grow(ROW_BYTES + 8 * states.len())?;
         let index = self.find_factor(id, names)?;
         let factor = &mut self.factors[index];
         for (&variable, state) in factor.scope.iter().zip(states) {
@@ -101,6 +129,7 @@ impl Loader {
     fn find_factor(&mut self, id: i64, names: &[Value]) -> Result<usize> {
         let index = *self.factor_indexes.entry(id).or_insert(self.factors.len());
         if index == self.factors.len() {
+            self.reservation.grow(FACTOR_BYTES)?;
             let scope = self.intern_scope(names).map_err(|cause| create_factor_error(id, cause))?;
             self.factors.push(FactorRows { id, scope, states: Vec::new(), weights: Vec::new() });
         }

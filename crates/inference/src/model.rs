@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use foldhash::HashMap;
 
-use crate::cache::Cached;
 use crate::table::{Axis, Table};
 use crate::weight::Weight;
 
@@ -29,9 +29,32 @@ pub struct Model<W> {
     pub factors: Vec<Arc<Table<W>>>,
 }
 
-impl<W: Weight> Cached for Model<W> {
-    fn estimate_bytes(&self) -> usize {
-        self.factors.iter().map(|factor| factor.estimate_bytes()).sum()
+impl<W> Default for Model<W> {
+    fn default() -> Self {
+        Self { variables: Variables::default(), factors: Vec::new() }
+    }
+}
+
+impl<W: Weight> Model<W> {
+    pub fn estimate_bytes(&self) -> usize {
+        /// A variable's record, its index entry and the headers of its allocations.
+        const VARIABLE_BYTES: usize = 160;
+        let variable_bytes = (self.variables.list.iter()).map(|variable| {
+            VARIABLE_BYTES + variable.name.len() + size_of_val(&variable.states[..])
+        });
+        self.factors.iter().map(|factor| factor.estimate_bytes()).chain(variable_bytes).sum()
+    }
+}
+
+/// A model that is charged to the memory budget by itself, and not as part of a forest.
+pub struct ReservedModel<W> {
+    pub model: Arc<Model<W>>,
+    _reservation: Reservation,
+}
+
+impl<W: Weight> ReservedModel<W> {
+    pub fn new(model: Arc<Model<W>>, memory: &MemoryBudget) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { _reservation: memory.reserve(model.estimate_bytes())?, model }))
     }
 }
 

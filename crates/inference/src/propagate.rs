@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cutwise_runtime::{MemoryBudget, Reservation, yield_if_preempted};
 use cutwise_types::{Error, Result, SqlState, Value};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -27,6 +28,8 @@ pub struct Propagation<W> {
     /// The targets, the requested input factors, and their ancestors.
     requested: HashSet<u32>,
     one: W,
+    /// Covers the messages of `overlay`.
+    reservation: Reservation,
 }
 
 impl<W: Weight> Propagation<W> {
@@ -38,20 +41,24 @@ impl<W: Weight> Propagation<W> {
         changed_factors: IndexedTables<W>,
         requested_factors: Vec<u32>,
         precision: usize,
+        memory: &MemoryBudget,
     ) -> Result<Self> {
         let targets: HashSet<u32> = match &query.variables {
             Some(names) => {
                 names.iter().filter_map(|name| Some(forest.find_eliminated(name)?.1)).collect()
             }
-            None => forest.eliminating_clusters.iter().flatten().copied().collect(),
+            None => (0..forest.variables.list.len() as u32)
+                .filter_map(|variable| forest.find_eliminating_cluster(variable))
+                .collect(),
         };
         let mut propagation = Self {
-            requested: collect_ancestors(&forest, targets.iter().copied().chain(requested_factors)),
+            requested: forest.collect_ancestors(targets.iter().copied().chain(requested_factors)),
             overlay: Overlay {
                 messages: changed_factors.into_iter().collect(),
                 indicators: HashMap::default(),
             },
             one: W::from_wide(WideWeight::from_double(1.0, precision)),
+            reservation: memory.create_reservation(),
             targets,
             forest,
         };
@@ -79,10 +86,9 @@ impl<W: Weight> Propagation<W> {
                 return Err(create_evidence_error(evidence));
             }
         }
-        let changed_parents =
-            overlay.messages.keys().filter_map(|&index| forest.get_cluster(index).parent);
+        let changed_parents = overlay.messages.keys().filter_map(|&index| forest.get_parent(index));
         let changed =
-            collect_ancestors(forest, changed_parents.chain(overlay.indicators.keys().copied()));
+            forest.collect_ancestors(changed_parents.chain(overlay.indicators.keys().copied()));
         for index in changed
             .into_iter()
             .sorted_unstable()
@@ -92,7 +98,9 @@ impl<W: Weight> Propagation<W> {
             if message.is_zero() {
                 return Err(create_evidence_error(evidence));
             }
+            self.reservation.grow(message.estimate_bytes())?;
             overlay.messages.insert(index, message);
+            yield_if_preempted();
         }
         Ok(())
     }
@@ -149,6 +157,7 @@ impl<W: Weight> Propagation<W> {
         for &index in self.requested.iter().sorted_unstable().rev() {
             let (cluster, outside) = (forest.get_cluster(index), outside_messages.remove(&index));
             overlay.messages.remove(&index);
+            yield_if_preempted();
             if self.targets.contains(&index) || self.iterate_requested_inputs(index).count() > 1 {
                 self.restore_transient_inputs(index, &mut overlay)?;
             }
@@ -230,21 +239,6 @@ impl<W: Weight> Propagation<W> {
             ]);
         });
     }
-}
-
-/// Includes `clusters` themselves.
-fn collect_ancestors<W: Weight>(
-    forest: &Forest<W>,
-    clusters: impl Iterator<Item = u32>,
-) -> HashSet<u32> {
-    let mut ancestors = HashSet::default();
-    for cluster in clusters {
-        let mut next = Some(cluster);
-        while let Some(index) = next.filter(|&index| ancestors.insert(index)) {
-            next = forest.get_cluster(index).parent;
-        }
-    }
-    ancestors
 }
 
 fn create_evidence_error(evidence: &[(String, i32)]) -> Error {

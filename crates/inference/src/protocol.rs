@@ -13,7 +13,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::model::Model;
+use crate::model::ReservedModel;
 use crate::propagate::Propagation;
 use crate::stage::{Merged, RankContext, Role, StageInput};
 use crate::weight::Weight;
@@ -53,7 +53,7 @@ enum Downward {
 struct Stages<W> {
     local: Propagation<W>,
     merged: Merged<W>,
-    /// For each child, the child if it waits for outside messages.
+    /// For each input of the merge stage but the first, the child that waits for outside messages.
     waiting_children: Vec<Option<NodeId>>,
 }
 
@@ -102,14 +102,15 @@ impl Participant<'_> {
         let Merged { propagation, residual_version: version, .. } = &stages.merged;
         let (cache, residual) = (&self.context.input.cache, &propagation.forest.residual);
         let slot = self.context.get_slot(Role::SentResidual { parent });
-        let previous = cache.get_latest::<Model<W>>(slot);
-        cache.get_or_build(slot, *version, || Ok(residual.clone()))?;
+        let previous = cache.get_latest::<ReservedModel<W>>(slot);
+        cache
+            .get_or_build(slot, *version, || ReservedModel::new(residual.clone(), &cache.memory))?;
         let upward = Upward {
             version: *version,
             update: ResidualUpdate::encode(
                 *version,
                 residual,
-                previous.as_ref().map(|(version, model)| (*version, &**model)),
+                previous.as_ref().map(|(version, sent)| (*version, &*sent.model)),
             ),
             changed_factors: encode_tables(&propagation.list_changed_factors()?),
             requested_factors: propagation.list_requested_factors(),
@@ -136,9 +137,8 @@ impl Participant<'_> {
 
     async fn run_upward<W: Weight>(&self) -> Result<(Arc<Stages<W>>, Findings)> {
         let context = self.context.clone();
-        let (local, local_output) = run_compute(move || context.run_local_stage::<W>()).await?;
-        let (mut inputs, mut children, mut findings) =
-            (vec![local_output], Vec::new(), Findings::default());
+        let (local, mut inputs) = run_compute(move || context.run_local_stage::<W>()).await?;
+        let (mut children, mut findings) = (vec![None; inputs.len() - 1], Findings::default());
         for child in self.context.input.model_tree.list_children(self.context.rank) {
             let input = self.receive_input(child, &mut findings).await?;
             children.push(Some(child).filter(|_| !input.requested_factors.is_empty()));
@@ -177,7 +177,9 @@ impl Participant<'_> {
         let (cache, precision) = (&self.context.input.cache, self.context.attempt.precision);
         let slot = self.context.get_slot(Role::ReceivedResidual { child });
         let required_version = update.get_required_version(version);
-        let base = required_version.and_then(|required| cache.get_version(slot, required));
+        let base = required_version
+            .and_then(|required| cache.get_version::<ReservedModel<W>>(slot, required))
+            .map(|received| received.model.clone());
         if required_version.is_some() && base.is_none() {
             self.tree_channel.send(child, &Downward::ResendResidual);
             update = self.tree_channel.receive(child).await?;
@@ -186,7 +188,10 @@ impl Participant<'_> {
             ResidualUpdate::Unchanged => update.apply(base, precision)?,
             _ => run_compute(move || update.apply(base, precision)).await?,
         };
-        let residual = cache.get_or_build(slot, version, || Ok(residual))?;
+        let residual = cache
+            .get_or_build(slot, version, || ReservedModel::new(residual, &cache.memory))?
+            .model
+            .clone();
         check_factor_indexes(&requested_factors, &residual)?;
         Ok(StageInput {
             version,

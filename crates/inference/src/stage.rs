@@ -9,11 +9,12 @@ use cutwise_holders::{Holders, KeyCode, compute_text_code};
 use cutwise_topology::Tree;
 use cutwise_types::{Error, NodeId, Result};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::cache::Cached;
+use crate::digest::FragmentReader;
 use crate::forest::Forest;
-use crate::load::load_model;
+use crate::local_stage::{BaseStage, LocalCompiler};
 use crate::model::{IndexedTables, Model, Variable, Variables};
 use crate::plan::{PlanOptions, create_width_error};
 use crate::propagate::{Propagation, ResultRows};
@@ -27,6 +28,7 @@ const MAX_RESIDUAL_ENTRIES: f64 = (1 << 20) as f64;
 /// What a cache slot holds.
 #[derive(Serialize)]
 pub enum Role {
+    BaseStage,
     LocalStage,
     MergeStage {
         root: NodeId,
@@ -61,12 +63,6 @@ struct MergeStage<W> {
     residual_version: Version,
 }
 
-impl<W: Weight> Cached for MergeStage<W> {
-    fn estimate_bytes(&self) -> usize {
-        self.forest.estimate_bytes()
-    }
-}
-
 /// The merge stage after its upward pass.
 pub struct Merged<W> {
     pub propagation: Propagation<W>,
@@ -88,7 +84,7 @@ impl RankContext {
         Version::from_content(&(self.input.query.factors.table, self.rank, self.attempt, role))
     }
 
-    pub fn run_local_stage<W: Weight>(&self) -> Result<(Propagation<W>, StageInput<W>)> {
+    pub fn run_local_stage<W: Weight>(&self) -> Result<(Propagation<W>, Vec<StageInput<W>>)> {
         let RankInput { query, snapshot, cache, .. } = &self.input;
         let stored_indexes = query.factors.columns.iter().filter_map(|(column, _)| match column {
             ScanColumn::Stored(index) => Some(*index),
@@ -97,26 +93,46 @@ impl RankContext {
         let column_indexes = stored_indexes
             .collect_array()
             .ok_or_else(|| Error::internal("marginals must scan four stored columns"))?;
+        let compiler = LocalCompiler {
+            reader: FragmentReader { snapshot, column_indexes, memory: &cache.memory },
+            shared_codes: self.meeting_ranks.keys().copied().collect(),
+            attempt: self.attempt,
+        };
         let version = Version::from_content(&(
             snapshot.compute_version().0,
             column_indexes,
-            self.meeting_ranks.keys().collect_vec(),
+            &compiler.shared_codes,
         ));
-        let forest = cache.get_or_build(self.get_slot(Role::LocalStage), version, || {
-            let model = load_model(snapshot, &column_indexes, self.attempt.precision)?;
-            self.compile_forest(model, false, |variable| {
-                self.find_shared_variable(variable).is_none()
-            })
+        // Looked up for every query, so that it is not evicted long before the stage that shares its memory.
+        let base = cache.get_or_build(
+            self.get_slot(Role::BaseStage),
+            Version::from_content(&column_indexes),
+            || Ok(Arc::<Mutex<Option<BaseStage<W>>>>::default()),
+        )?;
+        let stage = cache.get_or_build(self.get_slot(Role::LocalStage), version, || {
+            compiler.build_stage(version, &mut base.lock()).map(Arc::new)
         })?;
-        let propagation =
-            Propagation::run_upward(forest, query, Vec::new(), Vec::new(), self.attempt.precision)?;
-        let output = StageInput {
-            version,
+        let propagation = Propagation::run_upward(
+            stage.forest.clone(),
+            query,
+            Vec::new(),
+            Vec::new(),
+            self.attempt.precision,
+            &cache.memory,
+        )?;
+        let mut outputs = vec![StageInput {
+            version: stage.version,
             residual: propagation.forest.residual.clone(),
             changed_factors: propagation.list_changed_factors()?,
             requested_factors: propagation.list_requested_factors(),
-        };
-        Ok((propagation, output))
+        }];
+        outputs.extend(stage.added_factors.as_ref().map(|added| StageInput {
+            version: stage.version,
+            residual: added.model.clone(),
+            changed_factors: Vec::new(),
+            requested_factors: Vec::new(),
+        }));
+        Ok((propagation, outputs))
     }
 
     /// Whether [`Self::run_merge_stage`] would compute no message.
@@ -158,6 +174,7 @@ impl RankContext {
             changed_factors,
             requested_factors,
             self.attempt.precision,
+            &self.input.cache.memory,
         )?;
         let sources = inputs.into_iter().map(|input| input.residual).collect();
         Ok(Merged { propagation, residual_version: stage.residual_version, sources })
@@ -192,11 +209,16 @@ impl RankContext {
         let have_holders_met = |variable: &Variable| {
             successors(variable.meeting_rank, |&rank| tree.get_parent(rank)).contains(&self.rank)
         };
-        let forest = self.compile_forest(
+        let options = PlanOptions {
+            is_eliminable: variables.list.iter().map(have_holders_met).collect(),
+            is_final: tree.root == self.rank,
+            is_conservative: self.attempt.is_conservative,
+        };
+        let forest = Arc::new(Forest::compile(
             Model { variables, factors },
-            tree.root == self.rank,
-            have_holders_met,
-        )?;
+            &options,
+            &self.input.cache.memory,
+        )?);
         let entry_count =
             forest.residual.factors.iter().map(|factor| factor.weights.len() as f64).sum();
         if entry_count > MAX_RESIDUAL_ENTRIES {
@@ -209,18 +231,6 @@ impl RankContext {
         let residual_version =
             Version::from_content(&ResidualUpdate::encode_complete(&forest.residual));
         Ok(MergeStage { forest, residual_version })
-    }
-
-    fn compile_forest<W: Weight>(
-        &self,
-        model: Model<W>,
-        is_final: bool,
-        is_eliminable: impl Fn(&Variable) -> bool,
-    ) -> Result<Arc<Forest<W>>> {
-        let is_eliminable = model.variables.list.iter().map(is_eliminable).collect();
-        let options =
-            PlanOptions { is_eliminable, is_final, is_conservative: self.attempt.is_conservative };
-        Forest::compile(model, &options).map(Arc::new)
     }
 
     /// Returns the meeting rank of a local variable, or `None` if it is private.

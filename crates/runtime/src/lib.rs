@@ -13,7 +13,7 @@ mod task;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread};
 pub use compute::{run_compute, run_compute_unless, run_without_preemption, yield_if_preempted};
-pub use memory::{MemoryBudget, Reservation};
+pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};
 pub use task::{PauseSwitch, spawn_task};

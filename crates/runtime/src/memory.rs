@@ -1,28 +1,45 @@
 //! The memory that a node's queries, uncommitted writes and queued messages share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use cutwise_types::{Error, Result, SqlState};
 
 /// Clones share one budget.
 #[derive(Clone, Debug)]
-pub struct MemoryBudget {
+pub struct MemoryBudget(Arc<State>);
+
+#[derive(Debug)]
+struct State {
     limit_bytes: usize,
-    used_bytes: Arc<AtomicUsize>,
+    used_bytes: AtomicUsize,
+    cache: OnceLock<Weak<dyn EvictableCache>>,
+}
+
+/// A cache whose entries hold reservations, and give way to other uses of the budget.
+pub trait EvictableCache: Send + Sync {
+    /// Returns false if the cache is empty. Any reservation may call this, so the cache must not
+    /// reserve memory while it holds its own lock.
+    fn evict_entry(&self) -> bool;
 }
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: Arc::default() }
+        Self(Arc::new(State { limit_bytes, used_bytes: 0.into(), cache: OnceLock::new() }))
     }
 
     pub fn unlimited() -> Self {
         Self::new(usize::MAX)
     }
 
+    /// # Panics
+    /// If the budget already has a cache.
+    pub fn register_cache(&self, cache: Weak<dyn EvictableCache>) {
+        self.0.cache.set(cache).expect("a budget has one cache");
+    }
+
     pub fn get_used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
+        self.0.used_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns a reservation of zero bytes.
@@ -47,9 +64,13 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn grow(&mut self, byte_count: usize) -> Result<()> {
-        let MemoryBudget { limit_bytes, used_bytes } = &self.budget;
+        let State { limit_bytes, used_bytes, cache } = &*self.budget.0;
         let add = |used: usize| used.checked_add(byte_count).filter(|total| total <= limit_bytes);
-        if let Err(used) = used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add) {
+        while let Err(used) = used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add) {
+            let cache = cache.get().and_then(Weak::upgrade);
+            if byte_count <= *limit_bytes && cache.is_some_and(|cache| cache.evict_entry()) {
+                continue;
+            }
             let message = format!(
                 "out of query memory: {byte_count} more bytes are needed while {used} of \
                  {limit_bytes} bytes are in use"
@@ -63,13 +84,13 @@ impl Reservation {
     /// Grows even beyond the limit, for memory that has a bound of its own and must not fail because
     /// of a query. Other reservations then fail sooner.
     pub fn grow_unconditionally(&mut self, byte_count: usize) {
-        self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.budget.0.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.byte_count += byte_count;
     }
 
     pub fn shrink(&mut self, byte_count: usize) {
         self.byte_count -= byte_count;
-        self.budget.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        self.budget.0.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -87,6 +108,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.budget.0.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }

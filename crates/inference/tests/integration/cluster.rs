@@ -7,6 +7,7 @@ use cutwise_collective::{Communicator, LocalNetwork};
 use cutwise_expression::{ColumnId, Field};
 use cutwise_holders::{HolderMap, Holders, Sides, compute_text_code};
 use cutwise_inference::{InferenceCache, RankInput, compute_marginals};
+use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, TableSnapshot};
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, DataType, NodeId, Result, TableId, Value};
@@ -28,6 +29,10 @@ pub struct Cluster {
     /// The most payload bytes that one rank sent to another during the last query.
     pub max_link_bytes: usize,
     holders: Vec<Arc<HolderMap>>,
+}
+
+pub fn create_cache() -> Arc<InferenceCache> {
+    InferenceCache::new(MemoryBudget::unlimited())
 }
 
 pub fn draw_tree(rank_count: usize, rng: &mut ChaCha8Rng) -> Tree {
@@ -72,7 +77,7 @@ impl Cluster {
     pub fn from_fragments(fragments: &[Vec<Factor>], rng: &mut ChaCha8Rng) -> Self {
         let mut cluster = Self {
             snapshots: Vec::new(),
-            caches: fragments.iter().map(|_| Arc::default()).collect(),
+            caches: fragments.iter().map(|_| create_cache()).collect(),
             model_tree: draw_tree(fragments.len(), rng).into(),
             control_tree: draw_tree(fragments.len(), rng),
             max_link_bytes: 0,
@@ -88,6 +93,29 @@ impl Cluster {
         };
         self.snapshots =
             fragments.iter().map(|factors| build_snapshot(&list_rows(factors))).collect();
+        self.update_holders(fragments);
+    }
+
+    /// Appends `rows` to the fragment of `rank` as a part in memory.
+    pub fn insert_rows(&mut self, rank: usize, rows: &[[Value; 4]]) {
+        let snapshot = &mut self.snapshots[rank];
+        let rows = PartRows::Memory(Batch::from_rows(4, rows));
+        snapshot.parts.push(Part { first_row_id: snapshot.next_row_id(), rows, deleted: None });
+    }
+
+    pub fn delete_factor(&mut self, rank: usize, factor_id: usize) {
+        for part in &mut self.snapshots[rank].parts {
+            let ids = part.read(&[0], 0..part.row_count()).unwrap();
+            let is_match = |&offset: &usize| {
+                ids.columns[0].get_value(offset) == Value::Integer(factor_id as i64)
+            };
+            for offset in (0..ids.row_count).filter(is_match) {
+                Arc::make_mut(part.deleted.get_or_insert_default()).insert(offset as u32);
+            }
+        }
+    }
+
+    pub fn update_holders(&mut self, fragments: &[Vec<Factor>]) {
         let list_codes = |factors: &[Factor]| {
             factors
                 .iter()

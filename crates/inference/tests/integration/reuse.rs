@@ -1,11 +1,13 @@
 //! Cached stages save bytes, and never make an answer stale.
 
-use std::sync::Arc;
-
+use cutwise_inference::InferenceCache;
+use cutwise_runtime::MemoryBudget;
+use cutwise_types::SqlState;
+use itertools::Itertools;
 use rand::RngExt;
 
-use crate::cluster::{Cluster, draw_tree, place_randomly};
-use crate::models::{Factor, create_rng, draw_pairwise, list_grid_edges};
+use crate::cluster::{Cluster, create_cache, draw_tree, place_randomly};
+use crate::models::{Factor, create_rng, draw_pairwise, format_name, list_grid_edges};
 use crate::oracle::compute_expected;
 
 const RANK_COUNT: usize = 9;
@@ -18,7 +20,7 @@ fn answers_follow_writes_restarts_and_new_trees() {
     for step in 0..200 {
         let rank = rng.random_range(0..RANK_COUNT);
         match (rng.random_range(0..6), fragments[rank].last_mut()) {
-            (0, _) => cluster.caches[rank] = Arc::default(),
+            (0, _) => cluster.caches[rank] = create_cache(),
             (1, _) => {
                 cluster.model_tree = draw_tree(RANK_COUNT, &mut create_rng(step as u64 % 3)).into()
             }
@@ -54,4 +56,78 @@ fn new_evidence_coordinator_or_weight_sends_only_what_changed() {
     cluster.store_fragments(&fragments);
     cluster.run_query(Some(&["v700"]), &[]).unwrap();
     assert!(cluster.max_link_bytes < 2000, "{} bytes", cluster.max_link_bytes);
+}
+
+/// Rank 0 is large enough to be patched. Each step adds, replaces or extends a factor, or compacts
+/// or rolls back the fragments, and compares with a cluster that has no cache.
+#[test]
+fn a_patched_stage_answers_as_a_full_compilation_does() {
+    const VARIABLE_COUNT: usize = 900;
+    for seed in 0..4 {
+        let rng = &mut create_rng(seed);
+        let edges =
+            (1..VARIABLE_COUNT).map(|index| (rng.random_range(0..index), index)).collect_vec();
+        let mut fragments =
+            vec![draw_pairwise(edges, rng), draw_pairwise([(3, 700)], rng), Vec::new()];
+        let mut cluster = Cluster::from_fragments(&fragments, rng);
+        let mut savepoint = (fragments.clone(), cluster.snapshots.clone());
+        for step in 0..40 {
+            let first = rng.random_range(0..VARIABLE_COUNT);
+            let second = rng.random_range(first + 1..VARIABLE_COUNT + 200);
+            let weights = (0..6).map(|_| rng.random_range(0.1..2.0)).collect_vec();
+            let factor =
+                Factor::from_dense(&[(first, 2), (second, rng.random_range(1..4))], weights);
+            let (operation, rank) = (rng.random_range(0..8), usize::from(rng.random_bool(0.2)));
+            let factor_id = rng.random_range(0..fragments[rank].len());
+            match operation {
+                0 => cluster.store_fragments(&fragments),
+                1 => {
+                    std::mem::swap(&mut fragments, &mut savepoint.0);
+                    std::mem::swap(&mut cluster.snapshots, &mut savepoint.1);
+                }
+                2 | 3 => {
+                    cluster.insert_rows(rank, &factor.to_rows(fragments[rank].len()).collect_vec());
+                    fragments[rank].push(factor);
+                }
+                4 => {
+                    let factor = &mut fragments[rank][factor_id];
+                    factor.entries.push((vec![0, 5 + step], 0.5));
+                    cluster.insert_rows(rank, factor.to_rows(factor_id).last().as_slice());
+                }
+                _ => {
+                    cluster.delete_factor(rank, factor_id);
+                    cluster.insert_rows(rank, &factor.to_rows(factor_id).collect_vec());
+                    fragments[rank][factor_id] = factor;
+                }
+            }
+            cluster.update_holders(&fragments);
+            let (name, observed_name) = (format_name(first), format_name(first / 2));
+            let (names, evidence) = ([name.as_str()], [(observed_name.as_str(), 0)]);
+            let names = Some(&names[..]).filter(|_| step % 2 == 0);
+            let expected = Cluster::from_fragments(&fragments, rng).run_query(names, &evidence);
+            assert_eq!(
+                cluster.run_query(names, &evidence).map_err(|error| error.state),
+                expected.map_err(|error| error.state),
+                "seed {seed}, step {step}"
+            );
+        }
+    }
+}
+
+#[test]
+fn compiled_stages_are_charged_to_the_budget_and_give_way_to_other_work() {
+    const LIMIT_BYTES: usize = 8 << 20;
+    let rng = &mut create_rng(3);
+    let mut cluster = Cluster::from_model(&draw_pairwise(list_grid_edges(1000, 2), rng), 1, rng);
+    let memory = MemoryBudget::new(LIMIT_BYTES);
+    cluster.caches[0] = InferenceCache::new(memory.clone());
+    let expected = cluster.run_query(Some(&["v0"]), &[]).unwrap();
+    assert!(memory.get_used_bytes() > 1 << 20, "{} bytes", memory.get_used_bytes());
+
+    let reservation = memory.reserve(LIMIT_BYTES - 100_000).unwrap();
+    assert_eq!(cluster.run_query(Some(&["v0"]), &[]).unwrap_err().state, SqlState::OUT_OF_MEMORY);
+    drop(reservation);
+    assert_eq!(cluster.run_query(Some(&["v0"]), &[]).unwrap(), expected);
+    drop(cluster);
+    assert_eq!(memory.get_used_bytes(), 0);
 }
