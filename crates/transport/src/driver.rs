@@ -20,6 +20,7 @@ use crate::frame::FrameDecoder;
 use crate::handshake::{EstablishedConnection, dial_peer, greet_peer};
 use crate::link::Link;
 use crate::mesh::Shared;
+use crate::readiness::Readiness;
 use crate::router::Router;
 use crate::timer::Timer;
 use crate::{Connection, Stream};
@@ -87,11 +88,14 @@ impl Session {
 
 pub(crate) struct Driver {
     shared: Arc<Shared>,
-    sessions: BTreeMap<NodeId, Session>,
+    /// Each with the readiness of its input.
+    sessions: BTreeMap<NodeId, (Session, Readiness)>,
     accept: Pin<Box<dyn Future<Output = Connection> + Send>>,
     handshakes: JoinSet<Option<EstablishedConnection>>,
+    handshake_readiness: Readiness,
     dialers: BTreeMap<NodeId, AbortHandle>,
     tick: Pin<Box<Sleep>>,
+    tick_readiness: Readiness,
     timer: Timer,
     read_buffer: Vec<u8>,
 }
@@ -107,8 +111,10 @@ impl Driver {
             sessions: BTreeMap::new(),
             accept: start_accept(&shared),
             handshakes: JoinSet::new(),
+            handshake_readiness: Readiness::new(&shared.driver_waker),
             dialers: BTreeMap::new(),
             tick: Box::pin(sleep(TICK_INTERVAL)),
+            tick_readiness: Readiness::new(&shared.driver_waker),
             timer: Timer::new(shared.connector.uses_system_clock()),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             shared,
@@ -125,26 +131,29 @@ impl Driver {
         let shared = self.shared.clone();
         shared.driver_waker.register(context.waker());
         let router = &mut *shared.router.lock();
-        self.poll_handshakes(context, router);
+        self.poll_handshakes(router);
         self.drop_closed_sessions(router);
-        for (&neighbour, session) in &mut self.sessions {
+        for (&neighbour, (session, readiness)) in &mut self.sessions {
+            let Some(context) = &mut readiness.take_context() else { continue };
             let input = session.poll_input(context, neighbour, router, &mut self.read_buffer);
             if let Poll::Ready(Err(error)) = input {
                 close_session(router, neighbour, &error);
             }
         }
-        self.poll_timeouts(context, router);
+        self.poll_timeouts(router);
         self.drop_closed_sessions(router);
         let deadline = self.poll_outputs(context, router);
         let is_due =
             deadline.is_some_and(|time| self.timer.poll_deadline(context, time).is_ready());
-        if self.update_dialers(router) || is_due {
+        self.update_dialers(router);
+        if is_due {
             context.waker().wake_by_ref();
         }
         Poll::Pending
     }
 
-    fn poll_handshakes(&mut self, context: &mut Context<'_>, router: &mut Router) {
+    fn poll_handshakes(&mut self, router: &mut Router) {
+        let Some(context) = &mut self.handshake_readiness.take_context() else { return };
         while let Poll::Ready(connection) = self.accept.as_mut().poll(context) {
             self.accept = start_accept(&self.shared);
             self.handshakes.spawn(greet_peer(self.shared.clone(), connection));
@@ -159,17 +168,19 @@ impl Driver {
                 let decoder = FrameDecoder::default();
                 let session =
                     Session { stream, decoder, unwritten: Vec::new(), needs_flush: false };
-                self.sessions.insert(peer, session);
+                self.sessions.insert(peer, (session, Readiness::new(&self.shared.driver_waker)));
             }
         }
     }
 
-    fn poll_timeouts(&mut self, context: &mut Context<'_>, router: &mut Router) {
+    fn poll_timeouts(&mut self, router: &mut Router) {
         let now = Instant::now();
-        while self.tick.as_mut().poll(context).is_ready() {
-            router.detector.record_lateness(now - self.tick.deadline());
-            router.handle_tick(now);
-            self.tick.as_mut().reset(now + TICK_INTERVAL);
+        if let Some(context) = &mut self.tick_readiness.take_context() {
+            while self.tick.as_mut().poll(context).is_ready() {
+                router.detector.record_lateness(now - self.tick.deadline());
+                router.handle_tick(now);
+                self.tick.as_mut().reset(now + TICK_INTERVAL);
+            }
         }
         router.flood_advertisements(false, now);
     }
@@ -178,7 +189,7 @@ impl Driver {
     fn poll_outputs(&mut self, context: &mut Context<'_>, router: &mut Router) -> Option<Instant> {
         let now = Instant::now();
         let mut deadline = router.get_flood_deadline();
-        for (&neighbour, session) in &mut self.sessions {
+        for (&neighbour, (session, _)) in &mut self.sessions {
             let Some(link) = router.links.get_mut(&neighbour) else { continue };
             match session.poll_output(context, link, now) {
                 Poll::Ready(Ok(())) => {
@@ -199,22 +210,23 @@ impl Driver {
         self.sessions.retain(|neighbour, _| router.links.get(neighbour).is_some_and(Link::is_up));
     }
 
-    /// Dials each neighbour with a higher index whose link is down. Returns whether it added a task.
-    fn update_dialers(&mut self, router: &Router) -> bool {
-        let removed =
-            self.dialers.extract_if(.., |neighbour, _| !router.links.contains_key(neighbour));
-        removed.for_each(|(_, dialer)| dialer.abort());
-        let dialer_count = self.dialers.len();
+    /// Dials each neighbour with a higher index whose link is down.
+    fn update_dialers(&mut self, router: &Router) {
+        if !self.dialers.is_empty() {
+            let removed =
+                self.dialers.extract_if(.., |neighbour, _| !router.links.contains_key(neighbour));
+            removed.for_each(|(_, dialer)| dialer.abort());
+        }
         for (&neighbour, link) in
             router.links.range(self.shared.node..).filter(|(_, link)| !link.is_up())
         {
             self.dialers.entry(neighbour).or_insert_with(|| {
                 let dial =
                     dial_peer(self.shared.clone(), neighbour, link.parameters.get_hop_time());
+                self.handshake_readiness.wake();
                 self.handshakes.spawn(async { Some(dial.await) })
             });
         }
-        self.dialers.len() > dialer_count
     }
 }
 

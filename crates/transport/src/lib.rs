@@ -4,6 +4,7 @@
 //! them by [`Class`] at each link's rate and forwards them on shortest live paths. Delivery is at
 //! most once and nothing is retransmitted; [`MeshEvent`] reports every possible loss.
 
+mod acknowledgements;
 mod connector;
 pub mod credentials;
 mod delivery;
@@ -17,6 +18,7 @@ mod link_state;
 mod memory;
 mod mesh;
 mod message;
+mod readiness;
 mod reassembly;
 mod router;
 mod scheduler;

@@ -7,6 +7,7 @@ use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
 use crate::Class;
+use crate::acknowledgements::AcknowledgementModel;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
 use crate::frame::{FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
@@ -24,7 +25,7 @@ const LOAD_REPORT_SHARE: f64 = 0.01;
 pub struct LinkStatistics {
     pub neighbour: NodeId,
     pub is_up: bool,
-    /// Every byte that the shaper charged, including frame, TLS and TCP/IP headers.
+    /// Every byte that the shaper charged, including all headers and TCP acknowledgements.
     pub sent_bytes: u64,
     /// Includes frame headers, but not TLS and TCP/IP headers.
     pub received_bytes: u64,
@@ -60,6 +61,7 @@ pub(crate) struct Link {
     pub scheduler: Scheduler,
     shaper: Shaper,
     encoder: FrameEncoder,
+    acknowledgements: AcknowledgementModel,
     /// The nodes whose latest advertisement has not been sent to the neighbour.
     pub unsent_advertisements: NodeSet,
     pub flood_limiter: FloodLimiter,
@@ -85,6 +87,7 @@ impl Link {
             scheduler: Scheduler::new(memory),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
             encoder: FrameEncoder::default(),
+            acknowledgements: AcknowledgementModel::default(),
             unsent_advertisements: NodeSet::new(),
             flood_limiter: FloodLimiter::new(node, now),
             load_level: 0,
@@ -139,6 +142,15 @@ impl Link {
         self.statistics.received_bytes += byte_count as u64;
         self.silent_tick_count = 0;
         self.last_contact = Some(now);
+        let count = self.acknowledgements.record_input(byte_count, now);
+        if count > 0 {
+            self.advance_shaper(now);
+            self.charge_acknowledgements(count);
+        }
+    }
+
+    fn charge_acknowledgements(&mut self, count: usize) {
+        self.statistics.sent_bytes += self.shaper.charge_acknowledgements(count) as u64;
     }
 
     pub fn record_forwarded_frame(&mut self) {
@@ -152,11 +164,15 @@ impl Link {
     }
 
     pub fn enqueue_entry(&mut self, entry: Entry, now: Instant) -> Result<()> {
+        self.advance_shaper(now);
+        self.scheduler.push_entry(entry, now)
+    }
+
+    fn advance_shaper(&mut self, now: Instant) {
         self.schedule_frames(now);
         if self.scheduler.is_empty() {
             self.shaper.skip_idle_time(now);
         }
-        self.scheduler.push_entry(entry, now)
     }
 
     /// Moves the frames whose transmission has started by `now` from the scheduler to the shaper.
@@ -179,7 +195,10 @@ impl Link {
     /// Returns the next bytes to write to the socket, if any are due.
     pub fn poll_packet(&mut self, now: Instant) -> Option<Vec<u8>> {
         self.schedule_frames(now);
-        self.shaper.pop_packet(now)
+        let packet = self.shaper.pop_packet(now)?;
+        let count = self.acknowledgements.record_output(now);
+        self.charge_acknowledgements(count);
+        Some(packet)
     }
 
     /// Returns when to call [`poll_packet`](Self::poll_packet) again after it returned `None`.

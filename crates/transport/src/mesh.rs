@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub node: NodeId,
     pub connector: Arc<dyn Connector>,
     pub router: Mutex<Router>,
-    pub driver_waker: AtomicWaker,
+    pub driver_waker: Arc<AtomicWaker>,
     link_state: watch::Receiver<Arc<LinkState>>,
     next_call_id: AtomicU64,
 }
@@ -83,7 +83,7 @@ impl Mesh {
             node: config.node,
             link_state: router.database.watch_state(),
             router: Mutex::new(router),
-            driver_waker: AtomicWaker::new(),
+            driver_waker: Arc::default(),
             next_call_id: AtomicU64::new(config.derive_first_identifier()),
             connector: config.connector,
         });

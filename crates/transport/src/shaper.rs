@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 /// The header, content type and authentication tag of a TLS 1.3 record.
 const TLS_RECORD_BYTES: usize = 22;
-/// The IPv4 and TCP headers, with the timestamp option.
-const TCP_IP_HEADER_BYTES: usize = 52;
+/// The Ethernet, IPv4 and TCP headers, with the timestamp option.
+const SEGMENT_HEADER_BYTES: usize = 66;
 const TCP_SEGMENT_BYTES: usize = 1448;
 /// The largest TLS record.
 const MAX_PACKET_BYTES: usize = 16 << 10;
@@ -57,7 +57,7 @@ pub(crate) struct Shaper {
 /// Returns the bytes on the wire for one write of `length` bytes.
 fn add_overhead(length: usize) -> usize {
     let record_bytes = length + TLS_RECORD_BYTES;
-    record_bytes + record_bytes.div_ceil(TCP_SEGMENT_BYTES) * TCP_IP_HEADER_BYTES
+    record_bytes + record_bytes.div_ceil(TCP_SEGMENT_BYTES) * SEGMENT_HEADER_BYTES
 }
 
 impl Shaper {
@@ -100,6 +100,13 @@ impl Shaper {
             });
             charged_bytes
         });
+        self.idle_time += self.settings.get_transmission_time(charged_bytes);
+        charged_bytes
+    }
+
+    /// Occupies the link for `count` TCP acknowledgements, and returns the bytes charged for them.
+    pub fn charge_acknowledgements(&mut self, count: usize) -> usize {
+        let charged_bytes = count * SEGMENT_HEADER_BYTES;
         self.idle_time += self.settings.get_transmission_time(charged_bytes);
         charged_bytes
     }

@@ -70,6 +70,8 @@ async fn a_relay_or_destination_without_memory_reports_a_query_and_passes_a_writ
         mesh[0].send(NodeId(2), SERVICE, Class::Write, create_payload(8000)).unwrap();
         assert_eq!(mesh[2].subscribe(SERVICE).recv().await.unwrap().payload.len(), 8000);
         drop(reservation);
+        mesh[0].cancel_flow(1);
+        sleep(SECOND).await;
         assert!(mesh.memory.iter().all(|memory| memory.get_used_bytes() == 0));
     }
 }

@@ -17,10 +17,31 @@ async fn a_waiting_sender_fills_the_link_and_never_exceeds_it() {
             mesh[0].send_and_wait(NodeId(1), SERVICE, Class::Background, payload).await.unwrap();
         }
         let charged_bytes = mesh.count_sent_bytes(0, 1) - initial_bytes;
-        assert_eq!(charged_bytes / 1000, 1380 + 7 + 22 + 52);
+        assert_eq!(charged_bytes / 1000, 1380 + 7 + 22 + 66);
         let utilization =
             charged_bytes as f64 / start_time.elapsed().as_secs_f64() / BYTES_PER_SECOND;
         assert!((0.99..1.002).contains(&utilization), "{utilization} at {latency_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_receiver_is_charged_an_acknowledgement_for_two_full_frames_or_one_short_frame() {
+    let mesh = TestMesh::start(TopologyKind::Line, 2).await;
+    let measure_reverse_bytes = async |length: Option<usize>| {
+        let initial_bytes = mesh.count_sent_bytes(1, 0);
+        for _ in 0..100 {
+            if let Some(length) = length {
+                mesh[0].send(NodeId(1), SERVICE, Class::Write, create_payload(length)).unwrap();
+            }
+            sleep(SECOND / 10).await;
+        }
+        mesh.count_sent_bytes(1, 0) - initial_bytes
+    };
+    let idle_bytes = measure_reverse_bytes(None).await;
+    for (length, expected) in [(10, 100), (10 * 1380, 500)] {
+        let count = (measure_reverse_bytes(Some(length)).await - idle_bytes) / 66;
+        // Each of the 20 heartbeats in either direction may replace one.
+        assert!((expected - 40..=expected + 1).contains(&count), "{count} for {length} bytes");
     }
 }
 
