@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use tokio::task::JoinError;
 
 thread_local! {
-    static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
+    pub(crate) static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Makes this thread run blocking work itself, as a deterministic simulation requires.

@@ -9,6 +9,7 @@ mod compute;
 mod memory;
 mod message;
 mod planted_fault;
+mod stopwatch;
 mod task;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread};
@@ -16,4 +17,5 @@ pub use compute::{run_compute, run_compute_unless, run_without_preemption, yield
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};
+pub use stopwatch::Stopwatch;
 pub use task::{PauseSwitch, spawn_task};

@@ -1,0 +1,53 @@
+//! Elapsed time that includes a suspension of the machine.
+//!
+//! On Linux, `Instant` reads `CLOCK_MONOTONIC`, which stops during a suspension. Code that is
+//! correct only if little time has passed on other machines must also read `CLOCK_BOOTTIME`.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::Instant;
+
+use crate::blocking::RUNS_INLINE;
+
+#[cfg(target_os = "linux")]
+const BOOT_CLOCK: ClockId = ClockId::Boottime;
+/// On macOS this clock counts suspensions, and `Instant` reads another.
+#[cfg(not(target_os = "linux"))]
+const BOOT_CLOCK: ClockId = ClockId::Monotonic;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stopwatch {
+    start_time: Instant,
+    /// `None` in a simulation, which must not depend on a real clock.
+    start_uptime: Option<Duration>,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { start_time: Instant::now(), start_uptime: (!RUNS_INLINE.get()).then(read_uptime) }
+    }
+
+    pub fn get_elapsed_time(&self) -> Duration {
+        let uptime_increase = self.start_uptime.map(|start| read_uptime().saturating_sub(start));
+        self.start_time.elapsed().max(uptime_increase.unwrap_or_default())
+    }
+}
+
+fn read_uptime() -> Duration {
+    Duration::try_from(clock_gettime(BOOT_CLOCK)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Tokio's paused clock stops as the monotonic clock of a suspended machine does.
+    #[tokio::test(start_paused = true)]
+    async fn time_passes_while_the_monotonic_clock_is_stopped() {
+        let (stopwatch, suspension) = (Stopwatch::start(), Duration::from_millis(5));
+        std::thread::sleep(suspension);
+        assert_eq!(stopwatch.start_time.elapsed(), Duration::ZERO);
+        assert!(stopwatch.get_elapsed_time() >= suspension);
+    }
+}
