@@ -1,8 +1,9 @@
 //! A [`Disk`] that is one directory of the file system.
 
 use std::collections::HashMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -36,12 +37,7 @@ impl FileSystemDisk {
         if let Some(handle) = self.append_handles.lock().get(name) {
             return Ok(handle.clone());
         }
-        let path = self.path.join(name);
-        let is_new = !path.try_exists()?;
-        let handle = Arc::new(File::options().append(true).create(true).open(path)?);
-        if is_new {
-            self.directory.sync_all()?;
-        }
+        let handle = Arc::new(File::options().append(true).open(self.path.join(name))?);
         self.append_handles.lock().insert(name.to_owned(), handle.clone());
         Ok(handle)
     }
@@ -104,7 +100,7 @@ impl Disk for FileSystemDisk {
 
 /// Opens and locks the directory, and removes the temporary files of an earlier process.
 fn lock_directory(path: &Path) -> io::Result<File> {
-    fs::create_dir_all(path)?;
+    create_directory(&std::path::absolute(path)?)?;
     let directory = File::open(path)?;
     directory.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => io::Error::other("another process is using this directory"),
@@ -115,8 +111,18 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     }
     // The previous process may have been killed between a rename and the directory's sync.
     directory.sync_all()?;
-    File::open(path.join(".."))?.sync_all()?;
     Ok(directory)
+}
+
+/// Creates `path` and its missing ancestors. A directory is durable once its parent is synced.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    // The files hold the rows and the password verifiers.
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    // Whoever created an existing directory may not have synced its parent.
+    let mut parents = path.ancestors().skip(1).take(missing_count.max(1));
+    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 fn list_directory(path: &Path) -> io::Result<Vec<String>> {
@@ -155,7 +161,27 @@ fn convert_error(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
+
+    #[test]
+    fn new_directory_is_accessible_to_its_owner_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster/node");
+        FileSystemDisk::open(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
+
+    #[test]
+    fn interrupted_replacement_leaves_the_old_content_and_no_temporary_file() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("log"), "old").unwrap();
+        fs::write(directory.path().join("log.tmp"), "ne").unwrap();
+        let disk = FileSystemDisk::open(directory.path()).unwrap();
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "old");
+        assert_eq!(list_directory(directory.path()).unwrap(), ["log"]);
+    }
 
     #[test]
     fn directory_in_use_is_refused() {

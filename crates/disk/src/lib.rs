@@ -25,8 +25,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Creates or replaces a file, atomically and durably.
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()>;
 
-    /// Appends to a file, creating it if necessary. After an error, any prefix of `content` may
-    /// have been appended.
+    /// Appends to an existing file. After an error, any prefix of `content` may have been appended.
     fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()>;
 
     /// Makes earlier appends durable. After an error they may be lost even if a later sync
@@ -47,7 +46,8 @@ mod tests {
     fn check_file_operations(disk: &dyn Disk) {
         assert_eq!(disk.read_file("log").unwrap(), None);
         assert_eq!(disk.map_file("log").unwrap(), None);
-        disk.append_to_file("log", b"ab").unwrap();
+        assert!(disk.append_to_file("log", b"a").is_err());
+        disk.replace_file("log", b"ab").unwrap();
         disk.append_to_file("log", b"c").unwrap();
         disk.sync_file("log").unwrap();
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "abc");

@@ -30,6 +30,9 @@ struct State {
 struct MemoryFile {
     content: Vec<u8>,
     synced_length: usize,
+    /// The offset of the bytes whose sync failed. As on Linux, they stay readable, a later sync
+    /// succeeds without writing them, and a power loss discards them.
+    failed_offset: Option<usize>,
 }
 
 impl MemoryDisk {
@@ -47,7 +50,9 @@ impl MemoryDisk {
     pub fn tear_unsynced_writes(&self, mut choose_kept_length: impl FnMut(usize) -> usize) {
         for file in self.state.lock().image.files.values_mut() {
             let kept_length = choose_kept_length(file.content.len() - file.synced_length);
-            file.truncate(file.synced_length + kept_length);
+            let length = file.failed_offset.take().unwrap_or(file.synced_length + kept_length);
+            file.content.truncate(length);
+            file.synced_length = file.content.len();
         }
     }
 
@@ -66,7 +71,7 @@ impl MemoryDisk {
         self.state.lock().is_full = is_full;
     }
 
-    /// While syncs fail, each discards the file's unsynced bytes, and a replacement fails.
+    /// While syncs fail, the file's unsynced bytes never become durable, and a replacement fails.
     pub fn set_sync_failure(&self, fails_syncs: bool) {
         self.state.lock().fails_syncs = fails_syncs;
     }
@@ -84,14 +89,12 @@ impl MemoryDisk {
     }
 }
 
-impl MemoryFile {
-    fn truncate(&mut self, length: usize) {
-        self.content.truncate(length);
-        self.synced_length = self.content.len();
-    }
-}
-
 impl State {
+    fn find_file(&mut self, name: &str) -> Result<&mut MemoryFile> {
+        let file = self.image.files.get_mut(name);
+        file.ok_or_else(|| Error::new(SqlState::IO_ERROR, format!("{name} does not exist")))
+    }
+
     fn check_space(&self, name: &str) -> Result<()> {
         if self.is_full {
             return Err(Error::new(SqlState::DISK_FULL, format!("cannot write {name}: disk full")));
@@ -120,7 +123,11 @@ impl Disk for MemoryDisk {
         let mut state = self.state.lock();
         state.check_space(name)?;
         state.check_sync(name)?;
-        let file = MemoryFile { content: content.to_vec(), synced_length: content.len() };
+        let file = MemoryFile {
+            content: content.to_vec(),
+            synced_length: content.len(),
+            failed_offset: None,
+        };
         state.image.files.insert(name.to_owned(), file);
         Ok(())
     }
@@ -128,16 +135,18 @@ impl Disk for MemoryDisk {
     fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let mut state = self.state.lock();
         let written_length = if state.is_full { content.len() / 2 } else { content.len() };
-        let file = state.image.files.entry(name.to_owned()).or_default();
-        file.content.extend_from_slice(&content[..written_length]);
+        state.find_file(name)?.content.extend_from_slice(&content[..written_length]);
         state.check_space(name)
     }
 
     fn sync_file(&self, name: &str) -> Result<()> {
         let mut state = self.state.lock();
         let result = state.check_sync(name);
-        let file = state.image.files.entry(name.to_owned()).or_default();
-        file.truncate(if result.is_ok() { file.content.len() } else { file.synced_length });
+        let file = state.find_file(name)?;
+        if result.is_err() && file.synced_length < file.content.len() {
+            file.failed_offset.get_or_insert(file.synced_length);
+        }
+        file.synced_length = file.content.len();
         result
     }
 
@@ -157,8 +166,7 @@ mod tests {
 
     fn create_disk_with_unsynced_tail() -> MemoryDisk {
         let disk = MemoryDisk::new();
-        disk.append_to_file("log", b"synced").unwrap();
-        disk.sync_file("log").unwrap();
+        disk.replace_file("log", b"synced").unwrap();
         disk.append_to_file("log", b"tail").unwrap();
         disk
     }
@@ -177,6 +185,8 @@ mod tests {
         assert_eq!(disk.sync_file("log").unwrap_err().state, SqlState::IO_ERROR);
         disk.set_sync_failure(false);
         disk.sync_file("log").unwrap();
+        assert_eq!(disk.read_file("log").unwrap().unwrap(), "syncedtail");
+        disk.lose_unsynced_writes();
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "synced");
     }
 }
