@@ -6,6 +6,7 @@ use cutwise_encoding::{IntegerMapping, decode_batch, decode_integer_set};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
+use crate::Segment;
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers};
 
@@ -14,16 +15,16 @@ const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
 
 /// All text blocks that one reader returns share one dictionary.
 pub struct ColumnReader<'a> {
-    segment_bytes: &'a [u8],
+    segment: &'a Segment,
     layout: &'a ColumnLayout,
     dictionary: Option<Dictionary>,
 }
 
 impl<'a> ColumnReader<'a> {
-    pub(crate) fn new(segment_bytes: &'a [u8], layout: &'a ColumnLayout) -> Result<Self> {
+    pub(crate) fn new(segment: &'a Segment, layout: &'a ColumnLayout) -> Result<Self> {
         let mut dictionary = layout.cached_dictionary.get().cloned();
         if dictionary.is_none()
-            && let Some((decoded, byte_count)) = decode_dictionary(&layout.format, segment_bytes)?
+            && let Some((decoded, byte_count)) = decode_dictionary(&layout.format, segment)?
         {
             dictionary = Some(if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
                 layout.cached_dictionary.get_or_init(|| decoded).clone()
@@ -31,12 +32,12 @@ impl<'a> ColumnReader<'a> {
                 decoded
             });
         }
-        Ok(Self { segment_bytes, layout, dictionary })
+        Ok(Self { segment, layout, dictionary })
     }
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
         let block = &self.layout.blocks[block_index];
-        let bytes = block.extent.read(self.segment_bytes)?;
+        let bytes = block.extent.read(self.segment)?;
         let row_count = block.zone.row_count as usize;
         let Some(packing) = block.packing else {
             let column = decode_single_column(bytes)?;
@@ -97,16 +98,16 @@ fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
 /// Returns the dictionary of a column, if it has one, with its size in memory.
 fn decode_dictionary(
     format: &ColumnFormat,
-    segment_bytes: &[u8],
+    segment: &Segment,
 ) -> Result<Option<(Dictionary, usize)>> {
     Ok(match format {
         ColumnFormat::IntegerDictionary(_, extent) => {
-            let entries = decode_integer_set(extent.read(segment_bytes)?)?;
+            let entries = decode_integer_set(extent.read(segment)?)?;
             let byte_count = size_of_val(entries.as_slice());
             Some((Dictionary::Integers(Arc::new(entries)), byte_count))
         }
         ColumnFormat::TextDictionary(extent) => {
-            let column = decode_single_column(extent.read(segment_bytes)?)?;
+            let column = decode_single_column(extent.read(segment)?)?;
             let ColumnData::Text { dictionary, codes } = &column.data else {
                 return Err(create_format_error());
             };

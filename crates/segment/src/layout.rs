@@ -1,7 +1,7 @@
 //! The footer of a segment, which locates and describes every block.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use cutwise_encoding::IntegerMapping;
@@ -9,12 +9,15 @@ use cutwise_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::packing::Packing;
-use crate::{DistinctSketch, Zone};
+use crate::{DistinctSketch, Segment, Zone};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Footer {
     pub row_count: u32,
     pub columns: Vec<ColumnLayout>,
+    /// Set when an extent does not match its checksum.
+    #[serde(skip)]
+    pub is_corrupted: AtomicBool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,29 +62,26 @@ pub(crate) struct BlockLayout {
 pub(crate) struct Extent {
     range: Range<usize>,
     checksum: u32,
-    #[serde(skip)]
-    is_verified: AtomicBool,
 }
 
 impl Extent {
     /// Describes `output[start..]`.
     pub fn from_suffix(output: &[u8], start: usize) -> Self {
         let checksum = crc32fast::hash(&output[start..]);
-        Self { range: start..output.len(), checksum, is_verified: AtomicBool::new(false) }
+        Self { range: start..output.len(), checksum }
     }
 
-    /// Returns the bytes of the extent. The first call verifies their checksum.
-    pub fn read<'a>(&self, segment_bytes: &'a [u8]) -> Result<&'a [u8]> {
-        match segment_bytes.get(self.range.clone()) {
-            Some(bytes) if self.is_verified.load(Ordering::Relaxed) => Ok(bytes),
-            Some(bytes) if crc32fast::hash(bytes) == self.checksum => {
-                self.is_verified.store(true, Ordering::Relaxed);
-                Ok(bytes)
-            }
-            _ => Err(Error::corrupted(format!(
-                "checksum mismatch in bytes {:?} of a segment",
-                self.range
-            ))),
-        }
+    /// Returns the bytes of the extent. Every call verifies their checksum, because the kernel may
+    /// have read the pages of a mapped file again.
+    pub fn read<'a>(&self, segment: &'a Segment) -> Result<&'a [u8]> {
+        let bytes = segment.bytes().get(self.range.clone());
+        bytes.filter(|bytes| crc32fast::hash(bytes) == self.checksum).ok_or_else(|| {
+            segment.mark_corrupted();
+            Error::corrupted(format!(
+                "checksum mismatch in bytes {:?} of segment {}",
+                self.range,
+                segment.id()
+            ))
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cutwise_types::{Batch, Column, Error, Result};
@@ -47,7 +48,7 @@ impl Segment {
         let row_count = u32::try_from(batch.row_count).expect("a segment has under 2^32 rows");
         let mut output = [MAGIC.as_slice(), &[FORMAT_VERSION]].concat();
         let columns = batch.columns.iter().map(|column| write_column(column, &mut output));
-        let footer = Footer { row_count, columns: columns.collect() };
+        let footer = Footer { row_count, columns: columns.collect(), is_corrupted: false.into() };
         let footer_start = output.len();
         output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
         output.extend(((output.len() - footer_start) as u32).to_le_bytes());
@@ -56,7 +57,7 @@ impl Segment {
         output.into_boxed_slice().into()
     }
 
-    /// Reads and verifies only the footer. Each block is verified when it is first read.
+    /// Reads and verifies only the footer. Each block is verified whenever it is read.
     pub fn open(bytes: Bytes) -> Result<Self> {
         let create_error =
             |cause: &str| Error::corrupted(format!("a segment of {} bytes {cause}", bytes.len()));
@@ -79,6 +80,15 @@ impl Segment {
             return Ok(());
         }
         Err(Error::corrupted(format!("segment {} does not match its content hash", self.id)))
+    }
+
+    /// Returns whether a read of this segment or of a clone has found a damaged block.
+    pub fn is_corrupted(&self) -> bool {
+        self.footer.is_corrupted.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_corrupted(&self) {
+        self.footer.is_corrupted.store(true, Ordering::Relaxed);
     }
 
     pub fn id(&self) -> SegmentId {
@@ -124,7 +134,7 @@ impl Segment {
 
     pub fn open_column(&self, column_index: usize) -> Result<Option<ColumnReader<'_>>> {
         let layout = self.get_layout(column_index);
-        layout.map(|layout| ColumnReader::new(&self.bytes, layout)).transpose()
+        layout.map(|layout| ColumnReader::new(self, layout)).transpose()
     }
 
     /// Decodes `rows` of the given columns. A column that the segment lacks reads as NULL.
