@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::consensus::{ConsensusClient, run_consensus};
+use crate::consensus::{ConsensusClient, MinTerms, run_consensus};
 use crate::file::CatalogFile;
 use crate::flooding::Flooder;
 use crate::genesis::GENESIS_VERSION;
@@ -20,6 +20,7 @@ use crate::{CatalogChange, CatalogSnapshot};
 
 const SNAPSHOT_FILE: &str = "catalog";
 const CONSENSUS_FILE: &str = "catalog-consensus";
+const MIN_TERMS_FILE: &str = "catalog-terms";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -47,7 +48,9 @@ impl Catalog {
         let CatalogConfig { mut genesis, mesh, disk, seed } = config;
         genesis.genesis_fingerprint = genesis.compute_fingerprint();
         let snapshot_file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, shutdown.clone());
-        let consensus_file = CatalogFile::new(disk, CONSENSUS_FILE, shutdown.clone());
+        let consensus_file = CatalogFile::new(disk.clone(), CONSENSUS_FILE, shutdown.clone());
+        let min_terms_file = CatalogFile::new(disk, MIN_TERMS_FILE, shutdown.clone());
+        let min_terms = MinTerms::load(min_terms_file).await?;
         let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;
         let (version_sender, stored_version) =
             watch::channel(stored.as_ref().map_or(0, |stored| stored.version));
@@ -64,7 +67,7 @@ impl Catalog {
         let handle = catalog.clone();
         let consensus = async move {
             handle.wait_until_synchronized().await;
-            run_consensus(history, consensus_file).await;
+            run_consensus(history, consensus_file, min_terms).await;
         };
         spawn_task(&shutdown, consensus);
         Ok(catalog)

@@ -63,7 +63,8 @@ pub enum CatalogChange {
         expected: Vec<NodeId>,
         candidates: Vec<NodeId>,
     },
-    /// Has no effect if `home` has a seal.
+    /// Has no effect if `home` has a seal. Fails with 40001 if it is joining, because a sealed node
+    /// takes writes as soon as its seal is lifted.
     BeginSeal {
         home: NodeId,
     },
@@ -151,6 +152,8 @@ impl CatalogSnapshot {
                 self.set_candidates(*home, expected, candidates)
             }
             BeginSeal { home } => {
+                let message = format!("node {} is still joining", self.topology.get_name(*home));
+                require(!self.is_joining(*home), SqlState::SERIALIZATION_FAILURE, message)?;
                 self.seals
                     .entry(*home)
                     .or_insert(Seal { version: self.version + 1, position: None });

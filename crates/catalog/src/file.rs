@@ -28,6 +28,8 @@ impl CatalogFile {
 
     /// Returns `None` if the file is missing or corrupt, since other nodes have its content.
     pub async fn read_value<T: DeserializeOwned>(&self) -> Result<Option<T>> {
+        // A value that is being written may already have been sent to another node.
+        let _guard = self.write_lock.lock().await;
         let (disk, name) = (self.disk.clone(), self.name);
         let Some(content) = run_blocking(move || disk.read_file(name)).await? else {
             return Ok(None);

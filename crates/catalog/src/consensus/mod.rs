@@ -1,6 +1,7 @@
 //! Orders catalog changes with the `openraft` library.
 
 mod client;
+mod min_terms;
 mod network;
 mod recovery;
 mod state_machine;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::CatalogChange;
 
 pub(crate) use client::ConsensusClient;
+pub(crate) use min_terms::MinTerms;
 pub(crate) use voter::run_consensus;
 
 /// Identifies a proposal across its retries.

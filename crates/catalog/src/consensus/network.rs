@@ -15,6 +15,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::min_terms::TermsByVoter;
 use super::state_machine::{AppliedState, RaftSnapshot};
 use super::store::{LogId, Vote};
 use super::{Proposal, RaftTypes};
@@ -33,9 +34,11 @@ pub(super) enum Request {
         vote: Vote,
         state: AppliedState,
     },
-    /// Asks for the stored vote, and for the stored log if it ends after `last_log_id`.
+    /// Raises `min_terms`, and then asks for the stored vote, and for the stored log if it ends after
+    /// `last_log_id`.
     ReadState {
         last_log_id: Option<LogId>,
+        min_terms: TermsByVoter,
     },
     Propose(Proposal),
     ReadVersion,

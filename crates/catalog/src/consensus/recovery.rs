@@ -5,14 +5,19 @@
 //! voters to meet each majority that it was part of, and adopts the highest vote and the most
 //! recent log. Voters answer from their disks while they recover themselves, which lets a whole
 //! cluster restart. This is safe while one voter at a time loses state.
+//!
+//! A voter that did not answer may still be counting a forgotten vote or acknowledgement toward a
+//! majority. So the voters that did answer refuse every term that it can have reached, before they
+//! report their states. It must then win a new election.
 
 use std::time::Duration;
 
-use cutwise_types::Result;
+use cutwise_types::{NodeSet, Result};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::min_terms::{MinTerms, TermsByVoter, merge_terms};
 use super::network::{Request, VOTER_CALL_TIMEOUT, call_voter};
 use super::state_machine::AppliedState;
 use super::store::{LogId, RaftLog, Vote, VoterState};
@@ -22,62 +27,121 @@ use crate::history::History;
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// With three voters, recovery needs both others, so the permanent loss of one would block it
-/// forever. After this time, a voter that has a stored state proceeds with one other.
-const THREE_VOTER_TIMEOUT: Duration = Duration::from_secs(10);
+/// An unreachable voter is never this many terms ahead: it gains one term in an election timeout
+/// at most, and only while a majority grants its pre-votes and receives none of its vote requests.
+const TERM_MARGIN: u64 = 1 << 30;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct StateReply {
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredState {
     vote: Option<Vote>,
-    newer_log: Option<RaftLog>,
+    log: Option<RaftLog>,
+    min_terms: TermsByVoter,
 }
 
-pub(super) async fn read_stored_state(
-    file: &CatalogFile,
-    last_log_id: Option<LogId>,
-) -> Result<StateReply> {
-    let Some(VoterState { vote, log }) = file.read_value().await? else {
-        return Ok(StateReply::default());
-    };
-    Ok(StateReply { vote, newer_log: (log.get_last_id() > last_log_id).then_some(log) })
-}
+impl StoredState {
+    /// Raises the minimum terms to `requested_terms` first. Leaves out a log that does not end
+    /// after `last_log_id`.
+    pub async fn read(
+        file: &CatalogFile,
+        min_terms: &MinTerms,
+        requested_terms: &TermsByVoter,
+        last_log_id: Option<LogId>,
+    ) -> Result<Self> {
+        let min_terms = min_terms.raise_terms(requested_terms).await?;
+        let stored: Option<VoterState> = file.read_value().await?;
+        let (vote, log) = stored.map_or((None, None), |state| (state.vote, Some(state.log)));
+        Ok(Self { vote, log: log.filter(|log| log.get_last_id() > last_log_id), min_terms })
+    }
 
-/// Returns a state that includes everything that this voter has acknowledged in earlier runs.
-pub(super) async fn recover_state(history: &History, file: &CatalogFile) -> Result<VoterState> {
-    let (mesh, start_time) = (&history.mesh, Instant::now());
-    let stored: Option<VoterState> = file.read_value().await?;
-    let has_stored_state = stored.is_some();
-    let (mut vote, mut log) = stored.map_or((None, None), |state| (state.vote, Some(state.log)));
-    loop {
-        let voters = &history.get_snapshot().voters;
-        let required_count = match voters.len() {
-            1 => 0,
-            3 if has_stored_state && start_time.elapsed() >= THREE_VOTER_TIMEOUT => 1,
-            voter_count => voter_count.div_ceil(2),
-        };
-        let mut others = voters.intersection(mesh.get_link_state().get_reachable_nodes());
-        others.remove(mesh.get_node());
-        let get_last_id = |log: &Option<RaftLog>| log.as_ref().and_then(RaftLog::get_last_id);
-        let request = Request::ReadState { last_log_id: get_last_id(&log) };
-        // While nodes start, a reply is lost if its sender has no route to this node yet.
-        let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
-        let calls = others.iter().map(|voter| call_voter(mesh, voter, &request, timeout));
-        let results = join_all(calls).await;
-        let replies: Vec<StateReply> = results.into_iter().flatten().flatten().collect();
-        let reply_count = replies.len();
-        for reply in replies {
-            if reply.vote > vote {
-                vote = reply.vote;
-            }
-            if get_last_id(&reply.newer_log) > get_last_id(&log) {
-                log = reply.newer_log;
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.log.as_ref()?.get_last_id()
+    }
+
+    fn merge_state(&mut self, other: Self) {
+        merge_terms(&mut self.min_terms, &other.min_terms);
+        if other.vote > self.vote {
+            self.vote = other.vote;
+        }
+        if other.get_last_log_id() > self.get_last_log_id() {
+            self.log = other.log;
+        }
+    }
+
+    fn refuse_current_terms(&mut self, voters: &NodeSet) {
+        let own_term = self.vote.map_or(0, |vote| vote.leader_id.term);
+        let term = self.min_terms.values().copied().fold(own_term, u64::max) + TERM_MARGIN;
+        self.min_terms.extend(voters.iter().map(|voter| (voter, term)));
+    }
+
+    /// Raft's membership follows the catalog's with a delay, so a majority of either can count.
+    fn list_voter_sets(&self, history: &History) -> Vec<NodeSet> {
+        let logged = self.log.iter().flat_map(RaftLog::list_voter_sets);
+        logged.chain([history.get_snapshot().voters.clone()]).collect()
+    }
+
+    fn list_other_voters(&self, history: &History) -> NodeSet {
+        let sets = self.list_voter_sets(history);
+        sets.iter()
+            .flat_map(NodeSet::iter)
+            .filter(|&voter| voter != history.mesh.get_node())
+            .collect()
+    }
+
+    /// Merges the states of the reachable voters, and returns the voters that answered.
+    async fn poll_voters(&mut self, history: &History, timeout: Duration) -> NodeSet {
+        let mesh = &history.mesh;
+        let voters = self
+            .list_other_voters(history)
+            .intersection(mesh.get_link_state().get_reachable_nodes());
+        let (last_log_id, min_terms) = (self.get_last_log_id(), self.min_terms.clone());
+        let request = Request::ReadState { last_log_id, min_terms };
+        let replies =
+            join_all(voters.iter().map(|voter| call_voter(mesh, voter, &request, timeout))).await;
+        let mut responders = NodeSet::new();
+        for (voter, reply) in voters.iter().zip(replies) {
+            if let Ok(Some(state)) = reply {
+                self.merge_state(state);
+                responders.insert(voter);
             }
         }
-        if reply_count >= required_count {
-            let log =
-                log.unwrap_or_else(|| RaftLog::new(AppliedState::new(history.get_snapshot())));
-            return Ok(VoterState { vote, log });
+        responders
+    }
+}
+
+/// Returns a state that includes every earlier vote and acknowledgement of this voter that can
+/// still be part of a majority.
+pub(super) async fn recover_state(
+    history: &History,
+    file: &CatalogFile,
+    min_terms: &MinTerms,
+) -> Result<VoterState> {
+    let start_time = Instant::now();
+    let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), None).await?;
+    // The voters that have answered, or whose terms the next request refuses.
+    let mut covered_voters = NodeSet::new();
+    loop {
+        // While nodes start, a reply is lost if its sender has no route to this node yet.
+        let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
+        let responders = state.poll_voters(history, timeout).await;
+        covered_voters.extend(responders.iter());
+        let meets_every_majority = |voters: &NodeSet| {
+            *voters == NodeSet::single(history.mesh.get_node())
+                || 2 * voters.intersection(&responders).len() >= voters.len()
+        };
+        if state.list_voter_sets(history).iter().all(meets_every_majority) {
+            let silent_voters = state.list_other_voters(history).difference(&covered_voters);
+            if silent_voters.is_empty() {
+                break;
+            }
+            if start_time.elapsed() >= FIRST_CALL_TIMEOUT {
+                state.refuse_current_terms(&silent_voters);
+                covered_voters.extend(silent_voters.iter());
+                continue;
+            }
         }
         sleep((start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
     }
+    min_terms.raise_terms(&state.min_terms).await?;
+    let log = state.log.unwrap_or_else(|| RaftLog::new(AppliedState::new(history.get_snapshot())));
+    Ok(VoterState { vote: state.vote, log })
 }

@@ -23,7 +23,7 @@ pub(super) type RaftSnapshot = SnapshotOf<RaftTypes, AppliedState>;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct AppliedState {
     pub last_applied: Option<LogId>,
-    membership: StoredMembershipOf<RaftTypes>,
+    pub membership: StoredMembershipOf<RaftTypes>,
     /// It may lag behind the flooded snapshot of this node.
     catalog: Arc<CatalogSnapshot>,
     outcomes: VecDeque<(ProposalId, Outcome)>,

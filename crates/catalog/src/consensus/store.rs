@@ -6,9 +6,10 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
+use cutwise_types::{NodeId, NodeSet};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,18 @@ impl RaftLog {
 
     pub fn get_last_id(&self) -> Option<LogId> {
         self.get_last_entry_id().max(self.snapshot.last_applied)
+    }
+
+    /// Returns the voters of the last membership: two sets during a change, and none at first.
+    pub fn list_voter_sets(&self) -> Vec<NodeSet> {
+        let unapplied =
+            self.entries.values().filter(|entry| Some(entry.log_id) > self.snapshot.last_applied);
+        let logged = unapplied.rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        let sets = logged.unwrap_or(self.snapshot.membership.membership()).get_joint_config();
+        sets.iter().map(|voters| voters.iter().copied().map(NodeId).collect()).collect()
     }
 }
 

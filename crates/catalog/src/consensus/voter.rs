@@ -10,6 +10,7 @@ use cutwise_transport::{Message, Service};
 use cutwise_types::{Error, NodeId, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{SnapshotResponse, StreamAppendError, VoteResponse};
 use openraft::{Config, EmptyNode, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -17,12 +18,13 @@ use tokio::time::{sleep, timeout};
 
 use super::Raft;
 use super::client::LeaderReply;
+use super::min_terms::MinTerms;
 use super::network::{
     AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, compute_voter_round_trip,
 };
-use super::recovery::{read_stored_state, recover_state};
+use super::recovery::{StoredState, recover_state};
 use super::state_machine::StateMachine;
-use super::store::VoterStore;
+use super::store::{Vote, VoterStore};
 use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
 use crate::history::{History, choose_class};
@@ -36,6 +38,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 4096;
 struct Voter {
     history: Arc<History>,
     file: CatalogFile,
+    min_terms: MinTerms,
     /// `None` until recovery has finished.
     raft: Mutex<Option<Raft>>,
 }
@@ -54,17 +57,18 @@ impl Drop for RaftGuard<'_> {
 }
 
 /// Runs on every node until it is dropped.
-pub(crate) async fn run_consensus(history: Arc<History>, file: CatalogFile) {
-    let voter = Voter { history, file, raft: Mutex::new(None) };
+pub(crate) async fn run_consensus(history: Arc<History>, file: CatalogFile, min_terms: MinTerms) {
+    let voter = Voter { history, file, min_terms, raft: Mutex::new(None) };
     futures::future::join(voter.serve_requests(), voter.supervise_raft()).await;
 }
 
 /// Each voter has a different fixed election timeout, so that elections need no randomness.
+/// A follower waits for it twice: as the lease of the leader, and then as the timeout.
 fn build_raft_config(snapshot: &CatalogSnapshot, node: NodeId) -> Config {
     let heartbeat_interval = MIN_HEARTBEAT_INTERVAL + 2 * compute_voter_round_trip(snapshot, node);
     let heartbeat_ms = heartbeat_interval.as_millis() as u64;
     let rank = snapshot.voters.iter().take_while(|&voter| voter < node).count() as u64;
-    let election_timeout_ms = 3 * heartbeat_ms + rank * heartbeat_ms / 2;
+    let election_timeout_ms = 2 * heartbeat_ms + rank * heartbeat_ms / 4;
     Config {
         heartbeat_interval: heartbeat_ms,
         election_timeout_min: election_timeout_ms,
@@ -111,7 +115,7 @@ impl Voter {
     /// Returns only with an error, such as a failed write.
     async fn run_raft(&self) -> Result<()> {
         let (history, mesh) = (&self.history, &self.history.mesh);
-        let state = recover_state(history, &self.file).await?;
+        let state = recover_state(history, &self.file, &self.min_terms).await?;
         let is_new_cluster = state.vote.is_none() && state.log.get_last_id().is_none();
         self.file.write_value(|| &state).await?;
         let store = VoterStore::new(state, self.file.clone());
@@ -126,6 +130,7 @@ impl Voter {
         *self.raft.lock() = Some(raft.clone());
         let _guard = RaftGuard(self);
         loop {
+            let voters = history.get_snapshot().voters.clone();
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_error)?;
             if raft.is_leader()
                 && let Ok(Err(error)) =
@@ -133,7 +138,8 @@ impl Voter {
             {
                 tracing::debug!(%error, "cannot change the catalog voters yet");
             }
-            sleep(SUPERVISION_INTERVAL).await;
+            let change = history.wait_for_snapshot(|snapshot| snapshot.voters != voters);
+            let _ = timeout(SUPERVISION_INTERVAL, change).await;
         }
     }
 
@@ -180,24 +186,46 @@ impl Voter {
         }
     }
 
+    /// Returns the higher vote that makes the sender of `vote` step down, if its term is refused.
+    ///
+    /// Called after Raft has handled the request. A recovering voter that raises the minimum term
+    /// later than this therefore reads the request's effect.
+    async fn find_refusing_vote(&self, vote: Vote) -> Option<Vote> {
+        let min_term = self.min_terms.get_term(NodeId(vote.leader_id.node_id)).await;
+        (vote.leader_id.term < min_term)
+            .then(|| Vote::new(min_term, self.history.mesh.get_node().0))
+    }
+
     /// Returns `None` to decline the request.
     async fn handle_request(&self, request: Request) -> Option<Bytes> {
-        if !self.history.get_snapshot().voters.contains(self.history.mesh.get_node()) {
-            return None;
-        }
         let raft = self.raft.lock().clone();
         match request {
-            Request::ReadState { last_log_id } => {
-                encode_reply(read_stored_state(&self.file, last_log_id).await)
-            }
+            // A former voter answers too, because Raft's membership may still name it.
+            Request::ReadState { last_log_id, min_terms } => encode_reply(
+                StoredState::read(&self.file, &self.min_terms, &min_terms, last_log_id).await,
+            ),
             Request::AppendEntries(request) => {
+                let vote = request.vote;
                 let result = raft?.append_entries(request).await.ok()?;
-                Some(encode_message::<AppendReply>(&result.map_err(Into::into)))
+                Some(encode_message::<AppendReply>(&match self.find_refusing_vote(vote).await {
+                    Some(higher_vote) => Err(StreamAppendError::HigherVote(higher_vote)),
+                    None => result.map_err(Into::into),
+                }))
             }
-            Request::Vote(request) => encode_reply(raft?.vote(request).await),
+            Request::Vote(request) => {
+                let vote = request.vote;
+                let response = raft?.vote(request).await.ok()?;
+                let refusal = self.find_refusing_vote(vote).await;
+                Some(encode_message(
+                    &refusal.map_or(response, |vote| VoteResponse::new(vote, None, false)),
+                ))
+            }
             Request::PreVote(request) => encode_reply(raft?.pre_vote(request).await),
             Request::InstallSnapshot { vote, state } => {
-                encode_reply(raft?.install_full_snapshot(vote, state.into_snapshot()).await)
+                let response =
+                    raft?.install_full_snapshot(vote, state.into_snapshot()).await.ok()?;
+                let refusal = self.find_refusing_vote(vote).await;
+                Some(encode_message(&refusal.map_or(response, SnapshotResponse::new)))
             }
             Request::Propose(_) | Request::ReadVersion if !raft.as_ref()?.is_leader() => Some(
                 encode_message(&LeaderReply::Redirect(raft?.current_leader().await.map(NodeId))),

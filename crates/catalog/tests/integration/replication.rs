@@ -60,6 +60,15 @@ impl Cluster {
         self.running.insert(node, (catalog.await.unwrap(), shutdown.drop_guard()));
     }
 
+    /// Replaces any earlier partition with one between `side` and the other nodes.
+    fn partition_nodes(&self, side: &[NodeId]) {
+        for link in self.genesis.topology.get_links() {
+            let is_cut = side.contains(&link.source) != side.contains(&link.target);
+            self.network.set_blocked(link.source, link.target, is_cut);
+            self.network.set_blocked(link.target, link.source, is_cut);
+        }
+    }
+
     fn get_catalog(&self, node: NodeId) -> &Catalog {
         &self.running[&node].0
     }
@@ -138,6 +147,12 @@ async fn the_whole_cluster_restarts_with_one_node_gone() {
         for lost_node in (0..node_count).map(NodeId) {
             let mut cluster = Cluster::start(TopologyKind::Ring, node_count.into()).await;
             cluster.propose(create_table("before")).await.unwrap();
+            cluster.running.remove(&lost_node);
+            if node_count == 3 {
+                let change = CatalogChange::SetRetired { node: lost_node, is_retired: true };
+                cluster.propose(change).await.unwrap();
+                sleep(SECOND).await;
+            }
             cluster.running.clear();
             for node in (0..node_count).map(NodeId).filter(|&node| node != lost_node) {
                 cluster.start_node(node).await;
@@ -168,6 +183,56 @@ async fn a_voter_with_an_old_disk_forms_no_majority_with_stale_voters() {
         cluster.propose(create_table("t")).await.unwrap_err().state,
         SqlState::DUPLICATE_TABLE
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_three_voters_with_an_old_disk_forms_no_majority_with_a_stale_voter() {
+    let mut cluster = Cluster::start(TopologyKind::Clique, 3).await;
+    cluster.check_agreement().await;
+    let old_image = cluster.disks[&NodeId(1)].take_image();
+    cluster.running.remove(&NodeId(0));
+    cluster.propose(create_table("t")).await.unwrap();
+
+    cluster.running.clear();
+    cluster.disks[&NodeId(1)].restore_image(old_image);
+    for node in [0, 1].map(NodeId) {
+        cluster.start_node(node).await;
+    }
+    sleep(60 * SECOND).await;
+    assert_eq!(cluster.propose(create_table("t")).await.unwrap_err().state, SqlState::UNAVAILABLE);
+    cluster.start_node(NodeId(2)).await;
+    assert!(cluster.check_agreement().await.get_table("t").is_some());
+}
+
+/// A voter acknowledges an entry, loses its disk and recovers without the leader. If the leader then
+/// reaches one follower, it counts three acknowledgements of an entry that two voters have.
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_acknowledgement_completes_no_majority() {
+    for (leader, forgetful, follower) in
+        (0..5).map(|index| [0, 4, 3].map(|offset| NodeId((index + offset) % 5)).into())
+    {
+        for delay_ms in (1200..3000).step_by(200) {
+            let mut cluster = Cluster::start(TopologyKind::Clique, 5).await;
+            sleep(5 * SECOND).await;
+            let catalog = cluster.get_catalog(leader).clone();
+            catalog.refresh().await.unwrap();
+            cluster.partition_nodes(&[leader, forgetful]);
+            let proposal =
+                tokio::spawn(async move { catalog.propose(create_table("first")).await });
+            sleep(SECOND / 20).await;
+            cluster.running.remove(&forgetful);
+            cluster.disks.remove(&forgetful);
+            cluster.partition_nodes(&[leader]);
+            cluster.start_node(forgetful).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+
+            cluster.partition_nodes(&[leader, follower]);
+            let _outcome = proposal.await.unwrap();
+            let _outcome = cluster.get_catalog(forgetful).propose(create_table("second")).await;
+            cluster.network.heal_all();
+            cluster.check_agreement().await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
