@@ -102,8 +102,22 @@ impl Session {
                 snapshots.insert(table, guard.get_snapshot(table).await?);
             }
         } else if !tables.is_empty() {
-            self.wait_for_own_tables(&tables).await;
-            snapshots = self.node.store.pin(self.node.get_id(), &tables, None).await?.snapshots;
+            let (timeout, catalog) = (
+                self.get_settings().get_duration(UNAVAILABLE_TIMEOUT),
+                self.node.catalog.get_snapshot(),
+            );
+            let name_tables = |error: cutwise_types::Error| {
+                let schemas = catalog.tables.values().filter(|schema| tables.contains(&schema.id));
+                let names: Vec<_> = schemas.map(|schema| schema.name.as_str()).collect();
+                error.add_context(format_args!("cannot read {}", names.join(", ")))
+            };
+            snapshots = self
+                .node
+                .store
+                .pin_own_tables(&tables, timeout)
+                .await
+                .map_err(name_tables)?
+                .snapshots;
         }
         Ok(snapshots)
     }

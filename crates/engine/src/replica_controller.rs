@@ -12,17 +12,21 @@ use cutwise_catalog::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT};
 use cutwise_storage::{CopyStatus, SealState, StoreConfiguration};
 use cutwise_topology::Graph;
 use cutwise_types::{NodeId, Result};
+use futures::future::{join_all, join3};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Node;
 use crate::membership::finish_joining;
 
-/// A node that is unreachable for this long is sealed and dropped from candidate lists. Until then,
+/// An unreachable node is sealed and dropped from candidate lists after this silence. Until then,
 /// a restart of a neighbour makes a fragment unreadable; both changes are cheap to undo.
 const OUTAGE_DELAY: Duration = Duration::from_secs(4);
 /// After this long, the node's copies are rebuilt elsewhere and its catalog vote moves.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(20);
+/// An outage is dated back to the last contact over the direct link, but by this much at most,
+/// because the node may have been reachable over other links since.
+const MAX_DETECTION_TIME: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the configuration of a node that has not yet compared `catalog` with its neighbours'.
@@ -30,6 +34,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
     StoreConfiguration {
         version: catalog.version,
         is_synchronized: false,
+        is_confirmed: false,
         candidates: catalog.candidates.clone(),
         seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
         tables: catalog.tables.values().map(|table| table.id).collect(),
@@ -41,11 +46,20 @@ pub(crate) async fn run_replica_controller(node: Node) {
     let (has_quorum_read, receiver) = watch::channel(false);
     let controller = Controller {
         node: node.clone(),
-        has_quorum_read,
         outage_start_times: BTreeMap::new(),
         vacancy_start_time: None,
     };
-    tokio::join!(biased; configure_store(&node, receiver), controller.run_steps());
+    tokio::join!(biased; configure_store(&node, receiver), run_quorum_read(&node, &has_quorum_read), controller.run_steps());
+}
+
+/// Most processes never need one, which spares the voters a request from each node at start-up.
+async fn run_quorum_read(node: &Node, has_quorum_read: &watch::Sender<bool>) {
+    node.store.wait_for_quorum_read_request().await;
+    while let Err(error) = node.catalog.refresh().await {
+        tracing::debug!(%error, "a quorum read will be retried");
+        sleep(RETRY_INTERVAL).await;
+    }
+    has_quorum_read.send_replace(true);
 }
 
 async fn configure_store(node: &Node, mut has_quorum_read: watch::Receiver<bool>) {
@@ -59,10 +73,11 @@ async fn configure_store(node: &Node, mut has_quorum_read: watch::Receiver<bool>
         let catalog = snapshots.borrow_and_update().clone();
         let seals = catalog.seals.iter().map(|(&home, seal)| {
             let version = Some(seal.version).filter(|&version| version <= stored_version);
-            (home, SealState { version, position: seal.position.filter(|_| is_confirmed) })
+            (home, SealState { version, position: seal.position })
         });
         node.store.set_configuration(StoreConfiguration {
             is_synchronized: true,
+            is_confirmed,
             seals: seals.collect(),
             ..build_store_configuration(&catalog)
         });
@@ -80,8 +95,6 @@ async fn configure_store(node: &Node, mut has_quorum_read: watch::Receiver<bool>
 
 struct Controller {
     node: Node,
-    /// Whether the voters have confirmed this node's catalog since the process started.
-    has_quorum_read: watch::Sender<bool>,
     /// The unreachable neighbours.
     outage_start_times: BTreeMap<NodeId, Instant>,
     /// Since when this node's list has had room for a live neighbour.
@@ -99,32 +112,53 @@ impl Controller {
         loop {
             let catalog = snapshots.borrow_and_update().clone();
             let version = link_states.borrow_and_update().get_version();
+            self.update_start_times(&catalog);
+            let due_times = self.outage_start_times.values().map(|&time| time + OUTAGE_DELAY);
+            let due_time = due_times.filter(|&time| time > Instant::now()).min();
             let is_waiting = self.run_step(&catalog).await;
+            let retry_time =
+                due_time.into_iter().fold(Instant::now() + RETRY_INTERVAL, Instant::min);
             tokio::select! {
                 biased;
                 Ok(()) = snapshots.changed() => {}
                 Ok(_) = link_states.wait_for(|state| state.get_version() != version) => {}
-                () = sleep(RETRY_INTERVAL), if is_waiting => {}
+                () = sleep_until(retry_time), if is_waiting => {}
                 else => return,
             }
         }
     }
 
-    async fn run_step(&mut self, catalog: &CatalogSnapshot) -> IsWaiting {
+    fn update_start_times(&mut self, catalog: &CatalogSnapshot) {
         let own_id = self.node.get_id();
-        let neighbours = catalog.topology.get_neighbours(own_id);
-        let unreachable = neighbours.iter().filter(|&&node| !self.is_reachable(node));
-        let get_start_time =
-            |node| self.outage_start_times.get(node).copied().unwrap_or_else(Instant::now);
-        self.outage_start_times = unreachable.map(|node| (*node, get_start_time(node))).collect();
+        let neighbours = catalog.topology.get_neighbours(own_id).iter().copied();
+        let unreachable = neighbours.filter(|&node| !self.is_reachable(node));
+        let get_start_time = |node| {
+            let known_time = self.outage_start_times.get(&node).copied();
+            known_time.unwrap_or_else(|| self.estimate_outage_start_time(node))
+        };
+        self.outage_start_times = unreachable.map(|node| (node, get_start_time(node))).collect();
+        let has_vacancy = catalog.get_candidates(own_id).len() < MAX_CANDIDATE_COUNT
+            && !self.list_spare_nodes(catalog).is_empty();
+        self.vacancy_start_time =
+            has_vacancy.then(|| self.vacancy_start_time.unwrap_or_else(Instant::now));
+    }
 
-        let mut results =
-            vec![self.lift_own_seal(catalog).await, self.update_own_candidates(catalog).await];
-        for &home in
-            neighbours.iter().filter(|&&home| catalog.get_candidates(home).contains(&own_id))
-        {
-            results.push(self.seal_home(catalog, home).await);
-        }
+    fn estimate_outage_start_time(&self, neighbour: NodeId) -> Instant {
+        let (now, links) = (Instant::now(), self.node.mesh.list_link_statistics());
+        let link = links.iter().find(|link| link.neighbour == neighbour);
+        let silence = link.and_then(|link| link.time_since_contact).unwrap_or_default();
+        now.checked_sub(silence.min(MAX_DETECTION_TIME)).unwrap_or(now)
+    }
+
+    /// The proposals run concurrently, so that they wait for the same election.
+    async fn run_step(&self, catalog: &CatalogSnapshot) -> IsWaiting {
+        let homes = self.outage_start_times.keys().copied();
+        let homes =
+            homes.filter(|&home| catalog.get_candidates(home).first() == Some(&self.node.get_id()));
+        let seals = join_all(homes.map(|home| self.seal_home(catalog, home)).collect::<Vec<_>>());
+        let (mut results, lift, update) =
+            join3(seals, self.lift_own_seal(catalog), self.update_own_candidates(catalog)).await;
+        results.extend([lift, update]);
         let log_error = |error| {
             tracing::debug!(%error, "a change of replicas will be retried");
             true
@@ -137,11 +171,7 @@ impl Controller {
     async fn lift_own_seal(&self, catalog: &CatalogSnapshot) -> Result<IsWaiting> {
         let home = self.node.get_id();
         if catalog.is_joining(home) {
-            let is_ready = |node| self.is_reachable(node) || catalog.seals.contains_key(&node);
-            if !catalog.topology.list_nodes().iter().all(is_ready) {
-                return Ok(true);
-            }
-            finish_joining(&self.node, catalog).await?;
+            finish_joining(&self.node, catalog, home).await?;
         }
         if catalog.seals.contains_key(&home)
             && catalog
@@ -158,22 +188,23 @@ impl Controller {
         Ok(false)
     }
 
-    /// Takes the next step of sealing and retiring `home`, of which this node is a candidate.
+    /// Takes the next step of sealing and retiring the unreachable `home`, as its first candidate.
     async fn seal_home(&self, catalog: &CatalogSnapshot, home: NodeId) -> Result<IsWaiting> {
-        let seal = catalog.seals.get(&home);
-        if seal.is_some() && !*self.has_quorum_read.borrow() {
-            self.node.catalog.refresh().await?;
-            self.has_quorum_read.send_replace(true);
-        }
-        let is_responsible = catalog.get_candidates(home).first() == Some(&self.node.get_id());
-        let Some(outage_time) = self.get_outage_time(home).filter(|_| is_responsible) else {
-            return Ok(false);
+        let outage_time = self.get_outage_time(home).unwrap_or_default();
+        // One of three voters recovers only with both others, and one of two with the other.
+        let retirement_delay = match catalog.voters.contains(home).then(|| catalog.voters.len()) {
+            Some(..=2) => None,
+            Some(3) => Some(Duration::ZERO),
+            _ => Some(REPLACEMENT_DELAY),
         };
-        let change = match seal {
-            _ if outage_time < OUTAGE_DELAY => return Ok(true),
+        let change = match catalog.seals.get(&home) {
+            None if outage_time < OUTAGE_DELAY => return Ok(true),
             None => {
                 // Candidates that cannot read the fragment together could not finish the seal.
                 self.node.store.pin(home, &[], None).await?;
+                if catalog.is_joining(home) {
+                    finish_joining(&self.node, catalog, home).await?;
+                }
                 tracing::info!(home = catalog.topology.get_name(home), "sealing a fragment");
                 CatalogChange::BeginSeal { home }
             }
@@ -181,31 +212,24 @@ impl Controller {
                 let position = self.node.store.find_final_position(home, seal.version).await?;
                 CatalogChange::FinishSeal { home, version: seal.version, position }
             }
-            Some(_) if catalog.retired_nodes.contains(home) || !has_spare_voter(catalog) => {
-                return Ok(false);
-            }
-            Some(_) if outage_time < REPLACEMENT_DELAY => return Ok(true),
-            Some(_) => CatalogChange::SetRetired { node: home, is_retired: true },
+            Some(_) => match retirement_delay.filter(|_| !catalog.retired_nodes.contains(home)) {
+                None => return Ok(false),
+                Some(delay) if outage_time < delay => return Ok(true),
+                Some(_) => CatalogChange::SetRetired { node: home, is_retired: true },
+            },
         };
         self.node.catalog.propose(change).await?;
         Ok(false)
     }
 
-    async fn update_own_candidates(&mut self, catalog: &CatalogSnapshot) -> Result<IsWaiting> {
+    async fn update_own_candidates(&self, catalog: &CatalogSnapshot) -> Result<IsWaiting> {
         let home = self.node.get_id();
         let current = catalog.get_candidates(home);
         let status = self.node.store.get_own_status();
-        let neighbours = catalog.topology.get_neighbours(home);
-        let is_spare =
-            |node: &NodeId| self.node.mesh.is_neighbour_up(*node) && !current.contains(node);
-        let spare_nodes: Vec<NodeId> = neighbours.iter().copied().filter(is_spare).collect();
-        let has_vacancy = current.len() < MAX_CANDIDATE_COUNT && !spare_nodes.is_empty();
-        self.vacancy_start_time =
-            has_vacancy.then(|| self.vacancy_start_time.unwrap_or_else(Instant::now));
-
-        let candidates = self.choose_candidates(catalog, &status, &spare_nodes);
+        let candidates = self.choose_candidates(catalog, &status, &self.list_spare_nodes(catalog));
         if candidates == current || candidates.is_empty() {
-            return Ok(has_vacancy || current.iter().any(|&node| !self.is_reachable(node)));
+            return Ok(self.vacancy_start_time.is_some()
+                || current.iter().any(|&node| !self.is_reachable(node)));
         }
         // Only a reconciled home with a live candidate can log the change.
         if !status.is_reconciled || !status.replicas.iter().any(|replica| replica.is_connected) {
@@ -214,6 +238,15 @@ impl Controller {
         let change = CatalogChange::SetCandidates { home, expected: current.to_vec(), candidates };
         self.node.catalog.propose(change).await?;
         Ok(false)
+    }
+
+    /// Lists the connected neighbours that are not candidates of this node.
+    fn list_spare_nodes(&self, catalog: &CatalogSnapshot) -> Vec<NodeId> {
+        let home = self.node.get_id();
+        let is_spare = |node: &NodeId| {
+            self.node.mesh.is_neighbour_up(*node) && !catalog.get_candidates(home).contains(node)
+        };
+        catalog.topology.get_neighbours(home).iter().copied().filter(is_spare).collect()
     }
 
     /// Keeps the surviving candidates first, because they have complete copies. An original
@@ -275,8 +308,4 @@ impl Controller {
     fn get_outage_time(&self, node: NodeId) -> Option<Duration> {
         self.outage_start_times.get(&node).map(Instant::elapsed)
     }
-}
-
-fn has_spare_voter(catalog: &CatalogSnapshot) -> bool {
-    catalog.topology.list_nodes().difference(&catalog.retired_nodes).len() > catalog.voters.len()
 }

@@ -1,26 +1,20 @@
 //! Checks a history against the promises.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use cutwise_types::SqlState;
 
 use crate::clients::{History, QueryRecord, Time, WriteRecord};
 use crate::model::{Database, Row, WRITE_ROW_TAG};
 
-/// An isolated home may leave out an unacknowledged write that is at least this old.
-const IN_DOUBT_AGE: Duration = Duration::from_millis(1500);
-
-/// `repair_time` is when the cluster had recovered from the last fault.
-pub fn check_history(history: &History, repair_time: Option<Time>) -> Result<(), String> {
+pub fn check_history(history: &History) -> Result<(), String> {
     // When a finished query first held each write. The queries are in the order of their ends.
     let mut read_times: Vec<Option<Time>> = vec![None; history.writes.len()];
     for query in &history.queries {
         let QueryRecord { node, shape, start_time, end_time, .. } = query;
         let check_answer = |rows: &[Row]| {
             let snapshot = check_rows(history, query, rows)?;
-            let is_repaired = repair_time.is_some_and(|time| time < *start_time);
-            check_snapshot(history, query, &snapshot, &read_times, is_repaired).map(|()| snapshot)
+            check_snapshot(history, query, &snapshot, &read_times).map(|()| snapshot)
         };
         let snapshot = match &query.result {
             Ok(rows) => check_answer(rows),
@@ -83,23 +77,18 @@ fn check_snapshot(
     query: &QueryRecord,
     snapshot: &BTreeSet<usize>,
     read_times: &[Option<Time>],
-    is_repaired: bool,
 ) -> Result<(), String> {
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
     for (number, write) in history.writes.iter().enumerate() {
         if snapshot.contains(&number) || !is_in_scope(query, write) {
             continue;
         }
-        let may_be_in_doubt =
-            !is_repaired && write.start_time.elapsed + IN_DOUBT_AGE <= query.end_time.elapsed;
         let violation = match write.get_acknowledgement_time() {
             Some(time) if time < query.start_time => "lacks acknowledged write",
             Some(time) if Some(time) < last_start_time => {
                 "is not one snapshot: it holds a write that began after the acknowledgement of absent write"
             }
-            _ if !may_be_in_doubt
-                && read_times[number].is_some_and(|time| time < query.start_time) =>
-            {
+            _ if read_times[number].is_some_and(|time| time < query.start_time) => {
                 "lacks previously read write"
             }
             _ => continue,

@@ -41,6 +41,12 @@ pub enum Damage {
     Corruption,
 }
 
+impl Damage {
+    pub fn generate(random: &mut impl Rng) -> Self {
+        [Self::Erasure, Self::Rollback, Self::Rollback, Self::Corruption][random.random_range(0..4)]
+    }
+}
+
 pub fn choose_node(random: &mut impl Rng, nodes: &NodeSet) -> NodeId {
     nodes.iter().choose(random).expect("the set has a node")
 }
@@ -52,9 +58,8 @@ impl Fault {
         let link = topology.get_links().choose(random).expect("a topology has a link");
         let group: NodeSet =
             nodes.iter().filter(|_| random.random_bool(0.4)).chain([node]).collect();
-        let damages = [Damage::Erasure, Damage::Rollback, Damage::Rollback, Damage::Corruption];
         match random.random_range(0..24) {
-            0..5 if may_damage_disk => Self::DiskDamage(node, damages[random.random_range(0..4)]),
+            0..5 if may_damage_disk => Self::DiskDamage(node, Damage::generate(random)),
             0..7 => Self::Kill(NodeSet::single(node)),
             7 => Self::Kill(group),
             8..11 => Self::PowerLoss(NodeSet::single(node)),
@@ -138,7 +143,11 @@ impl Fault {
     }
 }
 
-fn list_cut_links(topology: &Topology, side: &NodeSet, is_one_way: bool) -> Vec<(NodeId, NodeId)> {
+pub fn list_cut_links(
+    topology: &Topology,
+    side: &NodeSet,
+    is_one_way: bool,
+) -> Vec<(NodeId, NodeId)> {
     let links = topology.get_links().iter();
     links
         .flat_map(|link| [(link.source, link.target), (link.target, link.source)])

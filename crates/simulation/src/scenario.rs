@@ -10,7 +10,7 @@ use cutwise_engine::TestCluster;
 use cutwise_topology::{Graph, Outages, Topology, TopologyKind};
 use cutwise_types::{NodeId, NodeSet};
 use futures::future::try_join_all;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::Summary;
 use crate::checker::check_history;
 use crate::clients::Clients;
-use crate::faults::{Backups, Fault, choose_node};
+use crate::faults::{Backups, Damage, Fault, choose_node, list_cut_links};
 use crate::model::{Change, QueryShape, format_schema};
 
 /// After the faults end, every node must write and answer within this time.
@@ -41,15 +41,15 @@ pub async fn run_scenario(seed: u64) -> Result<Summary, String> {
     let mut scenario = Scenario::start(seed).await?;
     let progress = match scenario.choose_permanent_failure() {
         Some(node) => scenario.run_permanent_failure(node).await,
+        None if scenario.random.random_bool(0.15) => scenario.run_moving_partition().await,
         None => scenario.run_random_faults().await,
     };
-    let repair_time = progress.is_ok().then(|| scenario.clients.record_time());
     let progress = match progress {
         Ok(()) => scenario.check_progress().await,
         failure => failure,
     };
     let history = scenario.clients.history.lock();
-    check_history(&history, repair_time).and(progress)?;
+    check_history(&history).and(progress)?;
     Ok(Summary::from_history(&history, scenario.fault_count))
 }
 
@@ -107,6 +107,42 @@ impl Scenario {
     /// Queries must survive the crash, and return after restarts of the neighbours and of all nodes.
     async fn run_permanent_failure(&mut self, node: NodeId) -> Result<(), String> {
         self.inject_fault(&Fault::PowerLoss(NodeSet::single(node))).await;
+        // With three nodes, a restart is tolerated only once the dead node has lost its vote.
+        if self.topology.get_node_count() > 3 && self.random.random_bool(0.3) {
+            self.wait_for_catalog_changes(node).await?;
+        } else {
+            self.check_failover(node).await?;
+        }
+        let mut groups: Vec<_> =
+            self.topology.get_neighbours(node).iter().copied().map(NodeSet::single).collect();
+        groups.push(self.topology.list_nodes().difference(&NodeSet::single(node)));
+        groups.shuffle(&mut self.random);
+        for fault in groups.into_iter().map(Fault::PowerLoss) {
+            self.inject_fault(&fault).await;
+            self.repair_fault(&fault).await?;
+            self.check_progress().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns at the first instant from which restarts must be tolerated: each neighbour of
+    /// `dead_node` has dropped it, and has stored the beginning of its seal.
+    async fn wait_for_catalog_changes(&self, dead_node: NodeId) -> Result<(), String> {
+        let deadline = Instant::now() + PROGRESS_TIMEOUT;
+        let neighbours = self.topology.get_neighbours(dead_node).iter();
+        for node in neighbours.filter_map(|&node| self.clients.cluster.get_node(node)) {
+            while !node.catalog.get_snapshot().seals.contains_key(&dead_node)
+                || node.store.get_own_status().candidates.contains(&dead_node)
+            {
+                timeout_at(deadline, sleep(Duration::from_millis(5))).await.map_err(|_| {
+                    format!("no progress: {dead_node:?} was not dropped and sealed")
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_failover(&mut self, node: NodeId) -> Result<(), String> {
         for _ in 0..4 {
             self.start_burst().await;
             self.sleep_randomly(1500..2500).await;
@@ -122,15 +158,39 @@ impl Scenario {
                 ));
             }
         }
-        let mut groups: Vec<_> =
-            self.topology.get_neighbours(node).iter().copied().map(NodeSet::single).collect();
-        groups.push(self.topology.list_nodes().difference(&NodeSet::single(node)));
-        for fault in groups.into_iter().map(Fault::PowerLoss) {
-            self.inject_fault(&fault).await;
-            self.repair_fault(&fault).await?;
-            self.check_progress().await?;
-        }
         Ok(())
+    }
+
+    /// Isolates a live node until it may be sealed. One of its neighbours then loses data and
+    /// restarts on the node's side of the partition, where no node knows of the seal.
+    async fn run_moving_partition(&mut self) -> Result<(), String> {
+        let home = choose_node(&mut self.random, &self.topology.list_nodes());
+        let neighbours = self.topology.get_neighbours(home).iter().copied().collect();
+        let neighbour = choose_node(&mut self.random, &neighbours);
+        let [first_partition, second_partition] =
+            [NodeSet::single(home), NodeSet::from_iter([home, neighbour])]
+                .map(|side| Fault::BlockedLinks(list_cut_links(&self.topology, &side, false)));
+        let damage = Fault::DiskDamage(neighbour, Damage::generate(&mut self.random));
+
+        self.inject_fault(&first_partition).await;
+        self.sleep_randomly(3000..9000).await;
+        self.run_statements_on_both_sides(home).await;
+        self.inject_fault(&damage).await;
+        first_partition.repair_fault(&self.clients.cluster).await?;
+        self.inject_fault_without_burst(&second_partition);
+        self.repair_fault(&damage).await?;
+        self.sleep_randomly(3000..9000).await;
+        self.run_statements_on_both_sides(home).await;
+        self.repair_fault(&second_partition).await
+    }
+
+    async fn run_statements_on_both_sides(&mut self, home: NodeId) {
+        let others = self.topology.list_nodes().difference(&NodeSet::single(home));
+        let other = choose_node(&mut self.random, &others);
+        let (change, shape) = (self.generate_change(home), self.choose_shape());
+        self.clients.run_write(home, change).await;
+        self.clients.run_query(other, shape, false).await;
+        self.clients.run_query(home, shape, true).await;
     }
 
     /// Each round has overlapping faults. At most one disk is damaged until its copies are rebuilt,
@@ -164,6 +224,10 @@ impl Scenario {
 
     async fn inject_fault(&mut self, fault: &Fault) {
         self.start_burst().await;
+        self.inject_fault_without_burst(fault);
+    }
+
+    fn inject_fault_without_burst(&mut self, fault: &Fault) {
         tracing::info!("FAULT {fault:?}");
         self.fault_count += 1;
         fault.inject_fault(&self.clients.cluster, &mut self.random, &self.backups);

@@ -11,8 +11,11 @@ use crate::Position;
 pub struct StoreConfiguration {
     pub version: u64,
     /// Whether the node has compared its catalog with its neighbours' since it started. Until then
-    /// it accepts no entries, because it may have lost a seal with its disk.
+    /// it accepts no entries.
     pub is_synchronized: bool,
+    /// Whether a quorum has confirmed the catalog since this process started. Until then the
+    /// catalog may come from a restored disk, with a seal that was lifted or without one that holds.
+    pub is_confirmed: bool,
     /// The ordered replica candidates of each home, indexed by node. A changed list takes effect
     /// when the home has logged it.
     pub candidates: Arc<Vec<Vec<NodeId>>>,
@@ -27,8 +30,7 @@ pub struct StoreConfiguration {
 pub struct SealState {
     /// The catalog version that began the seal, once it is durable on this node.
     pub version: Option<u64>,
-    /// Any copy at this position is readable by itself. Set it only if a quorum has confirmed the
-    /// catalog since this process started, because a restored disk may hold a lifted seal.
+    /// The last entry. Under a confirmed catalog, any copy at this position is readable by itself.
     pub position: Option<Position>,
 }
 
@@ -42,6 +44,6 @@ impl StoreConfiguration {
     }
 
     pub(crate) fn get_sealed_position(&self, home: NodeId) -> Option<Position> {
-        self.seals.get(&home)?.position
+        self.seals.get(&home)?.position.filter(|_| self.is_confirmed)
     }
 }

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_disk::Disk;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Topology;
 use cutwise_transport::{Class, Mesh, Service};
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::fragment::Fragment;
-use crate::protocol::Request;
+use crate::protocol::{CandidateReport, Request};
 use crate::{StoreConfiguration, compute_max_lease};
 
 /// The timeout of a call that has a small request and reply and waits for nothing.
@@ -25,7 +28,11 @@ const BACKGROUND_SLOWDOWN: u32 = 50;
 pub(crate) struct Context {
     pub node: NodeId,
     pub mesh: Mesh,
+    pub disk: Arc<dyn Disk>,
     pub shutdown: CancellationToken,
+    pub start_time: Instant,
+    /// Notified when a copy needs [`StoreConfiguration::is_confirmed`].
+    pub quorum_read_request: Notify,
     configuration: Mutex<Arc<StoreConfiguration>>,
     /// The longest lease, and the topology that it was computed for.
     max_lease: Mutex<(Arc<Topology>, Duration)>,
@@ -37,13 +44,21 @@ pub(crate) fn create_refusal(message: impl Into<String>) -> Error {
 }
 
 impl Context {
-    pub fn new(mesh: Mesh, configuration: StoreConfiguration, shutdown: CancellationToken) -> Self {
+    pub fn new(
+        mesh: Mesh,
+        disk: Arc<dyn Disk>,
+        configuration: StoreConfiguration,
+        shutdown: CancellationToken,
+    ) -> Self {
         let topology = mesh.get_topology();
         let max_lease = compute_max_lease(&topology);
         Self {
             node: mesh.get_node(),
             mesh,
+            disk,
             shutdown,
+            start_time: Instant::now(),
+            quorum_read_request: Notify::new(),
             configuration: Mutex::new(Arc::new(configuration)),
             max_lease: Mutex::new((topology, max_lease)),
         }
@@ -138,6 +153,12 @@ impl Context {
         let payload = encode_message(&(home, request));
         let timeout = timeout + self.estimate_transfer_time(peer, payload.len()) * 3;
         decode_message(&self.mesh.call(peer, Service::STORAGE, class, payload, timeout).await?)?
+    }
+
+    /// Returns the state of the copy of this node's fragment on `peer`.
+    pub async fn inspect_peer(&self, peer: NodeId, timeout: Duration) -> Result<CandidateReport> {
+        let request = Request::Inspect { fence: None };
+        self.call_peer(peer, self.node, request, Class::Control, timeout).await
     }
 }
 

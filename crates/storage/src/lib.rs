@@ -13,6 +13,7 @@ mod local;
 mod pin;
 mod protocol;
 mod replica;
+mod seal;
 mod seeder;
 mod status;
 mod store;

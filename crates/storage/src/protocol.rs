@@ -18,17 +18,19 @@ pub(crate) enum Request {
     /// From a recovering home, so that no entry of its earlier process arrives afterwards.
     /// Returns a [`CandidateReport`].
     CloseSession,
-    /// From a reconciled home. Returns the candidate's [`Position`].
+    /// From a reconciled home. Returns a [`CandidateReport`].
     OpenSession {
         session: SessionId,
         /// The fragment has never been readable, so no fence on it can have been forgotten.
         is_first: bool,
+        /// The other candidate could not rule out a seal, so the catalog's voters must.
+        needs_quorum_read: bool,
     },
     /// From the home. Returns an [`AppendReply`] once the entries are durable and unfenced.
     Append { session: SessionId, previous: Position, transfer: Transfer },
     /// From the home: download a segment that an entry will name. Returns whether it is complete.
     Stage { id: SegmentId },
-    /// From another candidate, with its fence number and the lease if it fences.
+    /// From the home or another candidate, with its fence number and the lease if it fences.
     /// Returns a [`CandidateReport`].
     Inspect { fence: Option<(u64, Duration)> },
     /// Has no reply.
@@ -43,6 +45,8 @@ pub(crate) enum Request {
     SolicitSession,
     /// From a former candidate. Returns whether the home has enough complete copies without it.
     CheckObsolete,
+    /// From the home to its witness. Returns once the position is durable.
+    RecordWatermark(Position),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,7 +55,12 @@ pub(crate) struct CandidateReport {
     pub is_reconciled: bool,
     pub is_synced: bool,
     pub catalog_version: u64,
+    pub has_seal: bool,
+    /// The version of the current seal, if the copy was reconciled when that seal became durable.
     pub seal_version: Option<u64>,
+    /// No query has read a later entry on this node. Valid only if the copy is reconciled.
+    pub max_read_position: Position,
+    pub watermark: Position,
     pub fence: Option<FenceId>,
     /// The time until every fence that the candidate holds or may have forgotten expires.
     pub remaining_lease: Duration,

@@ -47,7 +47,7 @@ impl CopyStatus {
         let tables = state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped);
         let replicas = state.home.peers.iter().map(|peer| ReplicaStatus {
             node: peer.node,
-            is_connected: peer.is_connected(),
+            is_connected: peer.is_connected,
             lag_entry_count: last_sequence.saturating_sub(peer.acknowledged.sequence),
             missing_row_count: peer.missing_row_count,
         });

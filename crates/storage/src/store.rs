@@ -9,14 +9,14 @@ use cutwise_disk::Disk;
 use cutwise_runtime::{decode_message, encode_message, run_blocking};
 use cutwise_segment::TableSnapshot;
 use cutwise_transport::{Mesh, MeshEvent, Message, Service};
-use cutwise_types::{NodeId, Result, TableId, TableSchema};
+use cutwise_types::{NodeId, Result, SqlState, TableId, TableSchema};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::context::{Context, create_refusal};
+use crate::context::{Backoff, Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::compactor::run_compactor;
 use crate::local::fences::Fences;
@@ -24,14 +24,17 @@ use crate::local::fetcher::{read_rows, read_segment_chunk, run_fetcher};
 use crate::local::loader::load_copy;
 use crate::local::log_format::parse_log_name;
 use crate::local::log_writer::run_log_writer;
+use crate::local::scrubber::run_scrubber;
 use crate::local::segment_files::SegmentFiles;
 use crate::local::state::CopyState;
 use crate::protocol::Request;
 use crate::replica::handlers;
+use crate::seal::record_seals;
 use crate::{BulkLoad, CopyStatus, Pin, Position, StoreConfiguration, WriteGuard, home, replica};
 
 /// Further requests wait in the mesh's bounded queue.
 const MAX_CONCURRENT_REQUESTS: usize = 1024;
+const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Store {
@@ -40,11 +43,9 @@ pub struct Store {
 
 struct SharedStore {
     context: Arc<Context>,
-    disk: Arc<dyn Disk>,
     copies: Mutex<BTreeMap<NodeId, Arc<LocalCopy>>>,
     write_lock: Arc<tokio::sync::Mutex<()>>,
     is_readable: watch::Sender<bool>,
-    forgotten_fence_expiry: Instant,
 }
 
 impl Store {
@@ -56,12 +57,10 @@ impl Store {
         configuration: StoreConfiguration,
         shutdown: CancellationToken,
     ) -> Result<Self> {
-        let context = Arc::new(Context::new(mesh, configuration.clone(), shutdown));
+        let context = Arc::new(Context::new(mesh, disk, configuration.clone(), shutdown));
         let store = Self {
             shared: Arc::new(SharedStore {
-                forgotten_fence_expiry: Instant::now() + context.get_max_lease(),
                 context: context.clone(),
-                disk,
                 copies: Mutex::default(),
                 write_lock: Arc::default(),
                 is_readable: watch::Sender::new(false),
@@ -128,6 +127,27 @@ impl Store {
         }
     }
 
+    /// Pins `tables` in this node's own fragment without a fence, and retries a refusal until
+    /// `timeout` has passed.
+    pub async fn pin_own_tables(&self, tables: &[TableId], timeout: Duration) -> Result<Pin> {
+        let (start_time, mut backoff) = (Instant::now(), Backoff::new(MAX_PIN_RETRY_DELAY));
+        loop {
+            match self.pin(self.shared.context.node, tables, None).await {
+                Err(error)
+                    if error.state == SqlState::UNAVAILABLE && start_time.elapsed() < timeout =>
+                {
+                    backoff.wait_for_retry().await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits until a copy needs a configuration with [`StoreConfiguration::is_confirmed`].
+    pub async fn wait_for_quorum_read_request(&self) {
+        self.shared.context.quorum_read_request.notified().await
+    }
+
     /// Returns the last entry of `home`, once all its candidates know the seal that this node's
     /// configuration has. This node is one of them.
     pub async fn find_final_position(&self, home: NodeId, seal_version: u64) -> Result<Position> {
@@ -153,7 +173,11 @@ impl Store {
     /// Describes the own fragment and the replicas on this node.
     pub fn list_copies(&self) -> Vec<CopyStatus> {
         let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
-        copies.iter().map(|copy| CopyStatus::from_copy(copy)).collect()
+        let is_copy = |status: &CopyStatus| {
+            // A witness has a log without entries.
+            status.home == self.shared.context.node || status.position != Position::default()
+        };
+        copies.iter().map(|copy| CopyStatus::from_copy(copy)).filter(is_copy).collect()
     }
 
     /// Watches whether every table of the own fragment can be pinned on this node.
@@ -171,18 +195,19 @@ impl Store {
     }
 
     fn load_copies(&self) -> Result<Vec<(NodeId, CopyState)>> {
-        let SharedStore { context, disk, .. } = &*self.shared;
+        let Context { node, disk, .. } = &*self.shared.context;
         let load = |home| {
             let mut state = self.create_empty_state(home);
-            load_copy(&mut state, &**disk, home, home == context.node)?;
+            load_copy(&mut state, &**disk, home, home == *node)?;
             Ok((home, state))
         };
         disk.list_files()?.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
     }
 
     fn create_empty_state(&self, home: NodeId) -> CopyState {
-        let segments = SegmentFiles::new(home, self.shared.disk.clone());
-        CopyState::new(segments, Fences::new(self.shared.forgotten_fence_expiry))
+        let context = &self.shared.context;
+        let segments = SegmentFiles::new(home, context.disk.clone());
+        CopyState::new(segments, Fences::new(context.start_time + context.get_max_lease()))
     }
 
     fn find_copy(&self, home: NodeId) -> Result<Arc<LocalCopy>> {
@@ -201,11 +226,13 @@ impl Store {
     }
 
     fn start_copy(&self, home: NodeId, state: CopyState) -> Arc<LocalCopy> {
-        let SharedStore { context, disk, write_lock, is_readable, .. } = &*self.shared;
+        let SharedStore { context, write_lock, is_readable, .. } = &*self.shared;
         let copy = Arc::new(LocalCopy::new(home, state));
-        context.spawn_task(run_log_writer(copy.clone(), disk.clone()));
+        context.spawn_task(run_log_writer(copy.clone(), context.disk.clone()));
+        context.spawn_task(record_seals(context.clone(), copy.clone()));
         context.spawn_task(run_compactor(context.clone(), copy.clone()));
         context.spawn_task(run_fetcher(context.clone(), copy.clone()));
+        context.spawn_task(run_scrubber(copy.clone()));
         if home == context.node {
             context.spawn_task(home::run_home(context.clone(), copy.clone(), write_lock.clone()));
             let publisher = home::reader::publish_readability(
@@ -253,12 +280,16 @@ impl Store {
         let context = &self.shared.context;
         let (home, request): (NodeId, Request) = decode_message(payload)?;
         let (is_from_home, is_to_home) = (source == home, context.node == home);
-        let copy = &if is_from_home { self.open_copy(home) } else { self.find_copy(home)? };
+        let may_create = is_from_home && !matches!(request, Request::Inspect { .. });
+        let copy = &if may_create { self.open_copy(home) } else { self.find_copy(home)? };
         match request {
             Request::CloseSession if is_from_home => {
                 encode_reply(handlers::close_session(context, copy).await)
             }
-            Request::OpenSession { session, is_first } if is_from_home => {
+            Request::OpenSession { session, is_first, needs_quorum_read } if is_from_home => {
+                if needs_quorum_read {
+                    handlers::wait_for_quorum_read(context, copy).await?;
+                }
                 encode_reply(handlers::open_session(context, copy, session, is_first).await?)
             }
             Request::Append { session, previous, transfer } if is_from_home => encode_reply(
@@ -287,6 +318,10 @@ impl Store {
             }
             Request::CheckObsolete if is_to_home => {
                 encode_reply(home::is_copy_obsolete(&copy.lock_state(), source))
+            }
+            Request::RecordWatermark(position) if is_from_home => {
+                copy.update_state(|state| state.log.raise_watermark(position));
+                encode_reply(copy.wait_for_sync().await?)
             }
             _ => Err(create_refusal("the request does not fit the roles of the two nodes")),
         }

@@ -113,16 +113,26 @@ fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeI
     checks
 }
 
-/// Ends the joining state once every node without a seal knows of this one. Any query that pins one
-/// of them then includes this node or is planned again.
-pub(crate) async fn finish_joining(node: &Node, catalog: &CatalogSnapshot) -> Result<()> {
+/// Ends the joining state of `new_node` once every other node without a seal knows of it. Any query
+/// that pins one of them then includes `new_node` or is planned again.
+pub(crate) async fn finish_joining(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    new_node: NodeId,
+) -> Result<()> {
     let nodes = catalog.topology.list_nodes();
-    let homes = nodes.iter().filter(|home| !catalog.seals.contains_key(home));
+    let homes = nodes.difference(&catalog.seals.keys().copied().chain([new_node]).collect());
+    if let Some(home) = homes.iter().find(|&home| !node.mesh.is_reachable(home)) {
+        let message = format!("node {} is unreachable", catalog.topology.get_name(home));
+        return Err(Error::new(SqlState::UNAVAILABLE, message));
+    }
     // A reply is lost if its sender has no route to this node yet, so the timeout is short.
     let timeout = node.store.get_max_lease();
-    try_join_all(homes.map(|home| send_request(node, home, Request::ConfirmCatalog, timeout)))
-        .await?;
-    let change = CatalogChange::SetRetired { node: node.get_id(), is_retired: false };
+    try_join_all(
+        homes.iter().map(|home| send_request(node, home, Request::ConfirmCatalog, timeout)),
+    )
+    .await?;
+    let change = CatalogChange::SetRetired { node: new_node, is_retired: false };
     node.catalog.propose(change).await.map(drop)
 }
 

@@ -195,6 +195,13 @@ async fn a_new_node_takes_no_write_while_another_node_may_not_know_of_it() {
     let error = cluster.run_sql(NodeId(6), insert).await.unwrap_err();
     assert!(error.message.contains("not yet known to every other node"), "{error}");
 
+    // An outage that is long enough for a seal does not end the check either.
+    cluster.crash_node(NodeId(6));
+    sleep(10 * SECOND).await;
+    cluster.start_node(NodeId(6)).await.unwrap();
+    let error = cluster.run_sql(NodeId(6), insert).await.unwrap_err();
+    assert!(error.message.contains("not yet known to every other node"), "{error}");
+
     cluster.network.heal_all();
     cluster.run_sql(NodeId(6), insert).await.unwrap();
     let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await.unwrap();

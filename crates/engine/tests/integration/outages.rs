@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cutwise_catalog::CatalogChange;
 use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
@@ -81,4 +82,65 @@ async fn home_accepts_writes_and_others_answer_while_it_rebuilds() {
     let answer_time = Instant::now();
     cluster.wait_until_ready().await;
     assert!(answer_time.elapsed() > Duration::from_secs(1), "the rebuild had already ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn seal_is_finished_after_its_candidates_lose_power_as_it_begins() {
+    for (dead_node, restart_count) in [(0, 1), (0, 2), (3, 1), (4, 2)] {
+        let (cluster, dead_node) = (start_clique(5).await, NodeId(dead_node));
+        let candidates = cluster.genesis.get_candidates(dead_node);
+        let nodes = Vec::from_iter(candidates.iter().filter_map(|&node| cluster.get_node(node)));
+        cluster.crash_node(dead_node);
+        // A restarted home would otherwise wait for the dead node as one of its own candidates.
+        for node in &nodes {
+            let (home, expected) = (node.get_id(), node.store.get_own_status().candidates);
+            let candidates = expected.iter().copied().filter(|&other| other != dead_node).collect();
+            node.catalog
+                .propose(CatalogChange::SetCandidates { home, expected, candidates })
+                .await
+                .unwrap();
+        }
+        for node in &nodes {
+            let mut snapshots = node.catalog.watch_snapshot();
+            snapshots.wait_for(|catalog| catalog.seals.contains_key(&dead_node)).await.unwrap();
+        }
+        sleep(Duration::from_millis(1)).await;
+        assert_eq!(nodes[0].catalog.get_snapshot().seals[&dead_node].position, None);
+        for &node in &candidates[..restart_count] {
+            cluster.crash_node(node);
+            cluster.get_disk(node).lose_unsynced_writes();
+            cluster.start_node(node).await.unwrap();
+        }
+        check_script(&cluster, &format!("{}: SELECT sum(id) FROM small => [10]", candidates[0].0))
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_of_three_nodes_restart_after_the_third_is_sealed() {
+    let cluster = start_clique(3).await;
+    cluster.crash_node(NodeId(2));
+    sleep(Duration::from_secs(6)).await;
+    for node in [0, 1].map(NodeId) {
+        cluster.start_node(node).await.unwrap();
+    }
+    let script = "
+        0: SELECT sum(id) FROM small => [3]
+        1: CREATE TABLE other (id INTEGER) => CREATE TABLE";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_home_refuses_the_table_of_a_write_that_the_other_side_has_read() {
+    let cluster = start_clique(3).await;
+    for node in [1, 2].map(NodeId) {
+        cluster.network.set_blocked(node, NodeId(0), true);
+    }
+    let script = "
+        0: INSERT INTO small VALUES (100) => 40003
+        1: SELECT sum(id) FROM small => [103]
+        0: SET cutwise.scope = 'local' => SET
+        0: SELECT sum(id) FROM small => 57P03 small
+        0: SELECT count(*) FROM large => [0]";
+    check_script(&cluster, script).await;
 }

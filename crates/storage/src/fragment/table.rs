@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
+use cutwise_segment::{Part, PartRows, Segment, SegmentId, TableSnapshot};
 use roaring::RoaringBitmap;
 
 use super::entry::ResolvedRows;
@@ -147,6 +147,14 @@ impl Table {
         self.parts.splice(first_index..end_index, [donor]);
         self.missing.remove_set(&RowIdSet::from_span(span, None));
         true
+    }
+
+    /// Makes the live rows of the segment `id` missing.
+    pub fn discard_segment(&mut self, id: SegmentId) {
+        let has_id = |stored: &mut StoredPart| matches!(&stored.part.rows, PartRows::Segment(segment) if segment.id() == id);
+        for stored in self.parts.extract_if(.., has_id) {
+            self.missing.insert_set(list_live_ids(&stored.part));
+        }
     }
 
     /// Returns the same live rows, all of them missing.

@@ -3,6 +3,7 @@
 pub(crate) mod reader;
 mod recovery;
 mod replicator;
+mod witness;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,15 +11,17 @@ use std::time::Duration;
 
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::Position;
-use crate::context::{Context, create_refusal};
+use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::fragment::entry::{Change, Entry};
 use crate::local::LocalCopy;
 use crate::local::state::CopyState;
+use crate::protocol::CandidateReport;
 
 /// How long a write waits for the home to reconcile or for a replica to become reachable.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,6 +33,8 @@ pub(crate) struct HomeState {
     /// The candidates whose acknowledgements count, in the order of preference.
     pub peers: Vec<Peer>,
     session_count: u64,
+    /// Set while every copy is behind a position that the log once reached.
+    data_loss: Option<Error>,
     /// The latest `forgotten_expiry` of any peer, including former ones.
     max_forgotten_expiry: Option<Instant>,
 }
@@ -38,8 +43,8 @@ pub(crate) struct Peer {
     pub node: NodeId,
     pub acknowledged: Position,
     pub missing_row_count: u64,
-    /// Since when the peer has had no session.
-    disconnect_time: Option<Instant>,
+    /// Whether the peer has a session.
+    pub is_connected: bool,
     /// Why the last attempt to open a session failed.
     last_error: Option<Error>,
     /// When the fences expire that the peer may have forgotten in a restart.
@@ -53,15 +58,11 @@ impl Peer {
             node,
             acknowledged: Position::default(),
             missing_row_count: 0,
-            disconnect_time: Some(Instant::now()),
+            is_connected: false,
             last_error: None,
             forgotten_expiry: None,
             needs_probe: false,
         }
-    }
-
-    pub fn is_connected(&self) -> bool {
-        self.disconnect_time.is_none()
     }
 }
 
@@ -154,16 +155,15 @@ pub(crate) async fn run_home(
 async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex<()>) {
     let candidates = recovery::reconcile_with_candidates(context, copy).await;
     // The first transfer reconciles a candidate, so it must hold every entry sent in earlier runs.
+    // The sync of an abandoned tail must not count for the entries that reuse its sequence numbers.
     copy.wait_until(|state| {
-        state
-            .pending
-            .back()
-            .is_none_or(|last| last.position.sequence <= state.log.synced_sequence)
-            .into()
+        let (synced, last) = (state.log.synced_sequence, state.get_last_position().sequence);
+        (synced == last || synced < last && state.pending.is_empty()).into()
     })
     .await;
     copy.update_state(|state| {
-        let incarnation = state.get_last_position().incarnation + 1;
+        let watermark = state.log.get_evidence().watermark;
+        let incarnation = state.get_last_position().max(watermark).incarnation + 1;
         tracing::debug!(incarnation, "reconciled with all replica candidates");
         if incarnation == 1 {
             // The fragment has never been readable, so no fence can have been forgotten.
@@ -172,7 +172,23 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex
         state.home.set_peers(&candidates);
         state.append_configuration(incarnation, candidates);
     });
-    tokio::join!(biased; run_replicators(context, copy), follow_candidate_list(context, copy, write_lock));
+    tokio::join!(
+        biased;
+        run_replicators(context, copy),
+        follow_candidate_list(context, copy, write_lock),
+        witness::report_watermarks(context, copy),
+    );
+}
+
+/// Returns the reports of all known candidates except `excluded`.
+async fn inspect_candidates(
+    context: &Context,
+    copy: &LocalCopy,
+    excluded: Option<NodeId>,
+) -> Result<Vec<CandidateReport>> {
+    let mut candidates = context.list_known_candidates(copy.home, &copy.lock_state().fragment);
+    candidates.retain(|&node| Some(node) != excluded);
+    try_join_all(candidates.into_iter().map(|node| context.inspect_peer(node, CALL_TIMEOUT))).await
 }
 
 /// Runs one replicator for each peer, as the peers change.
@@ -230,9 +246,11 @@ pub(crate) fn check_writable(context: &Context, state: &CopyState) -> Result<()>
         ))
     };
     let peers = &state.home.peers;
-    if !state.is_reconciled || context.shutdown.is_cancelled() {
+    if let Some(error) = &state.home.data_loss {
+        Err(error.clone())
+    } else if !state.is_reconciled || context.shutdown.is_cancelled() {
         Err(refuse("has not reconciled with all of"))
-    } else if !peers.iter().any(|peer| peer.is_connected() && context.is_reachable(peer.node)) {
+    } else if !peers.iter().any(|peer| peer.is_connected && context.is_reachable(peer.node)) {
         let mut errors = peers.iter().filter_map(|peer| peer.last_error.as_ref());
         let disk_error = errors.find(|error| error.state == SqlState::DISK_FULL).cloned();
         Err(disk_error.unwrap_or_else(|| refuse("reaches none of")))
@@ -256,7 +274,7 @@ pub(crate) async fn wait_until_writable(context: &Context, copy: &LocalCopy) -> 
 pub(crate) fn is_copy_obsolete(state: &CopyState, node: NodeId) -> bool {
     let is_complete_replacement = |peer: &Peer| {
         let has_replied = peer.acknowledged > Position::default();
-        peer.node != node && peer.is_connected() && has_replied && peer.missing_row_count == 0
+        peer.node != node && peer.is_connected && has_replied && peer.missing_row_count == 0
     };
     state.is_reconciled
         && state.fragment.count_missing_rows() == 0

@@ -5,21 +5,16 @@ use std::time::Duration;
 
 use cutwise_types::{Result, TableId};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
+use super::inspect_candidates;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::fragment::Fragment;
-use crate::local::fetcher::wait_for_urgent_rows;
+use crate::local::LocalCopy;
+use crate::local::fetcher::prepare_tables;
 use crate::local::state::CopyState;
-use crate::local::{LocalCopy, Readiness};
 use crate::pin::REPLICA_READ_DELAY;
 use crate::{Fence, Pin, Position};
-
-/// After this long without any candidate, the home stops waiting for in-doubt entries and pins its
-/// confirmed ones, so that an isolated substation can read its own rows. An in-doubt write may
-/// then be visible on the other side of the partition only; journal/monotonic-reads.md shows that
-/// the alternative is to refuse.
-const ISOLATION_DELAY: Duration = Duration::from_millis(1500);
 
 pub(crate) async fn pin_own_fragment(
     context: &Arc<Context>,
@@ -30,19 +25,25 @@ pub(crate) async fn pin_own_fragment(
     let refuse = |cause: &str| {
         create_refusal(format!("node {} {cause}", context.format_names([context.node])))
     };
-    let in_doubt_position = find_in_doubt_position(&copy.lock_state(), tables);
-    if let Some(position) = in_doubt_position {
-        timeout(CALL_TIMEOUT, copy.wait_until(|state| check_in_doubt_entry(state, position)))
-            .await
-            .map_err(|_| refuse("has a write that no replica has confirmed"))?;
+    let in_doubt_positions = list_in_doubt_positions(&copy.lock_state(), tables);
+    if !in_doubt_positions.is_empty()
+        && timeout(CALL_TIMEOUT, resolve_entries(context, copy, &in_doubt_positions)).await
+            != Ok(true)
+    {
+        return Err(refuse(
+            "has an unconfirmed write that a query may have read on an unreachable replica",
+        ));
     }
-    wait_for_urgent_rows(copy, tables).await;
+    prepare_tables(copy, tables).await;
 
     let mut fence = Fence::new(context, copy);
     let fragment = {
         let mut state = copy.lock_state();
         if !state.is_reconciled {
-            return Err(refuse("has not reconciled with all of its replica candidates"));
+            let data_loss = state.home.data_loss.clone();
+            return Err(data_loss.unwrap_or_else(|| {
+                refuse("has not reconciled with all of its replica candidates")
+            }));
         }
         let position = state.fragment.position;
         let id = lease.map(|lease| state.fences.add_fence(None, Some(tables), position, lease));
@@ -52,33 +53,53 @@ pub(crate) async fn pin_own_fragment(
     Pin::from_fragment(&fragment, tables, fence)
 }
 
-/// Returns the last unconfirmed entry that a query may have read on a candidate.
-fn find_in_doubt_position(state: &CopyState, tables: &[TableId]) -> Option<Position> {
+/// Lists the unconfirmed changes of `tables` that a query may have read on a candidate.
+fn list_in_doubt_positions(state: &CopyState, tables: &[TableId]) -> Vec<Position> {
     // The margin covers different clock rates.
     let max_age = REPLICA_READ_DELAY * 9 / 10;
-    let in_doubt = state.pending.iter().rfind(|pending| {
-        pending.sync_time.is_some_and(|time| time.elapsed() >= max_age)
+    let in_doubt = state.pending.iter().filter(|pending| {
+        state.is_reconciled
             && pending.entry.changes_any_table(tables)
+            && pending
+                .send_stopwatch
+                .is_some_and(|stopwatch| stopwatch.get_elapsed_time() >= max_age)
     });
-    in_doubt.filter(|_| state.is_reconciled).map(|pending| pending.position)
+    in_doubt.map(|pending| pending.position).collect()
 }
 
-fn check_in_doubt_entry(state: &CopyState, position: Position) -> Readiness<()> {
-    if state.fragment.position >= position || !state.is_reconciled {
-        return Readiness::Ready(());
-    }
-    let disconnect_times: Option<Vec<_>> =
-        state.home.peers.iter().map(|peer| peer.disconnect_time).collect();
-    match disconnect_times.and_then(|times| times.into_iter().max()) {
-        Some(time) if time + ISOLATION_DELAY <= Instant::now() => Readiness::Ready(()),
-        Some(time) => Readiness::PendingUntil(time + ISOLATION_DELAY),
-        None => Readiness::Pending,
+/// Returns true once each entry at `positions` is confirmed or known to be unread, and false if no
+/// candidate is left to establish that.
+async fn resolve_entries(context: &Context, copy: &LocalCopy, positions: &[Position]) -> bool {
+    let find_unconfirmed = |state: &CopyState| {
+        positions.iter().copied().find(|&position| position > state.fragment.position)
+    };
+    let confirmation = copy.wait_until(|state| {
+        let is_confirmed = find_unconfirmed(state).is_none();
+        let has_session = state.home.peers.iter().any(|peer| peer.is_connected);
+        (is_confirmed || !has_session).then_some(is_confirmed).into()
+    });
+    // A candidate with a fence or a full disk does not confirm, but it answers.
+    let are_unread = async {
+        let reports = inspect_candidates(context, copy, None).await;
+        find_unconfirmed(&copy.lock_state()).is_none_or(|first| {
+            reports.is_ok_and(|reports| {
+                reports
+                    .iter()
+                    .all(|report| report.is_reconciled && report.max_read_position < first)
+            })
+        })
+    };
+    tokio::select! {
+        biased;
+        true = confirmation => true,
+        true = are_unread => true,
+        else => false,
     }
 }
 
 /// Returns the fragment with its unconfirmed entries, for a write that reads `tables`.
 pub(crate) async fn read_latest_fragment(copy: &LocalCopy, tables: &[TableId]) -> Result<Fragment> {
-    wait_for_urgent_rows(copy, tables).await;
+    prepare_tables(copy, tables).await;
     copy.lock_state().get_latest_fragment()
 }
 

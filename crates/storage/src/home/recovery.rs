@@ -11,6 +11,7 @@ use cutwise_types::{NodeId, Result};
 use futures::future::try_join_all;
 use tokio::time::{Instant, timeout};
 
+use super::witness::check_for_lost_writes;
 use crate::Position;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::local::LocalCopy;
@@ -24,7 +25,10 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
     let mut backoff = Backoff::new(MAX_RETRY_DELAY);
     loop {
         match attempt_reconciliation(context, copy).await {
-            Ok(Ok(candidates)) => return candidates,
+            Ok(Ok(candidates)) => match check_for_lost_writes(context, copy, &candidates).await {
+                Ok(()) => return candidates,
+                Err(_) => backoff.wait_for_retry().await,
+            },
             Ok(Err(unreachable_node)) => {
                 let _ =
                     timeout(MAX_RETRY_DELAY * 2, context.wait_until_reachable(unreachable_node))
@@ -94,6 +98,7 @@ async fn poll_candidate(
             report.catalog_version
         )));
     }
+    copy.update_state(|state| state.log.raise_watermark(report.watermark));
     // A pin of a sealed fragment fences only one candidate, so the home takes over the fences.
     let fences = &mut copy.lock_state().fences;
     fences.forgotten_expiry = fences.forgotten_expiry.max(Instant::now() + report.remaining_lease);

@@ -13,13 +13,13 @@ use cutwise_transport::Class;
 use cutwise_types::{NodeId, Result};
 use tokio::time::Instant;
 
-use super::Peer;
+use super::{Peer, inspect_candidates};
 use crate::Position;
 use crate::bulk::stage_segments;
 use crate::context::{Backoff, CALL_TIMEOUT, Context};
 use crate::local::state::{CopyState, Transfer};
 use crate::local::{LocalCopy, Readiness};
-use crate::protocol::{AppendReply, Request, SessionId};
+use crate::protocol::{AppendReply, CandidateReport, Request, SessionId};
 
 /// An entry that stays unconfirmed for this long goes to every candidate.
 const HEDGE_DELAY: Duration = Duration::from_millis(75);
@@ -67,7 +67,7 @@ impl Replicator<'_> {
             let Err(error) = self.run_session().await;
             tracing::debug!(%error, node = ?self.node, "a replication session ended");
             self.update_peer(|peer| {
-                peer.disconnect_time.get_or_insert_with(Instant::now);
+                peer.is_connected = false;
                 peer.last_error = Some(error);
             });
             self.backoff.wait_for_retry().await;
@@ -94,15 +94,29 @@ impl Replicator<'_> {
             let is_first = state.fragment.position.incarnation == 0 && !self.has_sent_entries;
             ((state.get_last_position().incarnation, state.home.session_count), is_first)
         };
-        let request = Request::OpenSession { session: id, is_first };
-        let position = self
-            .context
-            .call_peer(self.node, self.copy.home, request, Class::Write, CALL_TIMEOUT)
-            .await?;
+        let request_session = |needs_quorum_read| {
+            let request = Request::OpenSession { session: id, is_first, needs_quorum_read };
+            self.context.call_peer(self.node, self.copy.home, request, Class::Write, CALL_TIMEOUT)
+        };
+        let mut report: CandidateReport = request_session(false).await?;
+        // A restarted candidate may have lost a seal under which the other one is being read.
+        if !report.is_reconciled && !is_first && !self.are_other_candidates_unsealed().await {
+            report = request_session(true).await?;
+        }
         self.update_peer(|peer| {
-            (peer.disconnect_time, peer.last_error, peer.needs_probe) = (None, None, true);
+            (peer.is_connected, peer.last_error, peer.needs_probe) = (true, None, true);
         });
-        Ok(Session { id, position, staged_ids: BTreeSet::new(), lag_start_time: None })
+        Ok(Session {
+            id,
+            position: report.position,
+            staged_ids: BTreeSet::new(),
+            lag_start_time: None,
+        })
+    }
+
+    async fn are_other_candidates_unsealed(&self) -> bool {
+        let reports = inspect_candidates(self.context, self.copy, Some(self.node)).await;
+        reports.is_ok_and(|reports| reports.iter().all(|report| !report.has_seal))
     }
 
     fn plan_step(&self, state: &mut CopyState, session: &mut Session) -> Readiness<Step> {
@@ -118,6 +132,7 @@ impl Replicator<'_> {
         if let Some(peer) = state.home.find_peer(self.node) {
             peer.needs_probe = false;
         }
+        state.mark_sent_entries();
         let transfer = state.create_transfer(session.position);
         Readiness::Ready(Step::Append { transfer, last_position: state.get_sendable_position() })
     }
@@ -141,7 +156,7 @@ impl Replicator<'_> {
 
     fn is_urgent(&self, state: &CopyState, session: &Session) -> bool {
         let is_preferable = |peer: &&Peer| {
-            peer.is_connected()
+            peer.is_connected
                 && peer.forgotten_expiry.is_none_or(|expiry| expiry <= Instant::now())
                 && self.context.mesh.is_neighbour_up(peer.node)
         };

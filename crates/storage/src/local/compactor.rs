@@ -9,6 +9,7 @@ use cutwise_segment::{PartRows, Segment};
 use cutwise_types::{Result, TableId};
 
 use super::LocalCopy;
+use super::scrubber::discard_corrupted_segments;
 use super::state::CopyState;
 use crate::context::Context;
 use crate::fragment::compaction::{merge_parts, plan_merge, should_flush};
@@ -36,6 +37,7 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
             Work::Merge(table, parts) => {
                 if let Err(error) = run_merge(&copy, table, parts).await {
                     tracing::warn!(%error, "cannot compact a table");
+                    discard_corrupted_segments(&copy, &[table]);
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
             }

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::LocalCopy;
+use super::scrubber::discard_corrupted_segments;
 use super::segment_files::HeldSegment;
 use super::state::CopyState;
 use crate::context::{Backoff, Context, create_refusal};
@@ -67,8 +68,10 @@ pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
     }
 }
 
-/// Waits briefly while one of `tables` lacks only a few rows, which is faster than failing over.
-pub(crate) async fn wait_for_urgent_rows(copy: &LocalCopy, tables: &[TableId]) {
+/// Prepares `tables` for a read: discards their corrupted segments, and waits briefly while one
+/// lacks only a few rows, which is faster than failing over.
+pub(crate) async fn prepare_tables(copy: &LocalCopy, tables: &[TableId]) {
+    discard_corrupted_segments(copy, tables);
     let has_no_urgent_rows = |state: &mut CopyState| {
         let stored_tables = tables.iter().filter_map(|table| state.fragment.tables.get(table));
         let mut missing_counts = stored_tables.map(|table| table.missing.count_ids());

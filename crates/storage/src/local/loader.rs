@@ -10,7 +10,6 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Result};
 
 use super::log_format::{Record, decode_records, get_log_name};
-use super::log_writer::LogState;
 use super::segment_files::{get_segment_name, get_segment_prefix};
 use super::state::CopyState;
 
@@ -28,18 +27,21 @@ pub(crate) fn load_copy(
         tracing::warn!(file = name, "discarding a torn or corrupted end of the log");
     }
     let has_checkpoint = records.iter().any(|record| matches!(record, Record::Checkpoint(_)));
+    let is_seed = matches!(records[..], [Record::Version(_), Record::Checkpoint(_)]);
     load_segments(state, disk, home, &list_segment_ids(&records))?;
     replay_records(state, records, is_home)?;
     let has_discarded_entries = discard_incomplete_entries(state);
 
     // The previous process may have been killed between a write and its sync, or its sync may have
-    // failed, which a second sync would not report. So the log is written again.
+    // failed, which a second sync would not report. So the log is written again, unless nothing was
+    // ever appended to it.
     if is_intact
         && has_checkpoint
         && !has_discarded_entries
-        && disk.replace_file(&name, &content).is_ok()
+        && (is_seed || disk.replace_file(&name, &content).is_ok())
     {
-        state.log = LogState::from_file(content.len(), state.get_last_position().sequence);
+        let sequence = state.get_last_position().sequence;
+        state.log.adopt_file(content.len(), sequence);
     } else {
         state.log.request_checkpoint();
     }
@@ -52,7 +54,7 @@ fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
         match record {
             Record::Checkpoint(image) => ids.extend(image.list_segment_ids()),
             Record::Entry(entry) => ids.extend(entry.list_segment_ids()),
-            Record::Version(_) | Record::Confirmation(_) => {}
+            Record::Version(_) | Record::Confirmation(_) | Record::Evidence(_) => {}
         }
     }
     ids
@@ -96,6 +98,7 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>, is_home: bool) ->
                 }
             }
             Record::Confirmation(sequence) => state.confirm_entries(sequence)?,
+            Record::Evidence(evidence) => state.log.add_evidence(evidence),
         }
     }
     Ok(())

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use cutwise_runtime::{decode_message, encode_message};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, Position, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::fragment::Fragment;
@@ -21,6 +21,26 @@ pub(crate) enum Record {
     Entry(Arc<Entry>),
     /// A candidate has the entries up to this sequence number. Only a home reads it.
     Confirmation(u64),
+    Evidence(Evidence),
+}
+
+/// Facts that a process may trust although its disk may be old.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    /// This candidate was reconciled when it stored the seal of this catalog version. While that
+    /// seal holds, the earlier records therefore have every entry that it has confirmed.
+    pub seal_version: Option<u64>,
+    /// The fragment's log once reached this position.
+    pub watermark: Position,
+}
+
+impl Evidence {
+    pub fn merge_with(self, other: Self) -> Self {
+        Self {
+            seal_version: self.seal_version.max(other.seal_version),
+            watermark: self.watermark.max(other.watermark),
+        }
+    }
 }
 
 pub(crate) fn get_log_name(home: NodeId) -> String {

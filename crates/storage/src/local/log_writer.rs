@@ -7,10 +7,10 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::{PlantedFault, is_fault_planted, run_blocking};
 use cutwise_segment::SegmentId;
-use cutwise_types::{Error, Result};
+use cutwise_types::{Error, Position, Result};
 
 use super::LocalCopy;
-use super::log_format::{Record, append_record, encode_checkpoint, get_log_name};
+use super::log_format::{Evidence, Record, append_record, encode_checkpoint, get_log_name};
 use super::state::CopyState;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
@@ -29,6 +29,8 @@ pub(crate) struct LogState {
     /// The failure of the last write, if no write has succeeded since.
     pub error: Option<Error>,
     unwritten: Vec<Arc<Entry>>,
+    evidence: Evidence,
+    has_unwritten_evidence: bool,
     /// False if the next write must replace the file.
     is_appendable: bool,
     checkpoint_bytes: usize,
@@ -38,15 +40,34 @@ pub(crate) struct LogState {
 struct LogBatch {
     checkpoint: Option<Fragment>,
     entries: Vec<Arc<Entry>>,
+    evidence: Option<Evidence>,
     confirmed_sequence: u64,
     last_sequence: u64,
     generation: u64,
 }
 
 impl LogState {
-    /// Describes an intact and synced file.
-    pub fn from_file(file_bytes: usize, synced_sequence: u64) -> Self {
-        Self { is_appendable: true, appended_bytes: file_bytes, synced_sequence, ..Self::default() }
+    /// Declares that an intact file of `file_bytes` holds everything so far.
+    pub fn adopt_file(&mut self, file_bytes: usize, synced_sequence: u64) {
+        self.unwritten.clear();
+        (self.is_appendable, self.appended_bytes) = (true, file_bytes);
+        (self.synced_generation, self.synced_sequence) = (self.generation, synced_sequence);
+    }
+
+    pub fn get_evidence(&self) -> Evidence {
+        self.evidence
+    }
+
+    pub fn add_evidence(&mut self, evidence: Evidence) {
+        let merged = self.evidence.merge_with(evidence);
+        if merged != self.evidence {
+            (self.evidence, self.has_unwritten_evidence) = (merged, true);
+            self.generation += 1;
+        }
+    }
+
+    pub fn raise_watermark(&mut self, watermark: Position) {
+        self.add_evidence(Evidence { watermark, seal_version: None });
     }
 
     pub fn push_entry(&mut self, entry: Arc<Entry>) {
@@ -108,9 +129,11 @@ fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
         entries = writes.clone().map(|pending| pending.entry.clone()).collect();
     }
     let confirmed_sequence = state.fragment.position.sequence;
+    let needs_evidence = std::mem::take(&mut log.has_unwritten_evidence) || needs_checkpoint;
     Some(LogBatch {
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
         entries,
+        evidence: needs_evidence.then_some(log.evidence),
         confirmed_sequence,
         last_sequence: writes.next_back().map_or(confirmed_sequence, |last| last.position.sequence),
         generation: log.generation,
@@ -124,6 +147,9 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
         append_record(&mut output, &Record::Entry(entry.clone()));
     }
     append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
+    if let Some(evidence) = batch.evidence {
+        append_record(&mut output, &Record::Evidence(evidence));
+    }
     if batch.checkpoint.is_some() {
         disk.replace_file(name, &output)?;
     } else {

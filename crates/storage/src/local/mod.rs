@@ -6,6 +6,7 @@ pub(crate) mod fetcher;
 pub(crate) mod loader;
 pub(crate) mod log_format;
 pub(crate) mod log_writer;
+pub(crate) mod scrubber;
 pub(crate) mod segment_files;
 pub(crate) mod state;
 

@@ -60,11 +60,17 @@ impl SegmentFiles {
         self.registry.lock().get(&id).cloned()
     }
 
-    /// Checks every byte of an existing file and registers it. Blocking.
+    /// Checks every byte of a file. Blocking.
+    pub fn verify_file(&self, id: SegmentId) -> Result<()> {
+        let name = get_segment_name(self.home, id);
+        // In a mapping, an unreadable sector would end the process with SIGBUS, at every start.
+        open_segment(&name, self.disk.read_file(&name)?)?.verify()
+    }
+
+    /// Verifies an existing file and registers it. Blocking.
     pub fn load_segment(&self, id: SegmentId) -> Result<()> {
         let name = get_segment_name(self.home, id);
-        // A temporary mapping keeps the pages of unused replicas out of resident memory.
-        open_segment(&name, self.disk.map_file(&name)?)?.verify()?;
+        self.verify_file(id)?;
         // The file may have been restored without a sync. A disk that cannot sync is still readable.
         if let Err(error) = self.disk.sync_file(&name) {
             tracing::warn!(%error, "cannot sync a segment");
@@ -85,6 +91,11 @@ impl SegmentFiles {
 
     pub async fn lock_files(&self) -> OwnedMutexGuard<()> {
         self.file_lock.clone().lock_owned().await
+    }
+
+    /// Leaves the file, which a download of the same segment replaces.
+    pub fn unregister_segment(&self, id: SegmentId) {
+        self.registry.lock().remove(&id);
     }
 
     /// Forgets and returns the segments that are neither held nor in `used_ids`.

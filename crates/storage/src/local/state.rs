@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use cutwise_runtime::Stopwatch;
 use cutwise_segment::SegmentId;
-use cutwise_types::{Error, Position, Result};
+use cutwise_types::{Error, Position, Result, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -47,6 +48,8 @@ pub(crate) struct PendingEntry {
     /// When the entry became durable on the home. Only then is it sent, so that whatever a query
     /// reads on a candidate is on two disks.
     pub sync_time: Option<Instant>,
+    /// Runs since the entry was first sent to a candidate.
+    pub send_stopwatch: Option<Stopwatch>,
 }
 
 /// Takes a copy from a position that the sender knows to the sender's last sendable entry.
@@ -113,7 +116,12 @@ impl CopyState {
         if !entry.is_configuration() {
             self.log.push_entry(entry.clone());
         }
-        self.pending.push_back(PendingEntry { entry, position, sync_time: None });
+        self.pending.push_back(PendingEntry {
+            entry,
+            position,
+            sync_time: None,
+            send_stopwatch: None,
+        });
         position
     }
 
@@ -131,6 +139,12 @@ impl CopyState {
 
     pub fn list_sendable_entries(&self) -> impl Iterator<Item = &PendingEntry> {
         self.pending.iter().take_while(|pending| pending.sync_time.is_some())
+    }
+
+    pub fn mark_sent_entries(&mut self) {
+        for pending in self.pending.iter_mut().take_while(|pending| pending.sync_time.is_some()) {
+            pending.send_stopwatch.get_or_insert_with(Stopwatch::start);
+        }
     }
 
     /// Returns the position at which a transfer ends.
@@ -167,6 +181,12 @@ impl CopyState {
             self.pending.pop_back();
             self.latest = None;
         }
+    }
+
+    pub fn discard_segment(&mut self, table: TableId, id: SegmentId) {
+        self.fragment.get_table_mut(table).discard_segment(id);
+        self.segments.unregister_segment(id);
+        self.latest = None;
     }
 
     /// Returns the bytes of the entries after `position`, or `None` if they are not in memory.

@@ -19,6 +19,7 @@ use crate::protocol::{AppendReply, CandidateReport, SessionId};
 
 /// A request to stage a segment is answered after this time even if the download continues.
 pub(crate) const STAGE_REPLY_INTERVAL: Duration = Duration::from_secs(2);
+const QUORUM_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn close_session(context: &Context, copy: &LocalCopy) -> CandidateReport {
     wait_for_catalog(context, copy).await;
@@ -32,7 +33,7 @@ pub(crate) async fn open_session(
     copy: &LocalCopy,
     session: SessionId,
     is_first: bool,
-) -> Result<Position> {
+) -> Result<CandidateReport> {
     wait_for_catalog(context, copy).await;
     let mut state = copy.lock_state();
     check_accepting(context, copy.home, &state)?;
@@ -40,7 +41,15 @@ pub(crate) async fn open_session(
     if is_first {
         state.fences.forgotten_expiry = Instant::now();
     }
-    Ok(state.fragment.position)
+    Ok(create_report(context, copy.home, &state, None))
+}
+
+pub(crate) async fn wait_for_quorum_read(context: &Context, copy: &LocalCopy) -> Result<()> {
+    context.quorum_read_request.notify_one();
+    let confirmation = copy.wait_until(|_| context.get_configuration().is_confirmed.into());
+    timeout(QUORUM_READ_TIMEOUT, confirmation).await.map_err(|_| {
+        create_refusal("neither the other candidate nor the catalog voters have ruled out a seal")
+    })
 }
 
 /// Applies a transfer, which always ends at the home's last synced entry. The reply waits for the
@@ -61,7 +70,10 @@ pub(crate) async fn append_entries(
         state.apply_transfer(transfer)?;
         state.replica.staged.retain(|id, _| !committed_ids.contains(id));
         state.replica.contact_time = Some(Instant::now());
-        state.is_reconciled = true;
+        if !std::mem::replace(&mut state.is_reconciled, true) {
+            // An earlier process may have served any entry that the home has sent.
+            state.replica.max_read_position = state.fragment.position;
+        }
         Ok(state.fragment.position)
     })?;
     copy.wait_for_sync().await?;
@@ -154,12 +166,19 @@ fn create_report(
     fence: Option<FenceId>,
 ) -> CandidateReport {
     let configuration = context.get_configuration();
+    let seal = configuration.seals.get(&home);
+    let evidence = state.log.get_evidence();
     CandidateReport {
         position: state.fragment.position,
         is_reconciled: state.is_reconciled,
         is_synced: state.log.is_synced(),
         catalog_version: configuration.version,
-        seal_version: configuration.seals.get(&home).and_then(|seal| seal.version),
+        has_seal: seal.is_some(),
+        seal_version: seal
+            .and_then(|seal| seal.version)
+            .filter(|&version| evidence.seal_version == Some(version)),
+        max_read_position: state.replica.max_read_position,
+        watermark: evidence.watermark,
         fence,
         remaining_lease: state.fences.compute_remaining_lease(),
     }

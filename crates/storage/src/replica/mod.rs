@@ -35,6 +35,8 @@ pub(crate) struct ReplicaState {
     pub contact_time: Option<Instant>,
     /// When this process last added entries to the copy.
     pub change_time: Option<Instant>,
+    /// No query has read a later entry on this node. Valid once the copy is reconciled.
+    max_read_position: Position,
     /// `None` while the download is in progress.
     staged: BTreeMap<SegmentId, Option<Result<HeldSegment>>>,
     staging_expiry: Option<Instant>,

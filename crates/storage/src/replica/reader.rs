@@ -14,12 +14,24 @@ use tokio::time::{sleep_until, timeout};
 
 use super::handlers::inspect_copy;
 use super::pull_entries;
-use crate::context::{Context, create_refusal};
+use crate::context::{Backoff, Context, create_refusal};
 use crate::local::LocalCopy;
-use crate::local::fetcher::wait_for_urgent_rows;
+use crate::local::fetcher::prepare_tables;
 use crate::pin::REPLICA_READ_DELAY;
 use crate::protocol::{CandidateReport, Request};
 use crate::{Fence, Pin, Position};
+
+/// The other candidate usually stores a new seal a few milliseconds after this one.
+const SEAL_RETRY_COUNT: usize = 4;
+
+/// What shows that a candidate still has every entry that it has confirmed.
+#[derive(Clone, Copy)]
+enum Requirement {
+    /// It has reconciled since it started. It grants a fence if there is a lease.
+    Reconciled { lease: Option<Duration> },
+    /// It was reconciled when it stored the seal of this version, possibly in an earlier process.
+    Sealed { version: u64 },
+}
 
 pub(crate) async fn pin_replica(
     context: &Arc<Context>,
@@ -33,11 +45,12 @@ pub(crate) async fn pin_replica(
         let id = lease.map(|lease| copy.lock_state().fences.add_fence(None, None, position, lease));
         fence.add_holder(context.node, id);
     } else if !is_fault_planted(PlantedFault::StaleReplicaRead) {
-        let reports = merge_candidates(context, copy, lease, &mut fence).await?;
+        let reports =
+            merge_candidates(context, copy, Requirement::Reconciled { lease }, &mut fence).await?;
         let synced_reports = reports.iter().filter(|report| report.is_synced);
         durable_position = synced_reports.map(|report| report.position).max();
     }
-    wait_for_urgent_rows(copy, tables).await;
+    prepare_tables(copy, tables).await;
 
     let (fragment, change_time) = {
         let state = copy.lock_state();
@@ -54,6 +67,8 @@ pub(crate) async fn pin_replica(
         sleep_until(time + REPLICA_READ_DELAY).await;
     }
     pin.time_since_home_contact = get_time_since_contact(context, copy);
+    let replica = &mut copy.lock_state().replica;
+    replica.max_read_position = replica.max_read_position.max(pin.position);
     Ok(pin)
 }
 
@@ -62,11 +77,15 @@ pub(crate) async fn find_final_position(
     copy: &Arc<LocalCopy>,
     seal_version: u64,
 ) -> Result<Position> {
-    let reports = merge_candidates(context, copy, None, &mut Fence::new(context, copy)).await?;
-    if reports.iter().any(|report| report.seal_version != Some(seal_version)) {
-        return Err(create_refusal(format!(
-            "a candidate lacks the seal of version {seal_version}"
-        )));
+    let (requirement, mut fence) =
+        (Requirement::Sealed { version: seal_version }, Fence::new(context, copy));
+    let mut backoff = Backoff::new(Duration::MAX);
+    for retry_count in 0.. {
+        match merge_candidates(context, copy, requirement, &mut fence).await {
+            Ok(_) => break,
+            Err(error) if retry_count == SEAL_RETRY_COUNT => return Err(error),
+            Err(_) => backoff.wait_for_retry().await,
+        }
     }
     let position = copy.lock_state().fragment.position;
     copy.wait_for_sync().await?;
@@ -87,13 +106,14 @@ fn find_matching_seal(context: &Context, copy: &LocalCopy) -> Option<Position> {
 async fn merge_candidates(
     context: &Context,
     copy: &LocalCopy,
-    lease: Option<Duration>,
+    requirement: Requirement,
     fence: &mut Fence,
 ) -> Result<Vec<CandidateReport>> {
     let merge = async {
         loop {
             let candidates = copy.lock_state().fragment.candidates.clone();
-            let reports = inspect_candidates(context, copy, &candidates, lease, fence).await?;
+            let reports =
+                inspect_candidates(context, copy, &candidates, requirement, fence).await?;
             for (source, report) in &reports {
                 pull_entries(context, copy, *source, report.position).await?;
             }
@@ -113,19 +133,25 @@ async fn inspect_candidates(
     context: &Context,
     copy: &LocalCopy,
     candidates: &[NodeId],
-    lease: Option<Duration>,
+    requirement: Requirement,
     fence: &mut Fence,
 ) -> Result<Vec<(NodeId, CandidateReport)>> {
+    let lease = match requirement {
+        Requirement::Reconciled { lease } => lease,
+        Requirement::Sealed { .. } => None,
+    };
     let mut accept_report = |node: NodeId, report: CandidateReport| {
         fence.add_holder(node, report.fence);
-        let cause = if !report.is_reconciled {
-            "has not reconciled with the home since it started"
-        } else if !candidates.contains(&node) {
-            "is not a replica candidate"
-        } else if report.fence.is_some() != lease.is_some() {
-            "refused the lease"
-        } else {
-            return Ok((node, report));
+        let cause = match requirement {
+            Requirement::Reconciled { .. } if !report.is_reconciled => {
+                "has not reconciled with the home since it started"
+            }
+            Requirement::Sealed { version } if report.seal_version != Some(version) => {
+                "has not stored the seal while reconciled"
+            }
+            _ if !candidates.contains(&node) => "is not a replica candidate",
+            _ if report.fence.is_some() != lease.is_some() => "refused the lease",
+            _ => return Ok((node, report)),
         };
         Err(create_refusal(format!("node {} {cause}", context.format_names([node]))))
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cutwise_segment::TableSnapshot;
 use cutwise_storage::{
-    CopyStatus, DiskImage, FragmentSeeder, MemoryDisk, PendingWrite, Pin, Store,
+    CopyStatus, Disk, DiskImage, FragmentSeeder, MemoryDisk, PendingWrite, Pin, Store,
     StoreConfiguration, find_rows_by_key,
 };
 use cutwise_topology::Topology;
@@ -29,6 +29,8 @@ pub const LEASE: Duration = Duration::from_secs(2);
 pub struct Cluster {
     pub network: MemoryNetwork,
     pub configuration: StoreConfiguration,
+    /// Replaces the in-memory disk of `HOME` at its next start.
+    pub home_disk: Option<Arc<dyn Disk>>,
     topology: Arc<Topology>,
     disks: Vec<Arc<MemoryDisk>>,
     processes: BTreeMap<NodeId, (Store, Mesh, CancellationToken)>,
@@ -100,11 +102,13 @@ impl Cluster {
             configuration: StoreConfiguration {
                 version: 1,
                 is_synchronized: true,
+                is_confirmed: true,
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
                 tables: vec![TABLE, OTHER_TABLE],
                 next_table_id: TableId(3),
             },
+            home_disk: None,
             topology: Arc::new(topology),
             disks: (0..node_count).map(|_| Arc::default()).collect(),
             processes: BTreeMap::new(),
@@ -161,7 +165,9 @@ impl Cluster {
             seed: self.start_count,
         };
         let mesh = Mesh::start(config, shutdown.clone());
-        let (disk, configuration) = (self.disks[node.index()].clone(), self.configuration.clone());
+        let home_disk = self.home_disk.clone().filter(|_| node == HOME);
+        let disk = home_disk.unwrap_or_else(|| self.disks[node.index()].clone());
+        let configuration = self.configuration.clone();
         let store =
             Store::start(disk, mesh.clone(), configuration, shutdown.clone()).await.unwrap();
         self.processes.insert(node, (store, mesh, shutdown));

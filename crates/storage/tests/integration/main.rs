@@ -2,6 +2,7 @@
 
 mod bulk;
 mod cluster;
+mod data_loss;
 mod membership;
 mod pins;
 mod recovery;

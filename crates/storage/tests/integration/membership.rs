@@ -5,11 +5,11 @@ use cutwise_types::{NodeId, SqlState};
 
 use crate::cluster::*;
 
-fn set_candidates(candidates: &[NodeId]) -> impl FnOnce(&mut StoreConfiguration) {
+pub fn set_candidates(candidates: &[NodeId]) -> impl FnOnce(&mut StoreConfiguration) {
     |configuration| Arc::make_mut(&mut configuration.candidates)[HOME.index()] = candidates.to_vec()
 }
 
-async fn seal_home(cluster: &mut Cluster) {
+pub async fn seal_home(cluster: &mut Cluster) {
     let version = cluster.configuration.version + 1;
     let mut seal = SealState { version: Some(version), position: None };
     cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
@@ -109,4 +109,52 @@ async fn pin_of_a_sealed_copy_fences_the_home_after_the_seal_is_lifted() {
     cluster.change_configuration(&[], |next| next.seals.clear()).await;
     cluster.insert_keys(0..1).await.unwrap();
     assert!(start_time.elapsed() >= LEASE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn begun_seal_is_finished_after_restarts_unless_a_disk_is_older_than_the_seal() {
+    let mut cluster = Cluster::start(3).await;
+    let old_image = cluster.get_disk(FIRST).take_image();
+    cluster.insert_keys(0..3).await.unwrap();
+    let expected = cluster.get_status(HOME).position;
+    cluster.crash_node(HOME).await;
+    let seal = SealState { version: Some(2), position: None };
+    cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
+    let sealed_image = cluster.get_disk(FIRST).take_image();
+    cluster.crash_node(SECOND).await;
+    cluster.restart_with_image(FIRST, old_image).await;
+    cluster.start_node(SECOND).await;
+    assert_state(
+        cluster.get_store(FIRST).find_final_position(HOME, 2).await,
+        SqlState::UNAVAILABLE,
+    );
+    cluster.restart_with_image(FIRST, sealed_image).await;
+    assert_eq!(cluster.get_store(FIRST).find_final_position(HOME, 2).await, Ok(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_that_lost_a_seal_confirms_nothing_while_the_other_serves_it() {
+    let mut cluster = Cluster::start(3).await;
+    let unsealed = StoreConfiguration { is_confirmed: false, ..cluster.configuration.clone() };
+    let seal = SealState { version: Some(2), position: Some(cluster.get_status(HOME).position) };
+    cluster.change_configuration(&[HOME], |next| next.seals = [(HOME, seal)].into()).await;
+    cluster.network.isolate_node(SECOND);
+    cluster.configuration = unsealed;
+    cluster.restart_with_image(FIRST, DiskImage::default()).await;
+    sleep_milliseconds(10_000).await;
+    assert_state(cluster.insert_keys(0..1).await, SqlState::UNAVAILABLE);
+    cluster.assert_keys(SECOND, []).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_candidate_confirms_once_the_other_or_a_quorum_rules_out_a_seal() {
+    for has_quorum in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        cluster.configuration.is_confirmed = has_quorum;
+        if has_quorum {
+            cluster.crash_node(SECOND).await;
+        }
+        cluster.restart_with_image(FIRST, DiskImage::default()).await;
+        cluster.insert_keys(0..1).await.unwrap();
+    }
 }

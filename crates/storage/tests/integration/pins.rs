@@ -124,3 +124,31 @@ async fn write_is_not_readable_before_it_is_on_two_disks() {
     cluster.assert_keys(HOME, []).await;
     cluster.assert_keys(FIRST, []).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn isolated_home_refuses_only_the_tables_of_a_write_that_may_have_been_read() {
+    let cluster = Cluster::start(2).await;
+    cluster.network.set_blocked(FIRST, HOME, true);
+    cluster.append_keys(TABLE, 0..1).await.unwrap();
+    sleep_milliseconds(20).await;
+    // This entry is never sent, because the reply to the first is outstanding.
+    cluster.append_keys(OTHER_TABLE, 0..1).await.unwrap();
+    sleep_milliseconds(10_000).await;
+    cluster.assert_keys(FIRST, [0]).await;
+    assert_state(cluster.read_home(HOME).await, SqlState::UNAVAILABLE);
+    let pin = cluster.get_store(HOME).pin(HOME, &[OTHER_TABLE], None).await.unwrap();
+    assert!(pin.snapshots[&OTHER_TABLE].parts.is_empty());
+
+    cluster.network.heal_all();
+    let pin = cluster.get_store(HOME).pin_own_tables(&[TABLE], 5 * LEASE).await.unwrap();
+    assert_eq!(read_keys(&pin.snapshots[&TABLE]), [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_answers_without_a_write_that_its_only_candidate_cannot_store() {
+    let cluster = Cluster::start(2).await;
+    cluster.get_disk(FIRST).set_full(true);
+    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
+    assert_state(cluster.read_home(FIRST).await, SqlState::UNAVAILABLE);
+    cluster.assert_keys(HOME, []).await;
+}

@@ -1,4 +1,7 @@
-use cutwise_storage::{Disk, DiskImage};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use cutwise_storage::{Disk, DiskImage, FileSystemDisk};
 use cutwise_types::SqlState;
 
 use crate::cluster::*;
@@ -106,4 +109,59 @@ async fn seeded_rows_of_the_home_replace_different_or_absent_ones() {
             cluster.assert_keys(node, 0..end).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_whose_sync_failed_is_written_again_after_a_restart() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.get_disk(HOME).set_sync_failure(true);
+    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
+    // The image keeps the page cache, as `kill -9` does.
+    let cached_image = cluster.get_disk(HOME).take_image();
+    cluster.get_disk(HOME).set_sync_failure(false);
+    cluster.restart_with_image(HOME, cached_image).await;
+    cluster.insert_keys(1..2).await.unwrap();
+
+    cluster.crash_node(HOME).await;
+    cluster.restart_with_image(FIRST, DiskImage::default()).await;
+    cluster.start_node(HOME).await;
+    cluster.assert_keys(HOME, 0..2).await;
+}
+
+fn find_segment_name(disk: &dyn Disk) -> String {
+    disk.list_files().unwrap().into_iter().find(|name| name.ends_with(".segment")).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn block_that_changes_after_its_first_read_is_an_error_and_is_fetched_again() {
+    let mut cluster = Cluster::start_seeded(2, 0..5000).await;
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FileSystemDisk::open(directory.path()).unwrap());
+    cluster.crash_node(HOME).await;
+    cluster.home_disk = Some(disk.clone());
+    cluster.start_node(HOME).await;
+    cluster.assert_keys(HOME, 0..5000).await;
+
+    let path = directory.path().join(find_segment_name(&*disk));
+    std::fs::File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .write_all_at(b"damage", 10_000)
+        .unwrap();
+    let pin = cluster.pin_home(HOME).await.unwrap();
+    let error = pin.snapshots[&TABLE].parts[0].read(&[0, 1], 0..5000).unwrap_err();
+    assert!(error.message.contains("checksum mismatch"), "{error}");
+    cluster.assert_keys(HOME, 0..5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_segment_of_an_unread_replica_is_repaired_without_a_restart() {
+    let cluster = Cluster::start_seeded(2, 0..5000).await;
+    let disk = cluster.get_disk(FIRST);
+    let name = find_segment_name(disk);
+    let expected = disk.read_file(&name);
+    disk.corrupt_file(&name, 10_000);
+    sleep_milliseconds(3_610_000).await;
+    assert!(disk.read_file(&name) == expected);
 }
