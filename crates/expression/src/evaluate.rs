@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result, Value, find_set_indexes};
 
 use crate::scalar::Call;
+use crate::splitting::{check_result_size, split_failed_batch};
 use crate::vector::{Datum, evaluate_call};
 use crate::{ColumnId, Expr, Function};
 
@@ -19,6 +20,16 @@ pub fn evaluate(
     batch: &Batch,
 ) -> Result<Arc<Column>> {
     with_all_rows(columns, batch, |rows| Ok(rows.evaluate(expr)?.into_column(batch.row_count)))
+        .or_else(|error| {
+            let (mut results, mut byte_count) = (Vec::new(), 0);
+            for rows in split_failed_batch(error, batch.row_count)? {
+                let column = evaluate(expr, columns, &batch.slice(rows.clone()))?;
+                byte_count += column.estimate_bytes();
+                check_result_size(byte_count, batch.row_count)?;
+                results.push(Batch::new(vec![column], rows.len()));
+            }
+            Ok(Batch::concatenate(1, &results).columns.remove(0))
+        })
 }
 
 /// Returns the ascending indexes of the rows for which `predicate` is true.
@@ -30,6 +41,14 @@ pub fn evaluate_predicate(
     with_all_rows(columns, batch, |rows| match predicate.as_call() {
         Some((Function::And, conjuncts)) => rows.select_rows(conjuncts),
         _ => rows.select_rows(std::slice::from_ref(predicate)),
+    })
+    .or_else(|error| {
+        let mut selected = Vec::new();
+        for rows in split_failed_batch(error, batch.row_count)? {
+            let offsets = evaluate_predicate(predicate, columns, &batch.slice(rows.clone()))?;
+            selected.extend(offsets.into_iter().map(|offset| rows.start as u32 + offset));
+        }
+        Ok(selected)
     })
 }
 

@@ -10,6 +10,7 @@ mod function;
 mod resolve;
 mod scalar;
 mod signature;
+mod splitting;
 mod vector;
 
 pub use coerce::{
@@ -28,3 +29,4 @@ pub use resolve::{
 };
 pub use scalar::cast_value;
 pub use signature::list_function_names;
+pub use splitting::split_failed_batch;

@@ -11,11 +11,11 @@ use cutwise_types::{Batch, Error, Result};
 
 use crate::aggregate::{Aggregation, Aggregator};
 use crate::join::stream_join;
-use crate::relation::{evaluate_all, get_column_ids};
+use crate::relation::get_column_ids;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::scan::{ScanPipeline, aggregate_pipeline};
 use crate::sort::execute_sort;
-use crate::stream::{Collector, Flow, Input, Sink, emit_chunks, try_continue};
+use crate::stream::{Collector, Flow, Input, Sink, emit_chunks, evaluate_in_slices, try_continue};
 use crate::unnest::stream_unnest;
 use crate::window::execute_window;
 use crate::{LocalContext, Relation, Reservation, RowSet};
@@ -138,7 +138,9 @@ pub(crate) fn stream_operator(
         Plan::Project { columns: outputs, .. } => {
             let columns = inputs[0].get_column_ids();
             inputs[0].stream(context, &translate_filters(filters, outputs), &mut |chunk| {
-                sink(evaluate_all(outputs.iter().map(|(_, expr)| expr), &columns, &chunk)?)
+                evaluate_in_slices(outputs, &columns, &chunk, context, &mut |_, values| {
+                    sink(values)
+                })
             })
         }
         Plan::Join(join) => stream_join(join, [inputs[0], inputs[1]], context, filters, sink),

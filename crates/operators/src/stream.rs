@@ -3,11 +3,12 @@
 use std::ops::ControlFlow;
 
 use cutwise_algebra::Plan;
-use cutwise_expression::ColumnId;
+use cutwise_expression::{ColumnId, Expr, split_failed_batch};
 use cutwise_segment::BLOCK_ROW_COUNT;
 use cutwise_types::{Batch, Result};
 
 use crate::execute::{compute_operator, list_inputs, stream_operator};
+use crate::relation::evaluate_all;
 use crate::runtime_filter::RuntimeFilter;
 use crate::{LocalContext, MemoryBudget, Relation, Reservation};
 
@@ -74,6 +75,25 @@ pub(crate) fn emit_chunks(
     for start in (0..batch.row_count).step_by(CHUNK_ROW_COUNT) {
         context.check_cancellation()?;
         try_continue!(sink(batch.slice(start..batch.row_count.min(start + CHUNK_ROW_COUNT))));
+    }
+    Ok(Flow::Continue(()))
+}
+
+/// Passes `chunk` and the values of `outputs` to `consume`, in slices if the values are very large.
+pub(crate) fn evaluate_in_slices(
+    outputs: &[(ColumnId, Expr)],
+    columns: &[ColumnId],
+    chunk: &Batch,
+    context: &LocalContext,
+    consume: &mut dyn FnMut(&Batch, Batch) -> Result<Flow>,
+) -> Result<Flow> {
+    let slices = match evaluate_all(outputs.iter().map(|(_, expr)| expr), columns, chunk) {
+        Ok(values) => return consume(chunk, values),
+        Err(error) => split_failed_batch(error, chunk.row_count)?,
+    };
+    for rows in slices {
+        context.check_cancellation()?;
+        try_continue!(evaluate_in_slices(outputs, columns, &chunk.slice(rows), context, consume));
     }
     Ok(Flow::Continue(()))
 }

@@ -16,6 +16,7 @@ use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value};
 
 pub use self::datum::Datum;
 use crate::scalar::Call;
+use crate::splitting::check_result_size;
 use crate::{Function, MathFunction, is_identity_cast};
 
 pub fn evaluate_call(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {
@@ -108,14 +109,18 @@ fn apply_to_rows(
 ) -> Result<Column> {
     let mut values: Vec<Value> =
         inputs.iter().map(|input| input.as_scalar().cloned().unwrap_or(Value::Null)).collect();
-    let mut results = Vec::with_capacity(rows.len());
+    let (row_count, mut byte_count) = (rows.len(), 0);
+    let mut results = Vec::with_capacity(row_count);
     for row in rows {
         for (value, input) in values.iter_mut().zip(inputs) {
             if let Datum::Column(column) = input {
                 *value = column.get_value(row);
             }
         }
-        results.push(call.apply(&values)?);
+        let result = call.apply(&values)?;
+        byte_count += result.estimate_bytes();
+        check_result_size(byte_count, row_count)?;
+        results.push(result);
     }
     Ok(Column::from_values(results))
 }

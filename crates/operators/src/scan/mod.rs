@@ -12,15 +12,14 @@ pub use cache::{CacheStatistics, PartialCache};
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::Part;
-use cutwise_types::{Error, Result, Value};
+use cutwise_types::{Batch, Error, Result, Value};
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub(crate) use pruning::{Verdict, decide_predicate, find_monotone_source};
 
 use crate::LocalContext;
-use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan, translate_filters};
-use crate::stream::{Flow, Sink, try_continue};
+use crate::stream::{Flow, Sink, evaluate_in_slices, try_continue};
 
 const ROW_ID_COLUMN: ColumnId = ColumnId(u32::MAX);
 /// Inlining stacked projections can grow expressions exponentially, so it stops at this size.
@@ -60,8 +59,7 @@ impl<'a> ScanPipeline<'a> {
         filters: &[RuntimeFilter],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        let outputs = || self.outputs.iter().map(|(_, expr)| expr);
-        let columns = list_columns(outputs());
+        let columns = list_columns(self.outputs.iter().map(|(_, expr)| expr));
         let filters = translate_filters(filters, &self.outputs);
         let conjuncts: Vec<&Expr> = self.conjuncts.iter().collect();
         let scan =
@@ -70,12 +68,11 @@ impl<'a> ScanPipeline<'a> {
         if prefers_reverse_scan(&filters) {
             parts.reverse();
         }
+        let mut emit_values = |_: &Batch, values| sink(values);
         for part in parts {
-            try_continue!(scan.stream(part, &mut |chunk| sink(evaluate_all(
-                outputs(),
-                &columns,
-                &chunk
-            )?)));
+            try_continue!(scan.stream(part, &mut |chunk| {
+                evaluate_in_slices(&self.outputs, &columns, &chunk, context, &mut emit_values)
+            }));
         }
         Ok(Flow::Continue(()))
     }

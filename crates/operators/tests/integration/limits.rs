@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use cutwise_algebra::{AggregateFunction, Combine, Join, JoinKind, Plan, Recursive, RelationId};
-use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_expression::{ArrayFunction, ColumnId, Expr, Field, Function, TextFunction};
 use cutwise_operators::{LocalContext, NodeResources, combine_batches, execute_local};
 use cutwise_types::{Batch, DataType, SqlState, Value};
 
@@ -53,6 +53,45 @@ fn oversized_results_are_refused_and_release_their_memory() {
         assert_eq!(execute_local(&plan, &context).unwrap_err().state, SqlState::OUT_OF_MEMORY);
         assert_eq!(context.resources.memory.get_used_bytes(), 0);
     }
+}
+
+/// Together, the arrays have over 200 MiB.
+#[test]
+fn large_arrays_are_unnested_a_few_rows_at_a_time_within_the_budget() {
+    let bounds = vec![get_field(0).to_expr(), Expr::bigint(50_000), Expr::bigint(1)];
+    let series = Expr::call(
+        Function::Array(ArrayFunction::GenerateSeries),
+        bounds,
+        DataType::BigInt.to_array(),
+    );
+    let input = Box::new(Plan::Values { fields: vec![get_field(0)], rows: create_rows(0..200) });
+    let plan = Plan::Unnest { input, arrays: vec![(ColumnId(1), series)], ordinality: None }
+        .filter(Expr::predicate(
+            Function::Greater,
+            vec![get_field(1).to_expr(), Expr::bigint(49_999)],
+        ))
+        .project(vec![(ColumnId(2), get_field(0).to_expr())]);
+    let context = LocalContext { resources: NodeResources::new(64 << 20, 0), ..create_context() };
+    assert_eq!(get_sorted_rows(&plan, &context), create_rows(0..200));
+    assert_eq!(
+        execute_local(&plan, &create_small_context()).unwrap_err().state,
+        SqlState::OUT_OF_MEMORY
+    );
+}
+
+#[test]
+fn large_intermediate_values_are_evaluated_in_slices() {
+    let arguments =
+        vec![Expr::literal("x".repeat(10_000).into(), DataType::Text), get_field(0).to_expr()];
+    let text = Expr::call(Function::Text(TextFunction::Repeat), arguments, DataType::Text);
+    let length = Expr::call(Function::Text(TextFunction::Length), vec![text], DataType::BigInt);
+    let plan = Plan::Values { fields: vec![get_field(0)], rows: create_rows(0..150) }
+        .filter(Expr::predicate(Function::Greater, vec![length.clone(), Expr::bigint(245_000)]))
+        .project(vec![(ColumnId(1), length)]);
+    assert_eq!(
+        get_sorted_rows(&plan, &create_context()),
+        create_rows((25..150).map(|count| 10_000 * count))
+    );
 }
 
 #[test]
