@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_engine::{StatementResult, TestCluster};
+use cutwise_engine::{Node, StatementResult, TestCluster};
 use cutwise_types::{NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -85,7 +85,7 @@ impl Clients {
 
     /// Returns `None` if the node is down or crashes.
     pub async fn run_write(&self, node: NodeId, change: Change) -> Option<Result<()>> {
-        self.cluster.get_node(node)?;
+        self.find_serving_node(node)?;
         let start_time = self.record_time();
         let (number, writer) = {
             let mut history = self.history.lock();
@@ -141,8 +141,13 @@ impl Clients {
         tracing::info!("ADD COLUMN on {node:?}: {result:?}");
     }
 
+    /// A new node accepts no client until it has received the cluster's roles.
+    fn find_serving_node(&self, node: NodeId) -> Option<Node> {
+        self.cluster.get_node(node).filter(|node| !node.catalog.get_snapshot().roles.is_empty())
+    }
+
     async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
-        let shutdown = self.cluster.get_node(node)?.shutdown;
+        let shutdown = self.find_serving_node(node)?.shutdown;
         let statement = self.cluster.run_sql(node, text);
         tokio::select! {
             biased;

@@ -108,7 +108,11 @@ impl Fault {
         }
     }
 
-    pub async fn repair_fault(&self, cluster: &TestCluster) -> Result<(), String> {
+    pub async fn repair_fault(
+        &self,
+        cluster: &TestCluster,
+        topology: &Topology,
+    ) -> Result<(), String> {
         self.set_condition(cluster, false);
         let crashed_nodes = match self {
             Self::Kill(nodes) | Self::PowerLoss(nodes) => nodes.clone(),
@@ -116,7 +120,7 @@ impl Fault {
             _ => NodeSet::new(),
         };
         for node in crashed_nodes.iter().filter(|&node| cluster.get_node(node).is_none()) {
-            for &neighbour in cluster.genesis.topology.get_neighbours(node) {
+            for &neighbour in topology.get_neighbours(node) {
                 cluster.network.reset_link(node, neighbour);
             }
             cluster.network.reconnect_node(node);

@@ -27,6 +27,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const ROUTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A home that finds no entry on any copy waits longer, because it may have lost everything.
 const EMPTY_LOG_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_WITNESSES_PER_CANDIDATE: usize = 2;
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
@@ -38,7 +39,9 @@ pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
         sleep(SINGLE_CANDIDATE_REPORT_INTERVAL).await;
         let find_new_report = |state: &CopyState| {
             let position = state.fragment.position;
-            let witness = list_witnesses(context, &state.fragment.candidates).first()?;
+            let witness = list_witnesses(context, &state.fragment.candidates)
+                .iter()
+                .find(|&node| context.is_reachable(node))?;
             let is_durable = state.is_reconciled && position.sequence <= state.log.synced_sequence;
             Some((witness, position)).filter(|&report| is_durable && Some(report) != last_report)
         };
@@ -55,10 +58,7 @@ pub(super) async fn check_for_lost_writes(
     copy: &LocalCopy,
     candidates: &[NodeId],
 ) -> Result<()> {
-    let mut nodes = list_witnesses(context, candidates);
-    let topology = context.mesh.get_topology();
-    let neighbours = topology.get_neighbours(copy.home).iter().copied();
-    nodes.extend(neighbours.filter(|node| !candidates.contains(node)));
+    let nodes = list_witnesses(context, candidates);
     let is_empty = copy.lock_state().get_last_position() == Position::default();
     let deadline =
         context.start_time + if is_empty { EMPTY_LOG_ROUTE_TIMEOUT } else { ROUTE_TIMEOUT };
@@ -82,11 +82,16 @@ pub(super) async fn check_for_lost_writes(
     result
 }
 
-/// Returns the candidates of `candidates` that have no copy of this node's fragment.
+/// Returns the other neighbours of this node, and a few neighbours of each of its `candidates`.
 fn list_witnesses(context: &Context, candidates: &[NodeId]) -> NodeSet {
-    let configuration = context.get_configuration();
-    let nodes = candidates.iter().flat_map(|&node| configuration.get_candidates(node)).copied();
-    nodes.filter(|node| *node != context.node && !candidates.contains(node)).collect()
+    let topology = context.mesh.get_topology();
+    let list_neighbours = |node| {
+        let neighbours = topology.get_neighbours(node).iter().copied();
+        neighbours.filter(|other| *other != context.node && !candidates.contains(other))
+    };
+    let distant =
+        candidates.iter().flat_map(|&node| list_neighbours(node).take(MAX_WITNESSES_PER_CANDIDATE));
+    list_neighbours(context.node).chain(distant).collect()
 }
 
 /// Skips a witness that is unreachable until `deadline`, so that its crash blocks no restart.
