@@ -55,14 +55,18 @@ impl Disk for FileSystemDisk {
     }
 
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        self.stage_file(name, content)?;
+        self.directory.sync_all().map_err(convert_error("write", &self.path.join(name)))
+    }
+
+    fn stage_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let path = self.path.join(name);
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
         self.append_handles.lock().remove(name);
         let result = File::create(&temporary_path).and_then(|mut file| {
             file.write_all(content)?;
             file.sync_data()?;
-            fs::rename(&temporary_path, &path)?;
-            self.directory.sync_all()
+            fs::rename(&temporary_path, &path)
         });
         if result.is_err() {
             // The first error is the one to report; `open` removes what remains.

@@ -25,6 +25,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Creates or replaces a file, atomically and durably.
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()>;
 
+    /// Like [`replace_file`](Self::replace_file), but the file is durable only after the next call
+    /// of that method. This saves one sync.
+    fn stage_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        self.replace_file(name, content)
+    }
+
     /// Appends to an existing file. After an error, any prefix of `content` may have been appended.
     fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()>;
 
@@ -57,7 +63,7 @@ mod tests {
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "xy");
 
         let content = vec![7; 1 << 20];
-        disk.replace_file("data", &content).unwrap();
+        disk.stage_file("data", &content).unwrap();
         assert_eq!(disk.list_files().unwrap(), ["data", "log"]);
         let mapped = disk.map_file("data").unwrap().unwrap();
         disk.remove_file("data").unwrap();

@@ -65,8 +65,10 @@ impl FragmentSeeder {
 
     fn add_segments(&mut self, table: TableId, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
-            let copies =
-                self.disks.iter().map(|disk| write_segment(&**disk, self.home, bytes.clone()));
+            let copies = self
+                .disks
+                .iter()
+                .map(|disk| write_segment(&**disk, Disk::stage_file, self.home, bytes.clone()));
             if let Some(segment) = copies.collect::<Result<Vec<_>>>()?.pop() {
                 let rows = ResolvedRows::Present(PartRows::Segment(segment));
                 self.fragment.get_table_mut(table).append_rows(0, rows);

@@ -27,14 +27,18 @@ pub(crate) fn load_copy(
         tracing::warn!(file = name, "discarding a torn or corrupted end of the log");
     }
     let has_checkpoint = records.iter().any(|record| matches!(record, Record::Checkpoint(_)));
+    // The seeder has synced its files, and no process has appended to the log.
     let is_seed = matches!(records[..], [Record::Version(_), Record::Checkpoint(_)]);
-    load_segments(state, disk, home, &list_segment_ids(&records))?;
+    let segment_names = load_segments(state, disk, home, &list_segment_ids(&records))?;
+    // The files may have been restored without a sync. A disk that cannot sync is still readable.
+    if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
+        tracing::warn!(%error, "cannot sync a segment");
+    }
     replay_records(state, records, is_home)?;
     let has_discarded_entries = discard_incomplete_entries(state);
 
     // The previous process may have been killed between a write and its sync, or its sync may have
-    // failed, which a second sync would not report. So the log is written again, unless nothing was
-    // ever appended to it.
+    // failed, which a second sync would not report. So the log is written again.
     if is_intact
         && has_checkpoint
         && !has_discarded_entries
@@ -60,13 +64,13 @@ fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
     ids
 }
 
-/// Opens the segments in `ids`, and removes the other segment files of `home`.
+/// Opens the segments in `ids` and returns their names. Removes the other segment files of `home`.
 fn load_segments(
     state: &CopyState,
     disk: &dyn Disk,
     home: NodeId,
     ids: &BTreeSet<SegmentId>,
-) -> Result<()> {
+) -> Result<BTreeSet<String>> {
     let mut loaded_names = BTreeSet::new();
     for &id in ids {
         match state.segments.load_segment(id) {
@@ -80,7 +84,7 @@ fn load_segments(
             state.segments.remove_file(&name);
         }
     }
-    Ok(())
+    Ok(loaded_names)
 }
 
 fn replay_records(state: &mut CopyState, records: Vec<Record>, is_home: bool) -> Result<()> {

@@ -33,12 +33,18 @@ pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
     format!("{}{id}.segment", get_segment_prefix(home))
 }
 
-/// Writes an encoded segment, and returns it backed by its file. Blocking.
-pub(crate) fn write_segment(disk: &dyn Disk, home: NodeId, bytes: Bytes) -> Result<Segment> {
+/// Writes an encoded segment, and returns it backed by its file. `write_file` is a method of `disk`.
+/// Blocking.
+pub(crate) fn write_segment(
+    disk: &dyn Disk,
+    write_file: fn(&dyn Disk, &str, &[u8]) -> Result<()>,
+    home: NodeId,
+    bytes: Bytes,
+) -> Result<Segment> {
     let segment = Segment::open(bytes)?;
     segment.verify()?;
     let name = get_segment_name(home, segment.id());
-    disk.replace_file(&name, segment.bytes())?;
+    write_file(disk, &name, segment.bytes())?;
     open_segment(&name, disk.map_file(&name)?)
 }
 
@@ -71,10 +77,6 @@ impl SegmentFiles {
     pub fn load_segment(&self, id: SegmentId) -> Result<()> {
         let name = get_segment_name(self.home, id);
         self.verify_file(id)?;
-        // The file may have been restored without a sync. A disk that cannot sync is still readable.
-        if let Err(error) = self.disk.sync_file(&name) {
-            tracing::warn!(%error, "cannot sync a segment");
-        }
         self.register_segment(open_segment(&name, self.disk.map_file(&name)?)?);
         Ok(())
     }
@@ -84,7 +86,12 @@ impl SegmentFiles {
         let (files, guard) = (self.clone(), self.lock_files().await);
         run_blocking(move || {
             let _guard = guard;
-            Ok(files.register_segment(write_segment(&*files.disk, files.home, bytes)?))
+            Ok(files.register_segment(write_segment(
+                &*files.disk,
+                Disk::replace_file,
+                files.home,
+                bytes,
+            )?))
         })
         .await
     }
