@@ -6,6 +6,7 @@ CUTWISE_NODE_COUNT sets the size of the mesh, and CUTWISE_SCREENSHOT names a fil
 import os
 import re
 import shutil
+from urllib.parse import urlparse
 
 import psycopg
 import pytest
@@ -21,14 +22,18 @@ expect.set_options(timeout=30_000)
 
 
 @pytest.fixture
-def page():
+def browser():
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        yield browser.new_page(viewport={"width": 1500, "height": 860})
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
-def test_dashboard_shows_the_mesh_and_a_query(start_cluster, page):
+def test_dashboard_shows_the_mesh_and_a_query(start_cluster, browser):
     cluster = start_cluster(NODE_COUNT)
+    dsn = urlparse(cluster.nodes[0]["dsn"])
+    page = browser.new_page(
+        viewport={"width": 1500, "height": 860},
+        http_credentials={"username": dsn.username, "password": dsn.password},
+    )
     base_url, urls, errors = cluster.get_url(0, "/"), [], []
     page.on("request", lambda request: urls.append(request.url))
     page.on("pageerror", lambda error: errors.append(error))

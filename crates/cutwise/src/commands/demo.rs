@@ -127,7 +127,7 @@ fn print_addresses(cluster: &LocalCluster) -> std::io::Result<()> {
     writeln!(
         std::io::stdout(),
         "\nThe cluster is up. Press Ctrl-C to stop it and remove its data.\n\n  \
-         psql '{}'\n\nDashboard: {}\nAll nodes: {}",
+         psql '{}'\n\nDashboard, with the same user and password: {}\nAll nodes: {}",
         node.dsn,
         node.metrics_url.trim_end_matches("metrics"),
         cluster.manifest_path.display()

@@ -1,4 +1,4 @@
-//! Admits local requests, and remote requests that carry a role's password over TLS.
+//! Admits local monitoring, and requests that carry a role's password over loopback or TLS.
 
 use std::net::IpAddr;
 
@@ -9,6 +9,9 @@ use http::{StatusCode, uri::Authority};
 
 use super::message::{Request, Response};
 
+/// These show only counters. The dashboard shows the text of queries, which may contain data.
+const MONITORING_PATHS: [&str; 3] = ["/metrics", "/health/live", "/health/ready"];
+
 #[derive(Clone, Copy)]
 pub struct Peer {
     pub address: IpAddr,
@@ -16,12 +19,12 @@ pub struct Peer {
 }
 
 pub async fn find_refusal(node: &Node, peer: Peer, request: &Request) -> Option<Response> {
-    if peer.address.to_canonical().is_loopback()
-        && request.host.as_deref().is_none_or(is_loopback_host)
-    {
+    let is_local = peer.address.to_canonical().is_loopback()
+        && request.host.as_deref().is_none_or(is_loopback_host);
+    if is_local && MONITORING_PATHS.contains(&&*request.path) {
         return None;
     }
-    if !peer.uses_tls {
+    if !is_local && !peer.uses_tls {
         let message = "beyond loopback, use https:// and the name and password of a role";
         return Some(Response::from_status(StatusCode::FORBIDDEN, message));
     }
@@ -59,27 +62,33 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn requests_beyond_loopback_need_tls_and_a_password() {
+    async fn only_local_monitoring_needs_no_password() {
         let cluster =
             TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), "", 1).await.unwrap();
         cluster.run_sql(NodeId(0), "CREATE ROLE viewer PASSWORD 'secret'").await.unwrap();
         let node = cluster.get_node(NodeId(0)).unwrap();
-        for (address, host, uses_tls, credentials, expected) in [
-            ("127.0.0.1", "127.0.0.1:80", false, None, None),
-            ("::1", "[::1]:80", false, None, None),
-            ("::ffff:127.0.0.1", "localhost", false, None, None),
-            ("127.0.0.1", "rebound.example", false, None, Some(403)),
-            ("192.0.2.1", "localhost", false, Some(("viewer", "secret")), Some(403)),
-            ("192.0.2.1", "localhost", true, None, Some(401)),
-            ("192.0.2.1", "node.example", true, Some(("viewer", "wrong")), Some(401)),
-            ("192.0.2.1", "node.example", true, Some(("nobody", "secret")), Some(401)),
-            ("192.0.2.1", "node.example", true, Some(("viewer", "secret")), None),
+        for (address, host, path, uses_tls, credentials, expected) in [
+            ("127.0.0.1", "127.0.0.1:80", "/metrics", false, None, None),
+            ("::1", "[::1]:80", "/metrics", false, None, None),
+            ("::ffff:127.0.0.1", "localhost", "/metrics", false, None, None),
+            ("127.0.0.1", "localhost", "/", false, None, Some(401)),
+            ("127.0.0.1", "localhost", "/", false, Some(("viewer", "secret")), None),
+            ("127.0.0.1", "rebound.example", "/metrics", false, None, Some(403)),
+            ("192.0.2.1", "localhost", "/metrics", false, Some(("viewer", "secret")), Some(403)),
+            ("192.0.2.1", "localhost", "/metrics", true, None, Some(401)),
+            ("192.0.2.1", "node.example", "/metrics", true, Some(("viewer", "wrong")), Some(401)),
+            ("192.0.2.1", "node.example", "/metrics", true, Some(("nobody", "secret")), Some(401)),
+            ("192.0.2.1", "node.example", "/metrics", true, Some(("viewer", "secret")), None),
         ] {
             let authorization = credentials.map(|(user, password)| {
                 format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}")))
             });
-            let request =
-                Request { host: Some(host.to_owned()), authorization, ..Request::default() };
+            let request = Request {
+                host: Some(host.to_owned()),
+                path: path.to_owned(),
+                authorization,
+                ..Request::default()
+            };
             let peer = Peer { address: address.parse().unwrap(), uses_tls };
             let status =
                 find_refusal(&node, peer, &request).await.map(|refusal| refusal.status.as_u16());
