@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
-use cutwise_types::{NodeId, NodeSet, Position, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, Position, TableId, TableSchema, ViewEnvironment};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +34,8 @@ pub struct CatalogSnapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub name: String,
-    /// Overrides the leading output names of `query_sql`.
-    pub column_names: Vec<String>,
+    /// `None` in a catalog that was stored without it.
+    pub environment: Option<ViewEnvironment>,
     pub query_sql: String,
     /// The tables and views that `query_sql` names. They cannot be dropped before this view.
     pub dependencies: Vec<String>,

@@ -1,13 +1,16 @@
 //! What the binder sees of a session.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
-use cutwise_sql::{BindContext, CatalogRelation};
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_sql::{BindContext, CatalogRelation, Description, OutputColumn, ParsedStatement};
+use cutwise_types::{Error, NodeId, NodeSet, Result, TimeZone};
 
 use crate::Node;
+use crate::cursors::create_missing_cursor_error;
+use crate::prepared::PreparedStatements;
 use crate::settings::{SCOPE, Settings};
 use crate::system_tables::{read_system_table, resolve_catalog_function};
 
@@ -21,6 +24,8 @@ pub struct SessionContext {
     pub settings: Settings,
     pub transaction_time: i64,
     pub is_describing_view: bool,
+    pub prepared_statements: PreparedStatements,
+    pub cursor_columns: BTreeMap<String, Vec<OutputColumn>>,
 }
 
 impl SessionContext {
@@ -32,13 +37,16 @@ impl SessionContext {
             settings: Settings::default(),
             transaction_time: 0,
             is_describing_view: false,
+            prepared_statements: PreparedStatements::default(),
+            cursor_columns: BTreeMap::new(),
         }
     }
 
     fn get_user_relation(&self, name: &str) -> Option<CatalogRelation> {
         let table = self.catalog.get_table(name).cloned().map(CatalogRelation::Table);
         table.or_else(|| {
-            Some(CatalogRelation::View(self.catalog.views.get(name)?.query_sql.clone()))
+            let view = self.catalog.views.get(name)?;
+            Some(CatalogRelation::View(view.query_sql.clone(), view.environment.clone()))
         })
     }
 }
@@ -76,6 +84,23 @@ impl BindContext for SessionContext {
 
     fn get_transaction_time(&self) -> i64 {
         self.transaction_time
+    }
+
+    fn get_time_zone(&self) -> TimeZone {
+        self.settings.get_time_zone()
+    }
+
+    fn get_prepared_statement(&self, name: &str) -> Result<(&ParsedStatement, &Description)> {
+        let prepared = self.prepared_statements.get_statement(name)?;
+        let command = prepared
+            .command
+            .as_ref()
+            .ok_or_else(|| Error::unsupported("EXECUTE of an empty statement"))?;
+        Ok((command.get_statement(), &prepared.description))
+    }
+
+    fn get_cursor_columns(&self, name: &str) -> Result<Vec<OutputColumn>> {
+        self.cursor_columns.get(name).cloned().ok_or_else(|| create_missing_cursor_error(name))
     }
 
     fn resolve_catalog_function(&self, name: &str, arguments: &[Expr]) -> Option<Result<Expr>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_sql::{MAX_STATEMENT_BYTES, ParsedStatement};
+use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement};
 use cutwise_types::{Result, truncate_text};
 use tokio::runtime::Handle;
 
@@ -19,8 +19,11 @@ const MAX_LOGGED_CHARACTERS: usize = 4096;
 /// A parsed statement. It is bound again at each execution, with that execution's parameters.
 #[derive(Clone)]
 pub struct Command {
+    /// Dropped before `request`, which frees the syntax tree.
+    statement: ParsedStatement,
     request: Arc<Request>,
-    index: usize,
+    /// What the client was told when it prepared the statement.
+    pub(crate) description: Option<Arc<Description>>,
 }
 
 struct Request {
@@ -32,7 +35,21 @@ struct Request {
 
 impl Command {
     pub(crate) fn get_statement(&self) -> &ParsedStatement {
-        &self.request.statements[self.index]
+        &self.statement
+    }
+
+    /// Whether this is `COMMIT` or `ROLLBACK [TO]`.
+    pub fn ends_transaction(&self) -> bool {
+        self.statement.ends_transaction()
+    }
+
+    /// Returns the command for `statement`, which is nested in this one.
+    pub(crate) fn with_statement(&self, statement: ParsedStatement) -> Self {
+        Self { statement, request: self.request.clone(), description: None }
+    }
+
+    pub(crate) fn with_description(self, description: Arc<Description>) -> Self {
+        Self { description: Some(description), ..self }
     }
 
     /// The start of the request, for the query log and for errors. It ends before any password.
@@ -76,8 +93,11 @@ fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<
     let summary =
         start[..start.to_ascii_lowercase().find("password").unwrap_or(start.len())].into();
     let request = Arc::new(Request { statements, summary, reservation });
-    Ok((0..request.statements.len())
-        .map(|index| Command { request: request.clone(), index })
+    Ok(request
+        .statements
+        .iter()
+        .cloned()
+        .map(|statement| Command { statement, request: request.clone(), description: None })
         .collect())
 }
 

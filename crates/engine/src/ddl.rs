@@ -35,6 +35,11 @@ impl Session {
         let (change, tag) = run_compute(move || build_catalog_change(statement, salt_seed)).await?;
         let changed =
             CatalogSnapshot { version: catalog.version, ..catalog.apply_change(&change)? };
+        if let CatalogChange::AlterRole { name, verifier: Some(verifier), .. } = &change
+            && let Some(login) = &mut self.login
+        {
+            login.record_password_change(name, verifier);
+        }
         let writes = &mut self.transaction.writes;
         writes.tables.retain(|&id, _| {
             changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
@@ -66,8 +71,8 @@ pub fn build_catalog_change(
             CatalogChange::SetRetention { table_name: table.name.clone(), retention },
             "ALTER TABLE",
         ),
-        Statement::CreateView { name, sql, dependencies, or_replace } => {
-            let view = View { name, column_names: Vec::new(), query_sql: sql, dependencies };
+        Statement::CreateView { name, sql, environment, dependencies, or_replace } => {
+            let view = View { name, environment: Some(environment), query_sql: sql, dependencies };
             (CatalogChange::CreateView { view, or_replace }, "CREATE VIEW")
         }
         Statement::DropView { names, if_exists, is_cascade: cascade } => (
@@ -75,13 +80,13 @@ pub fn build_catalog_change(
             "DROP VIEW",
         ),
         Statement::CreateRole { name, options } => {
-            let verifier = resolve_verifier(&name, &options, salt_seed)
+            let verifier = resolve_verifier(&name, &options, salt_seed)?
                 .ok_or_else(|| Error::unsupported("a role without a PASSWORD"))?;
             let is_read_only = resolve_read_only(&options)?.unwrap_or(true);
             (CatalogChange::CreateRole(Role { name, verifier, is_read_only }), "CREATE ROLE")
         }
         Statement::AlterRole { name, options } => {
-            let verifier = resolve_verifier(&name, &options, salt_seed);
+            let verifier = resolve_verifier(&name, &options, salt_seed)?;
             let is_read_only = resolve_read_only(&options)?;
             (CatalogChange::AlterRole { name, verifier, is_read_only }, "ALTER ROLE")
         }

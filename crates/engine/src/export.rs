@@ -9,7 +9,7 @@ use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::{CopyOptions, OutputColumn, Query};
-use cutwise_types::{Batch, NodeSet, Result, TableId};
+use cutwise_types::{Batch, NodeSet, Result, TableId, TimeZone};
 use futures::stream::{self, BoxStream, StreamExt};
 
 use crate::Session;
@@ -17,6 +17,7 @@ use crate::Session;
 pub struct CopyOut {
     pub columns: Vec<OutputColumn>,
     pub options: CopyOptions,
+    pub time_zone: TimeZone,
     /// The rows of one snapshot.
     pub batches: BoxStream<'static, Result<Batch>>,
 }
@@ -41,7 +42,7 @@ impl Session {
                 stream::repeat_with(move || Ok(rows.batch.clone())).take(1).boxed()
             }
         };
-        Ok(CopyOut { columns, options, batches })
+        Ok(CopyOut { columns, options, time_zone: self.get_time_zone(), batches })
     }
 
     async fn stream_fragment(

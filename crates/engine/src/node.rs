@@ -16,7 +16,7 @@ use crate::catalog_barrier::serve_catalog_barriers;
 use crate::membership::serve_membership_requests;
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
-use crate::roles::create_decoy_verifier;
+use crate::roles::{create_decoy_verifier, derive_decoy_seed};
 
 /// Returns the microseconds since 1970-01-01 UTC. Only `now()` and row expiry read it.
 pub type WallClock = Arc<dyn Fn() -> i64 + Send + Sync>;
@@ -156,7 +156,7 @@ impl Node {
     pub fn get_verifier(&self, user: &str) -> ScramVerifier {
         match self.catalog.get_snapshot().roles.get(user) {
             Some(role) => role.verifier.clone(),
-            None => create_decoy_verifier(user, self.config.seed),
+            None => create_decoy_verifier(user, derive_decoy_seed(&self.config.genesis)),
         }
     }
 

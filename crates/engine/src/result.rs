@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_sql::{CopyIn, OutputColumn};
-use cutwise_types::{Batch, DataType, Result, Value, format_value};
+use cutwise_types::{Batch, DataType, Result, TimeZone, Value, format_value_in_zone};
 
 use crate::CopyOut;
 
@@ -14,11 +14,6 @@ pub enum Outcome {
     /// The rows follow through [`Session::copy_rows`](crate::Session::copy_rows).
     CopyIn(CopyIn),
     CopyOut(CopyOut),
-    /// The prepared statement `name` is to be closed, or all of them if it is `None`.
-    Deallocate {
-        name: Option<String>,
-        result: StatementResult,
-    },
 }
 
 #[derive(Clone, Debug)]
@@ -32,6 +27,8 @@ pub struct StatementResult {
 pub struct ResultSet {
     pub columns: Vec<OutputColumn>,
     pub batch: Batch,
+    /// That of the session when the statement ran, which a commit may have reset since.
+    pub time_zone: TimeZone,
     /// Counts the rows against the memory limit while a slow client reads them.
     _reservation: Option<Arc<Reservation>>,
 }
@@ -57,7 +54,12 @@ impl ResultSet {
         memory: &MemoryBudget,
     ) -> Result<Self> {
         let reservation = memory.reserve(batch.estimate_bytes())?;
-        Ok(Self { columns, batch, _reservation: Some(Arc::new(reservation)) })
+        Ok(Self {
+            columns,
+            batch,
+            time_zone: TimeZone::UTC,
+            _reservation: Some(Arc::new(reservation)),
+        })
     }
 
     pub(crate) fn from_text_rows<const N: usize>(
@@ -70,14 +72,20 @@ impl ResultSet {
                 .map(|name| OutputColumn { name: name.into(), data_type: DataType::Text })
                 .into(),
             batch: Batch::from_rows(N, &rows),
+            time_zone: TimeZone::UTC,
             _reservation: None,
         }
+    }
+
+    pub fn discard_rows(&mut self) {
+        (self.batch, self._reservation) = (Batch::empty(self.columns.len()), None);
     }
 
     /// Returns each value in PostgreSQL's text format.
     pub fn to_text_rows(&self) -> Vec<Vec<Option<String>>> {
         let format_field = |(value, column): (&Value, &OutputColumn)| {
-            (!value.is_null()).then(|| format_value(value, &column.data_type))
+            (!value.is_null())
+                .then(|| format_value_in_zone(value, &column.data_type, &self.time_zone))
         };
         let rows = self.batch.to_rows();
         rows.iter().map(|row| row.iter().zip(&self.columns).map(format_field).collect()).collect()

@@ -2,7 +2,8 @@
 
 use std::num::NonZeroU32;
 
-use cutwise_catalog::ScramVerifier;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use cutwise_catalog::{CatalogSnapshot, ScramVerifier};
 use cutwise_sql::RoleOptions;
 use cutwise_types::{Error, Result, SqlState};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
@@ -10,6 +11,8 @@ use ring::{hmac, pbkdf2};
 
 /// PostgreSQL's default, and the least that RFC 7677 recommends.
 const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// Bounds the work of checking an HTTP request's password.
+const MAX_ITERATION_COUNT: u32 = 100_000;
 const SALT_BYTES: usize = 16;
 
 /// Derives the SCRAM-SHA-256 keys of `password`, with a salt from `user` and the random `seed`.
@@ -27,12 +30,13 @@ pub fn verify_password(verifier: &ScramVerifier, password: &str) -> bool {
 
 /// Returns `verifier` with the keys of `password`.
 fn derive_keys(verifier: ScramVerifier, password: &str) -> ScramVerifier {
-    // Like PostgreSQL, use a password as it is if SASLprep rejects it.
-    let password = stringprep::saslprep(password).unwrap_or(password.into());
+    // Like PostgreSQL, use a password as it is if SASLprep rejects it or removes all of it.
+    let prepared = stringprep::saslprep(password).ok().filter(|prepared| !prepared.is_empty());
+    let password = prepared.unwrap_or(password.into());
     let mut salted_password = [0; SHA256_OUTPUT_LEN];
     pbkdf2::derive(
         pbkdf2::PBKDF2_HMAC_SHA256,
-        ITERATION_COUNT,
+        NonZeroU32::new(verifier.iteration_count).unwrap_or(ITERATION_COUNT),
         &verifier.salt,
         password.as_bytes(),
         &mut salted_password,
@@ -43,6 +47,13 @@ fn derive_keys(verifier: ScramVerifier, password: &str) -> ScramVerifier {
         server_key: hmac::sign(&key, b"Server Key").as_ref().to_vec(),
         ..verifier
     }
+}
+
+/// Returns a secret that is equal on all nodes and across restarts. Otherwise the changing salt of
+/// an unknown role would show that it does not exist.
+pub(crate) fn derive_decoy_seed(genesis: &CatalogSnapshot) -> u64 {
+    let key = genesis.roles.values().find_map(|role| role.verifier.server_key.first_chunk());
+    key.map_or(0, |bytes| u64::from_le_bytes(*bytes))
 }
 
 /// Returns a verifier that no password matches. Its salt is stable, as that of a real role is.
@@ -61,10 +72,41 @@ pub(crate) fn resolve_verifier(
     user: &str,
     options: &RoleOptions,
     seed: u64,
-) -> Option<ScramVerifier> {
-    Some(match options.password.as_ref()? {
-        Some(password) if !password.is_empty() => create_verifier(user, password, seed),
-        _ => create_decoy_verifier(user, seed),
+) -> Result<Option<ScramVerifier>> {
+    let Some(password) = &options.password else { return Ok(None) };
+    let password = password.as_deref().unwrap_or_default();
+    let is_md5_digest =
+        |digest: &str| digest.len() == 32 && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
+    // psql's `\password` sends a verifier, so that the server never sees the password.
+    Ok(Some(if let Some(fields) = password.strip_prefix("SCRAM-SHA-256$") {
+        parse_verifier(fields).ok_or_else(|| {
+            Error::invalid_parameter(format!(
+                "the SCRAM verifier is malformed, or has over {MAX_ITERATION_COUNT} iterations"
+            ))
+        })?
+    } else if password.strip_prefix("md5").is_some_and(is_md5_digest) {
+        return Err(Error::unsupported("an MD5 password hash"));
+    } else if password.is_empty() {
+        create_decoy_verifier(user, seed)
+    } else {
+        create_verifier(user, password, seed)
+    }))
+}
+
+/// Parses `<iteration count>:<salt>$<stored key>:<server key>`, the format of RFC 5803.
+fn parse_verifier(text: &str) -> Option<ScramVerifier> {
+    let [iteration_count, salt, stored_key, server_key] =
+        Vec::from_iter(text.split([':', '$'])).try_into().ok()?;
+    let decode_key =
+        |key| BASE64_STANDARD.decode(key).ok().filter(|key| key.len() == SHA256_OUTPUT_LEN);
+    Some(ScramVerifier {
+        iteration_count: iteration_count
+            .parse()
+            .ok()
+            .filter(|count| (1..=MAX_ITERATION_COUNT).contains(count))?,
+        salt: BASE64_STANDARD.decode(salt).ok()?,
+        stored_key: decode_key(stored_key)?,
+        server_key: decode_key(server_key)?,
     })
 }
 

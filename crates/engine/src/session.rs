@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::run_compute;
-use cutwise_sql::{Description, Parameter, ParsedStatement, Statement};
-use cutwise_types::{DataType, Error, Result, SqlState};
+use cutwise_sql::{Parameter, ParsedStatement, Statement};
+use cutwise_types::{Error, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::bind_context::SessionContext;
 use crate::command::{Command, parse_request};
+use crate::cursors::Cursor;
+use crate::login::Login;
+use crate::prepared::PreparedStatements;
 use crate::settings::{
-    CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings, TIME_ZONE,
+    CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings,
 };
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
@@ -38,7 +41,9 @@ impl CancelHandle {
 pub struct Session {
     pub(crate) node: Node,
     /// `None` for the node's own maintenance.
-    user: Option<Arc<str>>,
+    pub(crate) login: Option<Login>,
+    pub prepared_statements: PreparedStatements,
+    pub(crate) cursors: BTreeMap<String, Cursor>,
     pub(crate) initial_settings: Settings,
     pub(crate) committed_settings: Settings,
     pub(crate) transaction: Transaction,
@@ -55,8 +60,10 @@ impl Session {
     pub(crate) fn new(node: Node, user: Option<&str>) -> Self {
         Self {
             bound_catalog: node.catalog.get_snapshot(),
+            login: user.map(|user| Login::new(user, node.get_verifier(user))),
             node,
-            user: user.map(Arc::from),
+            prepared_statements: PreparedStatements::default(),
+            cursors: BTreeMap::new(),
             initial_settings: Settings::default(),
             committed_settings: Settings::default(),
             transaction: Transaction::default(),
@@ -75,7 +82,7 @@ impl Session {
         for (index, command) in commands.iter().enumerate() {
             last_result =
                 match self.execute_command(command, &[], index + 1 == commands.len()).await? {
-                    Outcome::Complete(result) | Outcome::Deallocate { result, .. } => result,
+                    Outcome::Complete(result) => result,
                     Outcome::CopyIn(_) | Outcome::CopyOut { .. } => {
                         self.fail_transaction();
                         return Err(Error::unsupported("COPY without a client connection"));
@@ -88,18 +95,6 @@ impl Session {
     pub async fn parse_commands(&mut self, text: String) -> Result<Vec<Command>> {
         let commands = parse_request(text, &self.node.resources.memory).await;
         commands.inspect_err(|_| self.fail_transaction())
-    }
-
-    pub async fn describe_command(
-        &mut self,
-        command: &Command,
-        declared_types: Vec<Option<DataType>>,
-    ) -> Result<Description> {
-        self.run_binder(command, move |statement, context| {
-            cutwise_sql::describe(statement, context, &declared_types)
-        })
-        .await
-        .inspect_err(|_| self.fail_transaction())
     }
 
     /// Runs `command`. If it `is_last` in an implicit transaction, also commits that.
@@ -154,29 +149,36 @@ impl Session {
                     cutwise_sql::bind(statement, context, &parameters)
                 })
                 .await?;
-            self.execute_statement(statement, is_retry).await
+            if let Some(description) = &command.description {
+                description.check_result_types(&statement)?;
+            }
+            self.execute_statement(command, statement, is_retry).await
         };
-        let outcome = tokio::select! {
+        let mut outcome = tokio::select! {
             biased;
             outcome = Box::pin(execution) => outcome?,
             error = interruption => return Err(error),
         };
-        if command.get_statement().ends_transaction()
-            || (is_last && !matches!(outcome, Outcome::CopyIn(_)))
-        {
+        if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
+            rows.time_zone = self.get_time_zone();
+        }
+        if command.ends_transaction() || (is_last && !matches!(outcome, Outcome::CopyIn(_))) {
             self.commit_implicit_transaction().await?;
         }
         Ok(outcome)
     }
 
-    /// Has no effect outside `self.transaction`, so it may be dropped at any point.
-    async fn execute_statement(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
-        if let Some(user) = self.user.as_deref()
-            && !self.node.catalog.get_snapshot().roles.contains_key(user)
-        {
-            let message = format!("role \"{user}\" was dropped");
-            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
-        }
+    /// Has no effect outside the session, so it may be dropped at any point.
+    async fn execute_statement(
+        &mut self,
+        command: &Command,
+        statement: Statement,
+        is_retry: bool,
+    ) -> Result<Outcome> {
+        let is_read_only_role = match &mut self.login {
+            Some(login) => login.find_role(&self.node.catalog.get_snapshot())?.is_read_only,
+            None => false,
+        };
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
                 let rows = self.run_query(query).await?;
@@ -207,25 +209,37 @@ impl Session {
             Statement::Reset(name) => self.reset_settings(name.as_deref())?,
             Statement::Show(name) => self.show_settings(name.as_deref())?,
             Statement::ShowTopology => self.show_topology(),
-            Statement::Deallocate(name) => {
-                return Ok(Outcome::Deallocate {
+            Statement::Prepare { name, statement, description } => {
+                self.prepared_statements.add_statement(
                     name,
-                    result: StatementResult::from_tag("DEALLOCATE"),
-                });
+                    Some(command.with_statement(statement)),
+                    description,
+                )?;
+                StatementResult::from_tag("PREPARE")
             }
-            Statement::DiscardAll => {
-                self.reset_settings(None)?;
-                return Ok(Outcome::Deallocate {
-                    name: None,
-                    result: StatementResult::from_tag("DISCARD ALL"),
-                });
+            Statement::Deallocate(name) => self.deallocate_statements(name.as_deref())?,
+            Statement::DeclareCursor { name, query, is_holdable } => {
+                self.declare_cursor(name, query, is_holdable).await?
+            }
+            Statement::Fetch { name, direction, columns } => {
+                self.fetch_rows(&name, direction, columns.is_some())?
+            }
+            Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
+            Statement::DiscardAll => self.discard_state()?,
+            _ if is_read_only_role => {
+                let message =
+                    format!("permission denied: role \"{}\" is read-only", self.get_user());
+                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
             write => return self.execute_write(write, is_retry).await,
         }))
     }
 
     async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
-        self.check_write_access()?;
+        if self.get_settings().has_value(READ_ONLY, "on") {
+            let message = "cannot write in a read-only transaction";
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
+        }
         if is_retry {
             self.transaction.write_guard = Some(self.node.begin_write().await?);
         }
@@ -248,35 +262,30 @@ impl Session {
         }))
     }
 
-    fn check_write_access(&self) -> Result<()> {
-        if let Some(user) = self.user.as_deref()
-            && self.node.catalog.get_snapshot().roles.get(user).is_none_or(|role| role.is_read_only)
-        {
-            let message = format!("permission denied: role \"{user}\" is read-only");
-            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+    fn discard_state(&mut self) -> Result<StatementResult> {
+        if self.transaction.status != TransactionStatus::Idle {
+            let message = "DISCARD ALL cannot run inside a transaction block";
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
         }
-        if self.get_settings().has_value(READ_ONLY, "on") {
-            return Err(Error::new(
-                SqlState::READ_ONLY_TRANSACTION,
-                "cannot write in a read-only transaction",
-            ));
-        }
-        Ok(())
+        self.reset_settings(None)?;
+        self.deallocate_statements(None)?;
+        self.close_cursors(None)?;
+        Ok(StatementResult::from_tag("DISCARD ALL"))
+    }
+
+    fn get_user(&self) -> Arc<str> {
+        self.login.as_ref().map(|login| login.user.clone()).unwrap_or_default()
     }
 
     /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have
     /// acknowledged DDL that has not been flooded to this one yet.
-    async fn run_binder<T: Send + 'static>(
+    pub(crate) async fn run_binder<T: Send + 'static>(
         &mut self,
         command: &Command,
         bind: impl Fn(&ParsedStatement, &SessionContext) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        if self.transaction.status == TransactionStatus::Failed
-            && !command.get_statement().ends_transaction()
-        {
-            let message =
-                "current transaction is aborted, commands ignored until end of transaction block";
-            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        if !command.ends_transaction() {
+            self.check_transaction_status()?;
         }
         let bind = Arc::new(bind);
         loop {
@@ -303,7 +312,13 @@ impl Session {
         SessionContext {
             node: Some(self.node.clone()),
             catalog: self.get_catalog(),
-            user: self.user.clone().unwrap_or_default(),
+            user: self.get_user(),
+            prepared_statements: self.prepared_statements.clone(),
+            cursor_columns: self
+                .cursors
+                .iter()
+                .map(|(name, cursor)| (name.clone(), cursor.rows.columns.clone()))
+                .collect(),
             is_describing_view: false,
             settings: self.get_settings().clone(),
             transaction_time: *self
@@ -336,6 +351,10 @@ impl Session {
         }
     }
 
+    pub fn get_time_zone(&self) -> TimeZone {
+        self.get_settings().get_time_zone()
+    }
+
     pub fn get_cancel_handle(&self) -> CancelHandle {
         self.cancel_handle.clone()
     }
@@ -350,13 +369,7 @@ impl Session {
     /// Sets the values that `RESET` restores.
     pub fn apply_startup_settings(&mut self, settings: &[(String, String)]) -> Result<()> {
         for (name, value) in settings {
-            match self.initial_settings.set_value(name, value) {
-                // The JDBC driver always sends its machine's time zone, and follows the reported one.
-                Err(error) if name.eq_ignore_ascii_case(TIME_ZONE) => {
-                    self.notices.push(error.message)
-                }
-                result => result?,
-            }
+            self.initial_settings.set_value(name, value)?;
         }
         self.committed_settings = self.initial_settings.clone();
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_planner::PlannerOptions;
-use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value};
 
 pub const SCOPE: &str = "cutwise.scope";
 pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
@@ -14,7 +14,7 @@ const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const READ_ONLY: &str = "transaction_read_only";
-pub const TIME_ZONE: &str = "TimeZone";
+const TIME_ZONE: &str = "TimeZone";
 pub const CLIENT_MIN_MESSAGES: &str = "client_min_messages";
 
 /// The settings whose values clients are sent without asking.
@@ -40,6 +40,7 @@ enum Domain {
     Boolean,
     Duration,
     OptionalInteger,
+    TimeZone,
     Choice(&'static [&'static str]),
     /// Only the default is implemented. These are its other spellings.
     Fixed(&'static [&'static str]),
@@ -74,7 +75,7 @@ const DEFINITIONS: &[Definition] = &[
     define(CLIENT_MIN_MESSAGES, "notice", Domain::Choice(&["debug", "log", "notice", "warning", "error"]), "Levels above notice suppress notices."),
     define("application_name", "", Domain::Text, "The client's name."),
     define("extra_float_digits", "1", Domain::Choice(&["1", "2", "3"]), "Floats always print in their shortest exact form."),
-    define(TIME_ZONE, "UTC", Domain::Fixed(&["Etc/UTC", "GMT", "Etc/GMT", "Zulu", "0", "+00:00"]), "The time zone of TIMESTAMPTZ input and output."),
+    define(TIME_ZONE, "UTC", Domain::TimeZone, "The time zone of TIMESTAMPTZ input and output."),
     define("DateStyle", "ISO, MDY", Domain::Fixed(&["ISO", "ISO,MDY", "MDY"]), "The format of dates."),
     define("IntervalStyle", "postgres", Domain::Fixed(&[]), "The format of intervals."),
     define("client_encoding", "UTF8", Domain::Fixed(&["UTF-8", "'utf-8'", "UNICODE", "SQL_ASCII"]), "The client's character encoding."),
@@ -90,6 +91,7 @@ const DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),
     define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),
     define("default_table_access_method", "cutwise", Domain::Fixed(&[]), "The only storage format of tables."),
+    define("password_encryption", "scram-sha-256", Domain::Fixed(&[]), "The only kind of password verifier."),
     define("lock_timeout", "0", Domain::Fixed(&[]), "Transactions hold no locks between statements."),
     define("idle_in_transaction_session_timeout", "0", Domain::Fixed(&[]), "Idle transactions block nothing."),
 ];
@@ -137,6 +139,10 @@ impl Definition {
         };
         let (normalized, expected) = match self.domain {
             Domain::Text => return Ok(value.to_owned()),
+            Domain::TimeZone => (
+                TimeZone::from_setting(value).ok().map(|zone| zone.get_name().to_owned()),
+                "a name such as Europe/Oslo".into(),
+            ),
             Domain::Fixed(aliases)
                 if find_spelling(aliases).or(find_spelling(&[self.default])).is_some() =>
             {
@@ -209,6 +215,12 @@ impl Settings {
     pub fn get_duration(&self, name: &str) -> Duration {
         let milliseconds = self.get_value(name).ok().and_then(parse_milliseconds);
         Duration::from_millis(milliseconds.expect("the setting is a duration"))
+    }
+
+    pub fn get_time_zone(&self) -> TimeZone {
+        let parse_zone =
+            |name: &String| TimeZone::from_specification(name).expect("the setting is a time zone");
+        self.overrides.get(TIME_ZONE).map_or(TimeZone::UTC, parse_zone)
     }
 
     pub fn build_planner_options(&self) -> PlannerOptions {

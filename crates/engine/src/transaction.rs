@@ -66,17 +66,32 @@ impl Session {
     /// Records an error: rolls back an implicit transaction, or marks a block as failed.
     pub fn fail_transaction(&mut self) {
         match self.transaction.status {
-            TransactionStatus::Idle => self.transaction = Transaction::default(),
+            TransactionStatus::Idle => self.roll_back_transaction(),
             _ => self.transaction.status = TransactionStatus::Failed,
         }
     }
 
+    pub fn check_transaction_status(&self) -> Result<()> {
+        if self.transaction.status != TransactionStatus::Failed {
+            return Ok(());
+        }
+        let message =
+            "current transaction is aborted, commands ignored until end of transaction block";
+        Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message))
+    }
+
+    fn roll_back_transaction(&mut self) {
+        self.transaction = Transaction::default();
+        self.roll_back_cursors(0);
+    }
+
     /// Commits, unless a transaction block is open.
     pub async fn commit_implicit_transaction(&mut self) -> Result<()> {
-        match self.transaction.status {
-            TransactionStatus::Idle => self.commit_transaction().await,
-            _ => Ok(()),
+        if self.transaction.status == TransactionStatus::Idle {
+            self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
+            self.commit_cursors();
         }
+        Ok(())
     }
 
     pub(crate) fn begin_block(&mut self, modes: TransactionModes) -> Result<StatementResult> {
@@ -97,7 +112,7 @@ impl Session {
         if is_commit && status != TransactionStatus::Failed {
             return StatementResult::from_tag("COMMIT");
         }
-        self.transaction = Transaction::default();
+        self.roll_back_transaction();
         StatementResult::from_tag("ROLLBACK")
     }
 
@@ -121,6 +136,7 @@ impl Session {
     pub(crate) fn release_savepoint(&mut self, name: &str) -> Result<StatementResult> {
         let index = self.find_savepoint(name)?;
         self.transaction.savepoints.truncate(index);
+        self.release_cursors(index);
         Ok(StatementResult::from_tag("RELEASE"))
     }
 
@@ -131,6 +147,7 @@ impl Session {
         transaction.writes = transaction.savepoints[index].writes.clone();
         transaction.settings = transaction.savepoints[index].settings.clone();
         transaction.status = TransactionStatus::Active;
+        self.roll_back_cursors(index + 1);
         Ok(StatementResult::from_tag("ROLLBACK"))
     }
 

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use cutwise_expression::{ColumnId, Expr, Operand, evaluate, resolve_call};
+use cutwise_expression::{ColumnId, Expr, Operand, Resolver, evaluate};
 use cutwise_types::{Batch, DataType, Numeric, Result, Value, mix_bits};
 
 const ROW_COUNT: usize = 4096;
@@ -49,7 +49,7 @@ fn main() -> Result<()> {
         ("/", energy, &quote("1000")),
     ];
     for (name, left, right) in calls {
-        let expr = resolve_call(name, vec![left.clone(), right.clone()])?;
+        let expr = Resolver::default().resolve_call(name, vec![left.clone(), right.clone()])?;
         let mut least_time = Duration::MAX;
         for _ in 0..RUN_COUNT {
             let start_time = Instant::now();

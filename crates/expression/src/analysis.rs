@@ -5,7 +5,7 @@ use cutwise_types::{DataType, Value};
 use crate::coerce::is_identity_cast;
 use crate::{
     ArrayFunction, ColumnId, DatetimeFunction, Expr, Function, PatternFunction, TextFunction,
-    evaluate_constant,
+    ZonedFunction, evaluate_constant,
 };
 
 impl Expr {
@@ -55,7 +55,9 @@ impl Expr {
             (And | Or | Not | IsNull | IsNotNull | IsNotDistinctFrom | InList, _) => true,
             (Case | Coalesce | Greatest | Least, _) => true,
             (Any(test) | All(test), _) => test.to_function().is_comparison(),
-            (Cast, [argument]) => is_total_cast(argument.get_type(), self.get_type()),
+            (Cast | Zoned(ZonedFunction::Cast), [argument, ..]) => {
+                is_total_cast(argument.get_type(), self.get_type())
+            }
             (Divide | Modulo, [_, Self::Literal { value: Value::Integer(divisor), .. }]) => {
                 *divisor > 0
             }
@@ -87,14 +89,15 @@ impl Expr {
                     DatetimeFunction::Extract
                     | DatetimeFunction::DatePart
                     | DatetimeFunction::DateTrunc,
-                ),
-                [unit @ Self::Literal { .. }, source],
-            ) if source.get_type().is_datetime() => {
+                )
+                | Zoned(ZonedFunction::Extract | ZonedFunction::DatePart | ZonedFunction::DateTrunc),
+                [unit @ Self::Literal { .. }, source, zone @ ..],
+            ) if source.get_type().is_datetime() && zone.iter().all(Self::is_constant) => {
                 // An invalid unit fails for every value.
                 let sample = Self::literal(Value::Integer(0), source.get_type().clone());
                 evaluate_constant(&Self::call(
                     function,
-                    vec![unit.clone(), sample],
+                    [&[unit.clone(), sample], zone].concat(),
                     self.get_type().clone(),
                 ))
                 .is_ok()
@@ -134,5 +137,5 @@ fn is_total_cast(source: &DataType, target: &DataType) -> bool {
         || target.is_text()
         || source.is_integer() && (target.is_float() || *target == DataType::Numeric(None))
         || (source.is_integer() || source.is_float()) && *target == DataType::ExactFloat
-        || source.is_datetime() && *target == DataType::Date
+        || source.is_datetime() && matches!(target, DataType::Date | DataType::Time)
 }

@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value_in_zone};
 
 use crate::scalar::cast_value;
+use crate::zoned::build_cast;
 use crate::{Expr, Function};
 
 /// An expression whose type may still depend on its context.
@@ -66,6 +67,7 @@ pub(crate) fn get_category(data_type: &DataType) -> Category {
     match data_type {
         DataType::Boolean => Category::Boolean,
         DataType::Interval => Category::Interval,
+        DataType::Time => Category::Datetime,
         DataType::Array(_) => Category::Array,
         DataType::ExactFloat => Category::Internal,
         _ if data_type.is_text() => Category::String,
@@ -95,6 +97,9 @@ pub fn can_coerce(source: &DataType, target: &DataType, context: Coercion) -> bo
     use DataType::*;
     let required_context = match (source, target) {
         (Array(source), Array(target)) => return can_coerce(source, target, context),
+        (Time, Time | Interval) => Coercion::Implicit,
+        (Timestamp | TimestampTz | Interval, Time) => Coercion::Assignment,
+        (Date, Time) | (Time, Date | Timestamp | TimestampTz) => return false,
         _ if get_category(source) == get_category(target) => {
             if get_rank(source) <= get_rank(target) {
                 Coercion::Implicit
@@ -113,7 +118,7 @@ pub fn can_coerce(source: &DataType, target: &DataType, context: Coercion) -> bo
     context >= required_context
 }
 
-/// Whether the cast returns every [`Value`] of type `source` unchanged.
+/// Whether [`Function::Cast`] returns every [`Value`] of type `source` unchanged.
 pub fn is_identity_cast(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
     match (source, target) {
@@ -123,48 +128,6 @@ pub fn is_identity_cast(source: &DataType, target: &DataType) -> bool {
         (Timestamp, TimestampTz) | (TimestampTz, Timestamp) => true,
         _ => source == target,
     }
-}
-
-/// Converts `operand` to exactly the type `target`.
-pub fn coerce(operand: impl Into<Operand>, target: &DataType, context: Coercion) -> Result<Expr> {
-    let base_type = target.strip_modifiers();
-    let expr = match operand.into() {
-        Operand::Typed(expr) => expr,
-        Operand::Unknown(None) => return Ok(Expr::null(target.clone())),
-        Operand::Unknown(Some(text)) => {
-            Expr::literal(parse_value(&text, &base_type)?, base_type.clone())
-        }
-    };
-    let source = expr.get_type();
-    if source == target {
-        return Ok(expr);
-    }
-    if !can_coerce(source, target, context) {
-        return Err(match context {
-            Coercion::Explicit => Error::new(
-                SqlState::CANNOT_COERCE,
-                format!("cannot cast type {source} to {target}"),
-            ),
-            _ => Error::new(
-                SqlState::DATATYPE_MISMATCH,
-                format!("expected type {target}, but the expression is of type {source}"),
-            ),
-        });
-    }
-    let has_length =
-        matches!(target.get_element_type().unwrap_or(target), DataType::Varchar(Some(_)));
-    if has_length && context != Coercion::Explicit {
-        return Ok(Expr::call(
-            Function::CheckLength,
-            vec![expr.cast_to(base_type)],
-            target.clone(),
-        ));
-    }
-    // A cast that fails stays in the tree, because no row may reach it.
-    Ok(match expr.as_literal().map(|value| cast_value(value, source, target)) {
-        Some(Ok(value)) => Expr::literal(value, target.clone()),
-        _ => expr.cast_to(target.clone()),
-    })
 }
 
 /// The result type of `construct`, such as `UNION` or `CASE`. `None` is an unknown type.
@@ -180,10 +143,11 @@ pub fn find_common_type<'a>(
         return Ok(common.clone());
     }
     for data_type in types.into_iter().flatten() {
-        if can_coerce(data_type, common, Coercion::Implicit) {
+        let is_same_category = get_category(data_type) == get_category(common);
+        if is_same_category && can_coerce(data_type, common, Coercion::Implicit) {
             continue;
         }
-        if !can_coerce(common, data_type, Coercion::Implicit) {
+        if !is_same_category || !can_coerce(common, data_type, Coercion::Implicit) {
             let message = format!("{construct} types {common} and {data_type} cannot be matched");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
@@ -192,12 +156,82 @@ pub fn find_common_type<'a>(
     Ok(common.strip_modifiers())
 }
 
-/// Converts `operands` to their common type, and returns that type too.
-pub fn coerce_to_common_type(
-    construct: &str,
-    operands: Vec<Operand>,
-) -> Result<(Vec<Expr>, DataType)> {
-    let common = find_common_type(construct, operands.iter().map(Operand::get_type))?;
-    let exprs = operands.into_iter().map(|operand| coerce(operand, &common, Coercion::Implicit));
-    Ok((exprs.collect::<Result<_>>()?, common))
+/// Builds type-checked expressions for one session.
+#[derive(Clone, Debug, Default)]
+pub struct Resolver {
+    pub session_zone: TimeZone,
+    /// The zone of a `TIMESTAMPTZ` literal without an offset. In a stored definition, it is not the
+    /// zone of the session that reads the definition.
+    pub literal_zone: TimeZone,
+}
+
+impl Resolver {
+    pub fn new(zone: TimeZone) -> Self {
+        Self { session_zone: zone.clone(), literal_zone: zone }
+    }
+
+    /// Parses `text`, which evaluates to string literals, as `target`.
+    pub fn cast_literal_text(&self, text: Expr, target: DataType) -> Expr {
+        build_cast(text, target, &self.literal_zone)
+    }
+
+    /// Converts `operand` to exactly the type `target`.
+    pub fn coerce(
+        &self,
+        operand: impl Into<Operand>,
+        target: &DataType,
+        context: Coercion,
+    ) -> Result<Expr> {
+        let base_type = target.strip_modifiers();
+        let expr = match operand.into() {
+            Operand::Typed(expr) => expr,
+            Operand::Unknown(None) => return Ok(Expr::null(target.clone())),
+            Operand::Unknown(Some(text)) => Expr::literal(
+                parse_value_in_zone(&text, &base_type, &self.literal_zone)?,
+                base_type.clone(),
+            ),
+        };
+        let (source, zone) = (expr.get_type(), &self.session_zone);
+        if source == target {
+            return Ok(expr);
+        }
+        if !can_coerce(source, target, context) {
+            return Err(match context {
+                Coercion::Explicit => Error::new(
+                    SqlState::CANNOT_COERCE,
+                    format!("cannot cast type {source} to {target}"),
+                ),
+                _ => Error::new(
+                    SqlState::DATATYPE_MISMATCH,
+                    format!("expected type {target}, but the expression is of type {source}"),
+                ),
+            });
+        }
+        let has_length =
+            matches!(target.get_element_type().unwrap_or(target), DataType::Varchar(Some(_)));
+        if has_length && context != Coercion::Explicit {
+            return Ok(Expr::call(
+                Function::CheckLength,
+                vec![build_cast(expr, base_type, zone)],
+                target.clone(),
+            ));
+        }
+        // A cast that fails stays in the tree, because no row may reach it.
+        Ok(match expr.as_literal().map(|value| cast_value(value, source, target, zone)) {
+            Some(Ok(value)) => Expr::literal(value, target.clone()),
+            _ => build_cast(expr, target.clone(), zone),
+        })
+    }
+
+    /// Converts `operands` to their common type, and returns that type too.
+    pub fn coerce_to_common_type(
+        &self,
+        construct: &str,
+        operands: Vec<Operand>,
+    ) -> Result<(Vec<Expr>, DataType)> {
+        let common = find_common_type(construct, operands.iter().map(Operand::get_type))?;
+        let exprs =
+            operands.into_iter().map(|operand| self.coerce(operand, &common, Coercion::Implicit));
+        Ok((exprs.collect::<Result<_>>()?, common))
+    }
 }

@@ -17,6 +17,7 @@ impl fmt::Display for Function {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self, get_function_name(*self)) {
             (_, Some(name)) => formatter.write_str(name),
+            (Self::Zoned(function), _) => write!(formatter, "Zoned{function:?}"),
             (Self::Finalize(finalizer), _) => write!(formatter, "{finalizer:?}"),
             _ => formatter.write_str(&format!("{self:?}").to_lowercase()),
         }

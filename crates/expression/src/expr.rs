@@ -48,7 +48,7 @@ impl AsRef<Self> for ColumnId {
     }
 }
 
-/// The constructors do no type checking; [`resolve_call`](crate::resolve_call) does.
+/// The constructors do no type checking; [`Resolver`](crate::Resolver) does.
 impl Expr {
     pub fn column(id: ColumnId, data_type: DataType) -> Self {
         Self::Column(Field { id, data_type })

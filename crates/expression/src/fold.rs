@@ -3,6 +3,7 @@
 use cutwise_types::calendar::split_timestamp;
 use cutwise_types::{DataType, Result, Value};
 
+use crate::zoned::localize_operands;
 use crate::{ArrayFunction, ElementTest, Expr, Function, evaluate_constant};
 
 /// Evaluates constant subexpressions, and removes branches that constants decide.
@@ -119,6 +120,10 @@ fn simplify_call(function: Function, arguments: &[Expr]) -> Option<Expr> {
             let (days, time) = split_timestamp(*timestamp);
             let date = Expr::literal(Value::Integer(days), DataType::Date);
             (time == 0).then(|| Expr::predicate(function, vec![arguments[0].clone(), date]))
+        }
+        (_, [left, right]) if function.is_comparison() => {
+            let operands = localize_operands(left, right)?;
+            simplify_call(function, &operands).or(Some(Expr::predicate(function, operands.into())))
         }
         _ => None,
     }

@@ -26,6 +26,9 @@ pub enum Function {
     CheckLength,
     /// Returns its float or `ExactFloat` argument, or raises SQLSTATE 22P01 if that is not finite.
     CheckFinite,
+    /// Returns the only value of a column in a group, or raises SQLSTATE 21000 if it has several.
+    /// The arguments are its minimum, its maximum, whether it has a NULL, and its name.
+    CheckSingleValue,
     /// The arguments are pairs of a condition and a result, followed by the `ELSE` result.
     Case,
     Coalesce,
@@ -49,6 +52,23 @@ pub enum Function {
     Datetime(DatetimeFunction),
     Array(ArrayFunction),
     Finalize(Finalizer),
+    Zoned(ZonedFunction),
+}
+
+/// A function of `TIMESTAMPTZ` in a session time zone, whose name is an additional last argument.
+/// The function of the same name without that argument works in UTC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ZonedFunction {
+    Cast,
+    /// The arguments are the timestamp and then the interval.
+    Add,
+    Extract,
+    DatePart,
+    DateTrunc,
+    Age,
+    ToChar,
+    FromText,
+    GenerateSeries,
 }
 
 /// The operator of `ANY` or `ALL`.
@@ -183,6 +203,7 @@ pub enum PatternFunction {
     RegexLike,
     RegexLikeIgnoringCase,
     RegexSubstring,
+    RegexWholeMatch,
     RegexMatch,
     RegexReplace,
     RegexCount,
@@ -198,6 +219,7 @@ pub enum DatetimeFunction {
     Age,
     AtTimeZone,
     MakeDate,
+    MakeTime,
     MakeTimestamp,
     MakeInterval,
     JustifyDays,
@@ -279,6 +301,7 @@ impl Function {
             | Self::IsNotNull
             | Self::IsNotDistinctFrom
             | Self::InList
+            | Self::CheckSingleValue
             | Self::Case
             | Self::Coalesce
             | Self::Greatest

@@ -12,21 +12,16 @@ mod scalar;
 mod signature;
 mod splitting;
 mod vector;
+mod zoned;
 
-pub use coerce::{
-    Coercion, Operand, can_coerce, coerce, coerce_to_common_type, find_common_type,
-    is_identity_cast,
-};
+pub use coerce::{Coercion, Operand, Resolver, can_coerce, find_common_type, is_identity_cast};
 pub use evaluate::{evaluate, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
 pub use fold::fold_constants;
 pub use function::{
     ArrayFunction, DatetimeFunction, ElementTest, Finalizer, Function, MathFunction,
-    PatternFunction, TextFunction,
+    PatternFunction, TextFunction, ZonedFunction,
 };
-pub use resolve::{
-    Signature, resolve_call, resolve_quantified, resolve_quantified_signature, resolve_signature,
-};
-pub use scalar::cast_value;
+pub use resolve::{Signature, resolve_quantified_signature, resolve_signature};
 pub use signature::list_function_names;
 pub use splitting::split_failed_batch;

@@ -4,9 +4,10 @@ use cutwise_types::{DataType, Error, Result, SqlState};
 
 use crate::coerce::{Category, get_category, is_preferred_type};
 use crate::signature::{Overload, TypePattern, find_overloads};
+use crate::zoned::{build_call, is_zoned_cast};
 use crate::{
-    ArrayFunction, Coercion, ElementTest, Expr, Function, Operand, TextFunction, can_coerce,
-    coerce, find_common_type, is_identity_cast,
+    ArrayFunction, Coercion, ElementTest, Expr, Function, Operand, Resolver, TextFunction,
+    can_coerce, find_common_type, is_identity_cast,
 };
 
 /// The overload that a call selects, with concrete types.
@@ -17,43 +18,67 @@ pub struct Signature {
     pub result_type: DataType,
 }
 
-/// Builds a call of the function or operator `name`, which is in lower case.
-///
-/// Besides PostgreSQL's function names and operator symbols, `name` may be `and`, `or`, `not`,
-/// `is null`, `is not null`, `is not distinct from`, `in` (the value, then the list), `like`,
-/// `ilike` and `similar to` (each with an optional escape), `array` (the constructor), `[]` (a
-/// subscript) or `[:]` (a slice).
-pub fn resolve_call(name: &str, arguments: Vec<impl Into<Operand>>) -> Result<Expr> {
-    let operands: Vec<Operand> = arguments.into_iter().map(Into::into).collect();
-    let types: Vec<Option<&DataType>> = operands.iter().map(Operand::get_type).collect();
-    let Signature { function, parameter_types, result_type } = resolve_signature(name, &types)?;
-    let arguments = coerce_arguments(operands, &parameter_types)?;
-    if name == "nullif" {
-        let value = arguments[0].clone().cast_to(result_type.clone());
-        let branches =
-            vec![Expr::predicate(function, arguments), Expr::null(result_type.clone()), value];
-        return Ok(Expr::call(Function::Case, branches, result_type));
+impl Resolver {
+    /// Builds a call of the function or operator `name`, which is in lower case.
+    ///
+    /// Besides PostgreSQL's function names and operator symbols, `name` may be `and`, `or`, `not`,
+    /// `is null`, `is not null`, `is not distinct from`, `in` (the value, then the list), `like`,
+    /// `ilike` and `similar to` (each with an optional escape), `array` (the constructor), `[]` (a
+    /// subscript) or `[:]` (a slice).
+    pub fn resolve_call(&self, name: &str, arguments: Vec<impl Into<Operand>>) -> Result<Expr> {
+        let operands: Vec<Operand> = arguments.into_iter().map(Into::into).collect();
+        let types: Vec<Option<&DataType>> = operands.iter().map(Operand::get_type).collect();
+        let Signature { function, parameter_types, result_type } = resolve_signature(name, &types)?;
+        if name == "nullif" {
+            let value = self.coerce(operands[0].clone(), &result_type, Coercion::Implicit)?;
+            let arguments = self.coerce_arguments(operands, &parameter_types)?;
+            let branches =
+                vec![Expr::predicate(function, arguments), Expr::null(result_type.clone()), value];
+            return Ok(Expr::call(Function::Case, branches, result_type));
+        }
+        let arguments = self.coerce_arguments(operands, &parameter_types)?;
+        let call = build_call(function, arguments, result_type, &self.session_zone);
+        Ok(negate_if(strip_negation(name).is_some(), call))
     }
-    Ok(negate_if(strip_negation(name).is_some(), Expr::call(function, arguments, result_type)))
+
+    /// Builds `value operator ANY (array)`, or `ALL` if `is_all`.
+    pub fn resolve_quantified(
+        &self,
+        operator: &str,
+        is_all: bool,
+        value: Operand,
+        array: Operand,
+    ) -> Result<Expr> {
+        let signature =
+            resolve_quantified_signature(operator, is_all, value.get_type(), array.get_type())?;
+        let arguments = self.coerce_arguments(vec![value, array], &signature.parameter_types)?;
+        Ok(negate_if(
+            strip_negation(operator).is_some(),
+            Expr::predicate(signature.function, arguments),
+        ))
+    }
+
+    /// Omits casts that change no value, so that a compared or joined column stays a plain column.
+    fn coerce_arguments(
+        &self,
+        operands: Vec<Operand>,
+        parameter_types: &[DataType],
+    ) -> Result<Vec<Expr>> {
+        let coerce_argument = |(operand, target)| match operand {
+            Operand::Typed(expr)
+                if expr.as_literal().is_none()
+                    && is_identity_cast(expr.get_type(), target)
+                    && !is_zoned_cast(expr.get_type(), target, &self.session_zone) =>
+            {
+                Ok(expr)
+            }
+            _ => self.coerce(operand, target, Coercion::Implicit),
+        };
+        operands.into_iter().zip(parameter_types).map(coerce_argument).collect()
+    }
 }
 
-/// Builds `value operator ANY (array)`, or `ALL` if `is_all`.
-pub fn resolve_quantified(
-    operator: &str,
-    is_all: bool,
-    value: Operand,
-    array: Operand,
-) -> Result<Expr> {
-    let signature =
-        resolve_quantified_signature(operator, is_all, value.get_type(), array.get_type())?;
-    let arguments = coerce_arguments(vec![value, array], &signature.parameter_types)?;
-    Ok(negate_if(
-        strip_negation(operator).is_some(),
-        Expr::predicate(signature.function, arguments),
-    ))
-}
-
-/// Returns the types that [`resolve_quantified`] selects.
+/// Returns the types that [`Resolver::resolve_quantified`] selects.
 pub fn resolve_quantified_signature(
     operator: &str,
     is_all: bool,
@@ -76,7 +101,7 @@ pub fn resolve_quantified_signature(
     Ok(signature)
 }
 
-/// Returns the types that [`resolve_call`] selects. `None` in `types` is an unknown type.
+/// Returns the types that [`Resolver::resolve_call`] selects. `None` in `types` is an unknown type.
 pub fn resolve_signature(name: &str, types: &[Option<&DataType>]) -> Result<Signature> {
     if let Some(signature) = resolve_variadic(name, types)? {
         return Ok(signature);
@@ -111,19 +136,6 @@ fn strip_negation(name: &str) -> Option<&str> {
 
 fn negate_if(is_negated: bool, expr: Expr) -> Expr {
     if is_negated { Expr::predicate(Function::Not, vec![expr]) } else { expr }
-}
-
-/// Omits casts that change no value, so that a compared or joined column stays a plain column.
-fn coerce_arguments(operands: Vec<Operand>, parameter_types: &[DataType]) -> Result<Vec<Expr>> {
-    let coerce_argument = |(operand, target)| match operand {
-        Operand::Typed(expr)
-            if expr.as_literal().is_none() && is_identity_cast(expr.get_type(), target) =>
-        {
-            Ok(expr)
-        }
-        _ => coerce(operand, target, Coercion::Implicit),
-    };
-    operands.into_iter().zip(parameter_types).map(coerce_argument).collect()
 }
 
 /// Resolves the constructs that accept any number or any types of arguments.

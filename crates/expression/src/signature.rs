@@ -20,6 +20,7 @@ pub enum TypePattern {
     Float8,
     Text,
     Date,
+    Time,
     Timestamp,
     TimestampTz,
     Interval,
@@ -45,6 +46,7 @@ impl TypePattern {
             Self::Float8 => DataType::Double,
             Self::Text => DataType::Text,
             Self::Date => DataType::Date,
+            Self::Time => DataType::Time,
             Self::Timestamp => DataType::Timestamp,
             Self::TimestampTz => DataType::TimestampTz,
             Self::Interval => DataType::Interval,
@@ -105,7 +107,7 @@ const COMPARISON: &[Overload] = overloads! {
     (Numeric, Numeric) -> Bool, (Float4, Float4) -> Bool, (Float8, Float8) -> Bool,
     (Float4, Float8) -> Bool, (Float8, Float4) -> Bool, (Text, Text) -> Bool, (Date, Date) -> Bool,
     (Timestamp, Timestamp) -> Bool, (TimestampTz, TimestampTz) -> Bool,
-    (Interval, Interval) -> Bool, (Array, Array) -> Bool,
+    (Time, Time) -> Bool, (Interval, Interval) -> Bool, (Array, Array) -> Bool,
 };
 const ARITHMETIC: &[Overload] = overloads! {
     (Int2, Int2) -> Int2, (Int4, Int4) -> Int4, (Int8, Int8) -> Int8, (Numeric, Numeric) -> Numeric,
@@ -131,13 +133,15 @@ const OPERATORS: &[Definition] = define! {
         (Date, Interval) -> Timestamp, (Interval, Date) -> Timestamp,
         (Timestamp, Interval) -> Timestamp, (Interval, Timestamp) -> Timestamp,
         (TimestampTz, Interval) -> TimestampTz, (Interval, TimestampTz) -> TimestampTz,
+        (Date, Time) -> Timestamp, (Time, Date) -> Timestamp,
+        (Time, Interval) -> Time, (Interval, Time) -> Time,
     ];
     "+" => Cast: UNARY_ARITHMETIC;
     "-" => Subtract: ARITHMETIC;
     "-" => Subtract: [
         (Date, Int4) -> Date, (Date, Date) -> Int4, (Interval, Interval) -> Interval,
         (Date, Interval) -> Timestamp, (Timestamp, Interval) -> Timestamp,
-        (TimestampTz, Interval) -> TimestampTz,
+        (TimestampTz, Interval) -> TimestampTz, (Time, Interval) -> Time, (Time, Time) -> Interval,
         (Timestamp, Timestamp) -> Interval, (TimestampTz, TimestampTz) -> Interval,
     ];
     "-" => Negate: UNARY_ARITHMETIC;
@@ -272,6 +276,7 @@ const PATTERNS: &[Definition] = define! {
     "regexp_like" | "~" => RegexLike: MATCH;
     "~*" => RegexLikeIgnoringCase: [(Text, Text) -> Bool];
     "substring" => RegexSubstring: [(Text, Text) -> Text, (Text, Text, Text) -> Text];
+    "regexp_substr" => RegexWholeMatch: [(Text, Text) -> Text];
     "regexp_match" => RegexMatch: SPLIT;
     "regexp_replace" => RegexReplace: [
         (Text, Text, Text) -> Text, (Text, Text, Text, Text) -> Text,
@@ -284,11 +289,11 @@ const DATETIMES: &[Definition] = define! {
     Datetime(DatetimeFunction);
     "extract" => Extract: [
         (Text, Date) -> Numeric, (Text, Timestamp) -> Numeric, (Text, TimestampTz) -> Numeric,
-        (Text, Interval) -> Numeric,
+        (Text, Time) -> Numeric, (Text, Interval) -> Numeric,
     ];
     "date_part" => DatePart: [
         (Text, Date) -> Float8, (Text, Timestamp) -> Float8, (Text, TimestampTz) -> Float8,
-        (Text, Interval) -> Float8,
+        (Text, Time) -> Float8, (Text, Interval) -> Float8,
     ];
     "date_trunc" => DateTrunc: [
         (Text, Timestamp) -> Timestamp, (Text, TimestampTz) -> TimestampTz,
@@ -304,6 +309,7 @@ const DATETIMES: &[Definition] = define! {
         (Interval, Timestamp) -> TimestampTz, (Interval, TimestampTz) -> Timestamp,
     ];
     "make_date" => MakeDate: [(Int4, Int4, Int4) -> Date];
+    "make_time" => MakeTime: [(Int4, Int4, Float8) -> Time];
     "make_timestamp" => MakeTimestamp: [(Int4, Int4, Int4, Int4, Int4, Float8) -> Timestamp];
     "make_timestamptz" => MakeTimestamp: [
         (Int4, Int4, Int4, Int4, Int4, Float8) -> TimestampTz,
@@ -332,8 +338,8 @@ const DATETIMES: &[Definition] = define! {
 
 const ARRAYS: &[Definition] = define! {
     Array(ArrayFunction);
-    "[]" => Subscript: [(Array, Int8) -> Element];
-    "[:]" => Slice: [(Array, Int8, Int8) -> Array];
+    "[]" => Subscript: [(Array, Int4) -> Element];
+    "[:]" => Slice: [(Array, Int4, Int4) -> Array];
     "array_cat" | "||" => Concatenate: [(Array, Array) -> Array];
     "array_append" | "||" => Append: [(Array, Element) -> Array];
     "array_prepend" | "||" => Prepend: [(Element, Array) -> Array];

@@ -7,14 +7,15 @@ use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
     ArrowPrimitiveType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type,
-    Int8Type, Int16Type, Int32Type, Int64Type, TimestampMicrosecondType, TimestampMillisecondType,
+    Int8Type, Int16Type, Int32Type, Int64Type, Time32MillisecondType, Time64MicrosecondType,
+    Time64NanosecondType, TimestampMicrosecondType, TimestampMillisecondType,
     TimestampNanosecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
 use arrow_schema::{DataType as ArrowType, TimeUnit};
 use cutwise_types::calendar::{check_date, check_timestamp};
 use cutwise_types::{
     Column, ColumnData, ColumnSchema, DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState,
-    Value, parse_value,
+    TimeZone, Value, parse_value,
 };
 
 use crate::copy_decoder::check_value;
@@ -42,6 +43,9 @@ fn is_convertible(array: &dyn Array, data_type: &DataType) -> bool {
             ArrowType::Boolean => *data_type == DataType::Boolean,
             ArrowType::Float16 | ArrowType::Timestamp(TimeUnit::Second, _) => false,
             ArrowType::Date32 | ArrowType::Timestamp(..) => data_type.is_datetime(),
+            ArrowType::Time32(TimeUnit::Millisecond) | ArrowType::Time64(_) => {
+                *data_type == DataType::Time
+            }
             ArrowType::Decimal128(..) | ArrowType::Decimal256(..) => data_type.is_number(),
             ArrowType::List(_) => data_type.get_element_type().is_some_and(|element_type| {
                 is_convertible(array.as_list::<i32>().values(), element_type)
@@ -112,6 +116,7 @@ fn copy_data(array: &dyn Array, data_type: &DataType) -> Option<ColumnData> {
                 copy_timestamps(array)?.into_iter().map(to_days).collect::<Option<_>>()?,
             )
         }
+        (_, DataType::Time) => ColumnData::Integer(copy_times(array)?),
         (_, DataType::Timestamp | DataType::TimestampTz) => {
             ColumnData::Integer(copy_timestamps(array)?)
         }
@@ -150,12 +155,34 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
             map_values::<TimestampMicrosecondType, _>(array, |value| scale(value, 1))
         }
         ArrowType::Timestamp(TimeUnit::Nanosecond, _) => {
-            map_values::<TimestampNanosecondType, _>(array, |value| {
-                Some(value.checked_add(500)?.div_euclid(1000))
+            map_values::<TimestampNanosecondType, _>(array, round_nanoseconds)
+        }
+        _ => None,
+    }
+}
+
+fn copy_times(array: &dyn Array) -> Option<Vec<i64>> {
+    let check_time = |time: i64| (0..=MICROSECONDS_PER_DAY).contains(&time).then_some(time);
+    match array.data_type() {
+        ArrowType::Time32(TimeUnit::Millisecond) => {
+            map_values::<Time32MillisecondType, _>(array, |value| {
+                check_time(1000 * i64::from(value))
+            })
+        }
+        ArrowType::Time64(TimeUnit::Microsecond) => {
+            map_values::<Time64MicrosecondType, _>(array, check_time)
+        }
+        ArrowType::Time64(TimeUnit::Nanosecond) => {
+            map_values::<Time64NanosecondType, _>(array, |value| {
+                check_time(round_nanoseconds(value)?)
             })
         }
         _ => None,
     }
+}
+
+fn round_nanoseconds(nanoseconds: i64) -> Option<i64> {
+    Some(nanoseconds.checked_add(500)?.div_euclid(1000))
 }
 
 /// A NULL becomes the default value.
@@ -176,10 +203,14 @@ fn convert_value(array: &dyn Array, row: usize, data_type: &DataType) -> Result<
     }
     match array.data_type() {
         ArrowType::Boolean => Ok(Value::Boolean(array.as_boolean().value(row))),
-        ArrowType::Utf8 => {
-            decode_text_value(array.as_string::<i32>().value(row).as_bytes(), data_type)
+        ArrowType::Utf8 => decode_text_value(
+            array.as_string::<i32>().value(row).as_bytes(),
+            data_type,
+            &TimeZone::UTC,
+        ),
+        ArrowType::Binary => {
+            decode_text_value(array.as_binary::<i32>().value(row), data_type, &TimeZone::UTC)
         }
-        ArrowType::Binary => decode_text_value(array.as_binary::<i32>().value(row), data_type),
         ArrowType::List(_) => {
             let elements = array.as_list::<i32>().value(row);
             let element_type = data_type.get_element_type().unwrap_or(data_type);
@@ -187,15 +218,16 @@ fn convert_value(array: &dyn Array, row: usize, data_type: &DataType) -> Result<
                 (0..elements.len()).map(|index| convert_value(&elements, index, element_type));
             values.collect::<Result<_>>().map(Value::Array)
         }
-        ArrowType::Date32 | ArrowType::Timestamp(..) => {
-            match copy_data(&array.slice(row, 1), data_type) {
-                Some(data) => Ok(Column::new(data, None).get_value(0)),
-                None => Err(Error::new(
-                    SqlState::DATETIME_OVERFLOW,
-                    format!("type {data_type} cannot represent the {} value", array.data_type()),
-                )),
-            }
-        }
+        ArrowType::Date32
+        | ArrowType::Time32(_)
+        | ArrowType::Time64(_)
+        | ArrowType::Timestamp(..) => match copy_data(&array.slice(row, 1), data_type) {
+            Some(data) => Ok(Column::new(data, None).get_value(0)),
+            None => Err(Error::new(
+                SqlState::DATETIME_OVERFLOW,
+                format!("type {data_type} cannot represent the {} value", array.data_type()),
+            )),
+        },
         _ => convert_number(&format_number(array, row), array.data_type(), data_type),
     }
 }

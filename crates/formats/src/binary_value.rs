@@ -1,9 +1,10 @@
 //! PostgreSQL's binary value format, used for parameters, results and `COPY`.
 
 use bytes::{Buf, BufMut};
-use cutwise_types::calendar::{check_date, check_timestamp};
+use cutwise_types::calendar::{check_date, check_timestamp, create_range_error};
 use cutwise_types::{
-    DataType, Error, Interval, MICROSECONDS_PER_DAY, Numeric, Result, SqlState, Value,
+    DataType, Error, Interval, MICROSECONDS_PER_DAY, Numeric, Result, Rounding, SqlState, TimeZone,
+    Value,
 };
 
 use crate::record::decode_text_value;
@@ -11,6 +12,7 @@ use crate::record::decode_text_value;
 /// The days from 1970-01-01 to PostgreSQL's epoch, 2000-01-01.
 const EPOCH_DAYS: i64 = 10_957;
 const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS * MICROSECONDS_PER_DAY;
+const MAX_SCALE: u16 = 0x3fff;
 const NEGATIVE_SIGN: u16 = 0x4000;
 
 /// Appends the non-NULL `value` without a length.
@@ -114,6 +116,10 @@ fn read_value(input: &mut &[u8], data_type: &DataType) -> Option<Result<Value>> 
             let microseconds = input.try_get_i64().ok()?.saturating_add(EPOCH_MICROSECONDS);
             check_timestamp(microseconds).map(Value::Integer)
         }
+        DataType::Time => match input.try_get_i64().ok()? {
+            time @ 0..=MICROSECONDS_PER_DAY => Ok(Value::Integer(time)),
+            _ => Err(create_range_error("time")),
+        },
         DataType::Interval => Ok(Value::Interval(Interval {
             microseconds: input.try_get_i64().ok()?,
             days: input.try_get_i32().ok()?,
@@ -126,7 +132,7 @@ fn read_value(input: &mut &[u8], data_type: &DataType) -> Option<Result<Value>> 
             })
             .map(Value::Numeric),
         DataType::Text | DataType::Varchar(_) => {
-            decode_text_value(std::mem::take(input), data_type)
+            decode_text_value(std::mem::take(input), data_type, &TimeZone::UTC)
         }
         DataType::Array(element_type) => read_array(input, element_type)?,
         DataType::ExactFloat => return None,
@@ -141,19 +147,25 @@ fn read_numeric(input: &mut &[u8]) -> Option<Result<Numeric>> {
         NEGATIVE_SIGN => String::from("-0"),
         _ => return Some(Err(Error::unsupported("a numeric NaN or infinity"))),
     };
-    let scale = input.try_get_u16().ok()?;
+    let scale = input.try_get_u16().ok().filter(|&scale| scale <= MAX_SCALE)?;
     for _ in 0..group_count {
         digits += &format!("{:04}", input.try_get_u16().ok().filter(|&group| group < 10_000)?);
     }
     let exponent = 4 * (i64::from(weight) + 1 - i64::from(group_count));
     let numeric = Numeric::from_scientific(digits.parse().ok()?, exponent);
-    Some(numeric.map(|numeric| numeric.round(scale.into())))
+    Some(numeric.map(|numeric| numeric.rescale(scale.into(), Rounding::TowardZero)))
 }
 
 fn read_array(input: &mut &[u8], element_type: &DataType) -> Option<Result<Value>> {
     let dimension_count = input.try_get_i32().ok()?;
     let _has_nulls = input.try_get_i32().ok()?;
-    let _element_oid = input.try_get_u32().ok()?;
+    let element_oid = input.try_get_u32().ok()?;
+    if element_oid != element_type.get_oid() {
+        let message = format!(
+            "the array's elements have the type with OID {element_oid}, not {element_type}"
+        );
+        return Some(Err(Error::new(SqlState::DATATYPE_MISMATCH, message)));
+    }
     if dimension_count == 0 {
         return Some(Ok(Value::Array([].into())));
     }

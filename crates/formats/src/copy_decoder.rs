@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, Value};
+use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, TimeZone, Value};
 
 use crate::binary_value::{decode_binary_value, read_with_length};
 use crate::record::{
@@ -24,7 +24,10 @@ pub struct CopyDecoder {
     encoding: CopyEncoding,
     columns: Vec<ColumnSchema>,
     expects_header: bool,
-    /// Whether the end-of-data marker was read. PostgreSQL ignores what follows it.
+    zone: TimeZone,
+    /// That of the first line. Another one is a line break in a value that was not escaped.
+    line_ending: Option<&'static [u8]>,
+    /// Whether the end-of-data marker was read.
     has_ended: bool,
     line_number: usize,
     incomplete_row: Vec<u8>,
@@ -33,12 +36,19 @@ pub struct CopyDecoder {
 }
 
 impl CopyDecoder {
-    pub fn new(encoding: CopyEncoding, has_header: bool, columns: Vec<ColumnSchema>) -> Self {
+    pub fn new(
+        encoding: CopyEncoding,
+        has_header: bool,
+        columns: Vec<ColumnSchema>,
+        zone: TimeZone,
+    ) -> Self {
         Self {
             expects_header: has_header || matches!(encoding, CopyEncoding::Binary),
             column_values: vec![Vec::new(); columns.len()],
             encoding,
             columns,
+            zone,
+            line_ending: None,
             has_ended: false,
             line_number: 1,
             incomplete_row: Vec::new(),
@@ -61,6 +71,13 @@ impl CopyDecoder {
             };
             position += length;
         }
+        // PostgreSQL 15 silently discards such text, and with it the rest of a CSV file that has a
+        // value `\.` on a line by itself.
+        if self.has_ended && !input[position..].trim_ascii().is_empty() {
+            let message =
+                format!("COPY line {}: data follows the end-of-data marker", self.line_number);
+            return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+        }
         Ok(take_batch(&mut self.column_values))
     }
 
@@ -76,7 +93,15 @@ impl CopyDecoder {
             }
         };
         let Some(length) = length else { return Ok(None) };
-        self.has_ended = matches!(&input[..length], b"\\." | b"\\.\n" | b"\\.\r\n");
+        let line_ending = self.record.line_ending;
+        if !line_ending.is_empty() && line_ending != *self.line_ending.get_or_insert(line_ending) {
+            let message = format!(
+                "the line ends with {}, unlike the first; escape or quote a line break in a value",
+                line_ending.escape_ascii()
+            );
+            return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+        }
+        self.has_ended = input[..length - line_ending.len()] == *b"\\.";
         if !self.has_ended && !std::mem::take(&mut self.expects_header) {
             check_field_count(self.record.get_field_count(), self.columns.len())?;
             for (index, field) in self.record.iter_fields().enumerate() {
@@ -85,7 +110,7 @@ impl CopyDecoder {
                 {
                     Ok(Value::Null)
                 } else {
-                    decode_text_value(field.bytes, &column.data_type)
+                    decode_text_value(field.bytes, &column.data_type, &self.zone)
                 };
                 self.column_values[index].push(check_value(value, column)?);
             }
@@ -102,6 +127,7 @@ impl CopyDecoder {
         };
         match length {
             None if input.len() > MAX_RECORD_BYTES => Err(create_record_limit_error()),
+            None if is_end && self.expects_header => Err(create_header_error()),
             None if is_end && !input.is_empty() => {
                 Err(Error::new(SqlState::BAD_COPY_FORMAT, "the binary data ends inside a row"))
             }
@@ -110,14 +136,15 @@ impl CopyDecoder {
     }
 
     fn decode_binary_header(&mut self, input: &[u8]) -> Result<Option<usize>> {
-        match input.get(..BINARY_HEADER.len()) {
-            None => Ok(None),
-            Some(BINARY_HEADER) => {
-                self.expects_header = false;
-                Ok(Some(BINARY_HEADER.len()))
-            }
-            Some(_) => Err(Error::new(SqlState::BAD_COPY_FORMAT, "the binary header is invalid")),
+        // The signature and the critical flags. The other flags and the extension are skipped.
+        const REQUIRED_BYTES: usize = 13;
+        let Some(header) = input.get(..BINARY_HEADER.len()) else { return Ok(None) };
+        if header[..REQUIRED_BYTES] != BINARY_HEADER[..REQUIRED_BYTES] {
+            return Err(create_header_error());
         }
+        let length = header.len() + (&header[header.len() - 4..]).get_u32() as usize;
+        self.expects_header = length > input.len();
+        Ok((!self.expects_header).then_some(length))
     }
 
     fn decode_tuple(&mut self, input: &[u8]) -> Result<Option<usize>> {
@@ -139,6 +166,10 @@ impl CopyDecoder {
         }
         Ok(Some(input.len() - remainder.len()))
     }
+}
+
+fn create_header_error() -> Error {
+    Error::new(SqlState::BAD_COPY_FORMAT, "the binary header is invalid")
 }
 
 pub fn check_field_count(field_count: usize, expected_count: usize) -> Result<()> {

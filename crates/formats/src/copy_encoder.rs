@@ -1,7 +1,7 @@
 //! Encodes rows for `COPY TO` and for query results.
 
 use bytes::BufMut;
-use cutwise_types::{Batch, DataType, Value, format_value};
+use cutwise_types::{Batch, DataType, TimeZone, Value, format_value_in_zone};
 
 use crate::binary_value::{encode_binary_value, encode_with_length};
 use crate::copy_decoder::{BINARY_HEADER, CopyEncoding};
@@ -18,6 +18,7 @@ pub fn encode_tuple(
     batch: &Batch,
     row: usize,
     fields: &[(DataType, ValueFormat)],
+    zone: &TimeZone,
     output: &mut Vec<u8>,
 ) {
     output.put_u16(fields.len() as u16);
@@ -25,7 +26,9 @@ pub fn encode_tuple(
         let value = column.get_value(row);
         encode_with_length(&value, output, |output| match format {
             ValueFormat::Binary => encode_binary_value(&value, data_type, output),
-            ValueFormat::Text => output.put_slice(format_value(&value, data_type).as_bytes()),
+            ValueFormat::Text => {
+                output.put_slice(format_value_in_zone(&value, data_type, zone).as_bytes())
+            }
         });
     }
 }
@@ -33,12 +36,17 @@ pub fn encode_tuple(
 pub struct CopyEncoder {
     encoding: CopyEncoding,
     fields: Vec<(DataType, ValueFormat)>,
+    zone: TimeZone,
 }
 
 impl CopyEncoder {
-    pub fn new(encoding: CopyEncoding, data_types: impl IntoIterator<Item = DataType>) -> Self {
+    pub fn new(
+        encoding: CopyEncoding,
+        data_types: impl IntoIterator<Item = DataType>,
+        zone: TimeZone,
+    ) -> Self {
         let fields = data_types.into_iter().map(|data_type| (data_type, ValueFormat::Binary));
-        Self { encoding, fields: fields.collect() }
+        Self { encoding, fields: fields.collect(), zone }
     }
 
     /// Appends what precedes the rows. The binary format ignores `column_names`.
@@ -47,7 +55,8 @@ impl CopyEncoder {
             (CopyEncoding::Binary, _) => output.put_slice(BINARY_HEADER),
             (encoding, Some(names)) => {
                 let row: Vec<Value> = names.into_iter().map(Value::from).collect();
-                let encoder = Self::new(encoding.clone(), vec![DataType::Text; row.len()]);
+                let encoder =
+                    Self::new(encoding.clone(), vec![DataType::Text; row.len()], TimeZone::UTC);
                 encoder.encode_row(&Batch::from_rows(row.len(), &[row]), 0, output);
             }
             (_, None) => {}
@@ -63,7 +72,7 @@ impl CopyEncoder {
     pub fn encode_row(&self, batch: &Batch, row: usize, output: &mut Vec<u8>) {
         let (delimiter, null_text, dialect) = match &self.encoding {
             CopyEncoding::Binary => {
-                return encode_tuple(batch, row, &self.fields, output);
+                return encode_tuple(batch, row, &self.fields, &self.zone, output);
             }
             CopyEncoding::Text { delimiter, null_text } => (*delimiter, null_text, None),
             CopyEncoding::Csv { dialect, null_text } => {
@@ -79,7 +88,7 @@ impl CopyEncoder {
                 output.put_slice(null_text.as_bytes());
                 continue;
             }
-            let text = format_value(&column.get_value(row), data_type);
+            let text = format_value_in_zone(&column.get_value(row), data_type, &self.zone);
             match dialect {
                 Some(dialect) => encode_csv_field(&text, dialect, null_text, output),
                 None => encode_text_field(&text, delimiter, output),
@@ -95,6 +104,9 @@ fn encode_text_field(text: &str, delimiter: u8, output: &mut Vec<u8>) {
             b'\n' => output.put_slice(b"\\n"),
             b'\r' => output.put_slice(b"\\r"),
             b'\t' => output.put_slice(b"\\t"),
+            0x08 => output.put_slice(b"\\b"),
+            0x0b => output.put_slice(b"\\v"),
+            0x0c => output.put_slice(b"\\f"),
             _ if byte == b'\\' || byte == delimiter => output.put_slice(&[b'\\', byte]),
             _ => output.push(byte),
         }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use arrow_schema::{DataType, Schema, TimeUnit};
+use arrow_schema::{DataType, Field, Schema, TimeUnit};
 use cutwise_types::{Batch, ColumnSchema, Result};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
@@ -25,16 +25,24 @@ pub struct ParquetReader {
 
 /// INT96 timestamps read as nanoseconds by default, which wrap outside the years 1677 to 2262.
 fn widen_int96_timestamps(metadata: &ArrowReaderMetadata) -> Schema {
-    let stored_types = metadata.parquet_schema().root_schema().get_fields();
-    let fields = metadata.schema().fields().iter().zip(stored_types).map(|(field, stored_type)| {
-        let field = field.as_ref().clone();
-        if stored_type.is_primitive() && stored_type.get_physical_type() == Type::INT96 {
-            field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, None))
-        } else {
-            field
+    let mut fields = metadata.schema().fields().to_vec();
+    for (index, column) in metadata.parquet_schema().columns().iter().enumerate() {
+        if column.physical_type() == Type::INT96
+            && let Some(field) =
+                fields.get_mut(metadata.parquet_schema().get_column_root_idx(index))
+        {
+            *field = widen_timestamps(field);
         }
-    });
-    Schema::new(fields.collect::<Vec<_>>())
+    }
+    Schema::new(fields)
+}
+
+fn widen_timestamps(field: &Field) -> Arc<Field> {
+    Arc::new(field.clone().with_data_type(match field.data_type() {
+        DataType::Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, None),
+        DataType::List(element) => DataType::List(widen_timestamps(element)),
+        other => other.clone(),
+    }))
 }
 
 impl ParquetReader {
@@ -63,6 +71,12 @@ impl FormatReader for ParquetReader {
 
     fn read_batch(&mut self) -> Result<Option<Batch>> {
         let Some(batch) = self.reader.next().transpose().map_err(create_read_error)? else {
+            if self.read_row_count as i64 != self.total_row_count {
+                return Err(create_read_error(format_args!(
+                    "its pages have {} rows, but its footer declares {}",
+                    self.read_row_count, self.total_row_count
+                )));
+            }
             return Ok(None);
         };
         let mut columns = Vec::new();

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value_in_zone};
 
 pub const MAX_RECORD_BYTES: usize = 16 << 20;
 
@@ -44,8 +44,8 @@ impl<'a> Field<'a> {
 }
 
 /// Decodes a non-NULL value in PostgreSQL's text format.
-pub fn decode_text_value(bytes: &[u8], data_type: &DataType) -> Result<Value> {
-    parse_value(Field { bytes, is_literal: true }.to_text()?, data_type)
+pub fn decode_text_value(bytes: &[u8], data_type: &DataType, zone: &TimeZone) -> Result<Value> {
+    parse_value_in_zone(Field { bytes, is_literal: true }.to_text()?, data_type, zone)
 }
 
 /// A reusable buffer for the unescaped fields of one record.
@@ -53,6 +53,8 @@ pub fn decode_text_value(bytes: &[u8], data_type: &DataType) -> Result<Value> {
 pub struct Record {
     bytes: Vec<u8>,
     fields: Vec<(Range<usize>, bool)>,
+    /// Empty at the end of the input.
+    pub line_ending: &'static [u8],
 }
 
 impl Record {
@@ -113,7 +115,7 @@ impl Record {
             return Err(Error::new(SqlState::BAD_COPY_FORMAT, "unterminated CSV quoted field"));
         }
         self.end_field(was_quoted);
-        measure_record(input, position, is_end)
+        self.end_record(input, position, is_end)
     }
 
     /// As [`Self::split_csv`], for the text format of `COPY`.
@@ -132,17 +134,48 @@ impl Record {
                 field_start = position + 1;
             } else if matches!(byte, b'\n' | b'\r') {
                 break;
-            } else if byte == b'\\' && position + 1 < input.len() {
-                let (decoded, length) = decode_escape(&input[position + 1..]);
-                self.bytes.push(decoded);
-                position += length;
+            } else if byte == b'\\' {
+                match &input[position + 1..] {
+                    [] => {}
+                    [b'.', rest @ ..]
+                        if position > 0 || !matches!(rest, [] | [b'\r' | b'\n', ..]) =>
+                    {
+                        let message = "the end-of-data marker \\. is not alone on its line";
+                        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+                    }
+                    escape => {
+                        let (decoded, length) = decode_escape(escape);
+                        self.bytes.push(decoded);
+                        position += length;
+                    }
+                }
             } else {
                 self.bytes.push(byte);
             }
             position += 1;
         }
         self.end_field(&input[field_start..position] != null_text);
-        measure_record(input, position, is_end)
+        self.end_record(input, position, is_end)
+    }
+
+    /// Adds the line ending at `content_length`, unless more input could still change the record.
+    fn end_record(
+        &mut self,
+        input: &[u8],
+        content_length: usize,
+        is_end: bool,
+    ) -> Result<Option<usize>> {
+        if content_length > MAX_RECORD_BYTES {
+            return Err(create_record_limit_error());
+        }
+        self.line_ending = match &input[content_length..] {
+            [] | [b'\r'] if !is_end || input.is_empty() => return Ok(None),
+            [] => b"",
+            [b'\r', b'\n', ..] => b"\r\n",
+            [b'\r', ..] => b"\r",
+            _ => b"\n",
+        };
+        Ok(Some(content_length + self.line_ending.len()))
     }
 
     fn clear(&mut self) {
@@ -167,19 +200,6 @@ impl Record {
         }
         is_blank
     }
-}
-
-/// Adds the line ending at `content_length`, unless more input could still change the record.
-fn measure_record(input: &[u8], content_length: usize, is_end: bool) -> Result<Option<usize>> {
-    if content_length > MAX_RECORD_BYTES {
-        return Err(create_record_limit_error());
-    }
-    Ok(match &input[content_length..] {
-        [] | [b'\r'] if !is_end => None,
-        [] => (content_length > 0).then_some(content_length),
-        [b'\r', b'\n', ..] => Some(content_length + 2),
-        _ => Some(content_length + 1),
-    })
 }
 
 pub fn create_record_limit_error() -> Error {

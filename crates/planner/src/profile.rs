@@ -70,7 +70,9 @@ impl ColumnEstimate {
             DataType::Boolean => (0.125, 2.0),
             DataType::SmallInt | DataType::Date => (1.5, 65_536.0),
             DataType::Integer | DataType::BigInt | DataType::Numeric(_) => (3.0, f64::MAX),
-            DataType::Real | DataType::Timestamp | DataType::TimestampTz => (4.0, f64::MAX),
+            DataType::Real | DataType::Time | DataType::Timestamp | DataType::TimestampTz => {
+                (4.0, f64::MAX)
+            }
             DataType::Double | DataType::Interval => (8.0, f64::MAX),
             DataType::Text | DataType::Varchar(_) | DataType::ExactFloat => (10.0, f64::MAX),
             DataType::Array(_) => (24.0, f64::MAX),

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use cutwise_expression::Expr;
-use cutwise_types::{DataType, NodeId, NodeSet, Result, TableSchema, Value};
+use cutwise_types::{
+    DataType, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone, Value,
+    ViewEnvironment,
+};
 
-use crate::OutputColumn;
+use crate::{OutputColumn, ParsedStatement, Statement};
 
 pub trait BindContext {
     /// Looks up `schema.name`. Both are already case-folded, and `schema` is `None` for an
@@ -27,6 +30,18 @@ pub trait BindContext {
     /// The value of `now()`, in microseconds since 1970-01-01 UTC.
     fn get_transaction_time(&self) -> i64;
 
+    fn get_time_zone(&self) -> TimeZone {
+        TimeZone::UTC
+    }
+
+    fn get_prepared_statement(&self, _name: &str) -> Result<(&ParsedStatement, &Description)> {
+        Err(Error::unsupported("EXECUTE without a session"))
+    }
+
+    fn get_cursor_columns(&self, _name: &str) -> Result<Vec<OutputColumn>> {
+        Err(Error::unsupported("FETCH without a session"))
+    }
+
     /// The value of `current_setting(name)`.
     fn get_setting(&self, _name: &str) -> Option<String> {
         None
@@ -41,8 +56,8 @@ pub trait BindContext {
 #[derive(Clone, Debug)]
 pub enum CatalogRelation {
     Table(Arc<TableSchema>),
-    /// The text of a query.
-    View(String),
+    /// The text of a query. A system view has no environment.
+    View(String, Option<ViewEnvironment>),
     /// A system table with its current rows.
     Virtual {
         columns: Vec<OutputColumn>,
@@ -62,4 +77,17 @@ pub struct Description {
     pub parameter_types: Vec<DataType>,
     /// `None` if the statement returns no rows.
     pub columns: Option<Vec<OutputColumn>>,
+}
+
+impl Description {
+    /// Fails if a table was changed so that `statement` no longer has the described result types.
+    pub fn check_result_types(&self, statement: &Statement) -> Result<()> {
+        let list_oids = |columns: &Option<Vec<OutputColumn>>| {
+            Vec::from_iter(columns.iter().flatten().map(|column| column.data_type.get_oid()))
+        };
+        if list_oids(&self.columns) == list_oids(&statement.get_columns()) {
+            return Ok(());
+        }
+        Err(Error::new(SqlState::UNSUPPORTED, "cached plan must not change result type"))
+    }
 }

@@ -15,8 +15,8 @@ mod statement;
 
 pub use binder::{HOME_COLUMN_NAME, bind, describe};
 pub use context::{BindContext, CatalogRelation, Description, Parameter};
-pub use parser::{MAX_STATEMENT_BYTES, ParsedStatement, parse};
+pub use parser::{MAX_STATEMENT_BYTES, ParsedStatement, parse, truncate_name};
 pub use statement::{
-    CopyFormat, CopyIn, CopyOptions, Insert, IsolationLevel, Modification, OnConflict,
-    OutputColumn, Query, Returning, RoleOptions, Statement, TransactionModes,
+    CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
+    OnConflict, OutputColumn, Query, Returning, RoleOptions, Statement, TransactionModes,
 };

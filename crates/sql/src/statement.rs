@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
-use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value};
+use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value, ViewEnvironment};
+
+use crate::{Description, ParsedStatement};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -47,6 +49,7 @@ pub enum Statement {
     CreateView {
         name: String,
         sql: String,
+        environment: ViewEnvironment,
         dependencies: Vec<String>,
         or_replace: bool,
     },
@@ -90,10 +93,27 @@ pub enum Statement {
         value: Option<String>,
         is_local: bool,
     },
-    /// The name is `None` for `ALL`, as in `Show` and `Deallocate`.
+    /// The name is `None` for `ALL`, as in `Show`, `Deallocate` and `CloseCursor`.
     Reset(Option<String>),
     Show(Option<String>),
+    Prepare {
+        name: String,
+        statement: ParsedStatement,
+        description: Description,
+    },
     Deallocate(Option<String>),
+    DeclareCursor {
+        name: String,
+        query: Query,
+        is_holdable: bool,
+    },
+    /// `MOVE` has no `columns`.
+    Fetch {
+        name: String,
+        direction: FetchDirection,
+        columns: Option<Vec<OutputColumn>>,
+    },
+    CloseCursor(Option<String>),
     DiscardAll,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
@@ -208,6 +228,17 @@ pub enum IsolationLevel {
     Serializable,
 }
 
+/// A negative number counts backward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchDirection {
+    /// This many rows after the current one.
+    Forward(i64),
+    /// The row at this distance from the current one.
+    Relative(i64),
+    /// The row with this number.
+    Absolute(i64),
+}
+
 impl Statement {
     /// Returns the result columns, or `None` if the statement returns no rows.
     pub fn get_columns(&self) -> Option<Vec<OutputColumn>> {
@@ -218,6 +249,7 @@ impl Statement {
         };
         match self {
             Self::Query(query) => Some(query.columns.clone()),
+            Self::Fetch { columns, .. } => columns.clone(),
             Self::Explain { .. } => create_text_columns(&["QUERY PLAN"]),
             Self::Show(Some(name)) => create_text_columns(&[name]),
             Self::ShowTopology => create_text_columns(&["topology"]),

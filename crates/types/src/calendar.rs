@@ -1,9 +1,6 @@
-//! The proleptic Gregorian calendar and time zones.
+//! The proleptic Gregorian calendar.
 //!
-//! `jiff` supplies the time zone rules. Its dates end at year 9999, and SQL's do not, so day
-//! numbers are converted here.
-
-use jiff::tz::{AmbiguousOffset, Offset};
+//! The dates of `jiff` end at year 9999, and SQL's do not, so day numbers are converted here.
 
 use crate::{Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState};
 
@@ -34,7 +31,7 @@ pub const MONTH_NAMES: [&str; 12] = [
 pub const WEEKDAY_NAMES: [&str; 7] =
     ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 
-const DAYS_PER_400_YEARS: i64 = 146_097;
+pub(crate) const DAYS_PER_400_YEARS: i64 = 146_097;
 /// Years are counted from March, so that a leap day ends its year. This is 0000-03-01.
 const FIRST_MARCH: i64 = -719_468;
 
@@ -113,61 +110,6 @@ pub fn check_timestamp(microseconds: i64) -> Result<i64> {
 
 pub fn create_range_error(type_name: &str) -> Error {
     Error::new(SqlState::DATETIME_OVERFLOW, format!("{type_name} out of range"))
-}
-
-/// The hours east of UTC. PostgreSQL reads these as fixed offsets, also where the IANA database
-/// has a zone of the same name with daylight saving time.
-const ZONE_ABBREVIATIONS: [(&[&str], i8); 9] = [
-    (&["z", "zulu", "utc", "gmt", "wet"], 0),
-    (&["cet", "met", "bst"], 1),
-    (&["cest", "eet"], 2),
-    (&["eest"], 3),
-    (&["edt"], -4),
-    (&["est", "cdt"], -5),
-    (&["cst", "mdt"], -6),
-    (&["mst", "pdt"], -7),
-    (&["pst"], -8),
-];
-
-#[derive(Clone, Debug)]
-pub struct TimeZone(jiff::tz::TimeZone);
-
-impl TimeZone {
-    /// `name` is an IANA name or a common abbreviation, in any letter case.
-    pub fn from_name(name: &str) -> Result<Self> {
-        let matches_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
-        match ZONE_ABBREVIATIONS.iter().find(|(names, _)| names.iter().any(matches_name)) {
-            Some(&(_, hours)) => Ok(Self(Offset::constant(hours).to_time_zone())),
-            None => jiff::tz::TimeZone::get(name).map(Self).map_err(|_| {
-                Error::invalid_parameter(format!("time zone \"{name}\" not recognized"))
-            }),
-        }
-    }
-
-    pub fn convert_to_local(&self, timestamp: i64) -> Result<i64> {
-        shift_timestamp(timestamp, self.0.to_offset(convert_to_instant(timestamp)?))
-    }
-
-    /// As in PostgreSQL, a skipped or repeated local time gets the smaller of its two offsets.
-    pub fn convert_to_utc(&self, local_timestamp: i64) -> Result<i64> {
-        let datetime = Offset::UTC.to_datetime(convert_to_instant(local_timestamp)?);
-        let offset = match self.0.to_ambiguous_timestamp(datetime).offset() {
-            AmbiguousOffset::Unambiguous { offset } => offset,
-            AmbiguousOffset::Gap { before, .. } => before,
-            AmbiguousOffset::Fold { after, .. } => after,
-        };
-        shift_timestamp(local_timestamp, -offset)
-    }
-}
-
-/// Rounds down to a second, the resolution of time zone rules.
-fn convert_to_instant(timestamp: i64) -> Result<jiff::Timestamp> {
-    jiff::Timestamp::from_second(timestamp.div_euclid(MICROSECONDS_PER_SECOND))
-        .map_err(|_| Error::unsupported("a named time zone after year 9999"))
-}
-
-fn shift_timestamp(timestamp: i64, offset: Offset) -> Result<i64> {
-    build_timestamp(0, timestamp + i64::from(offset.seconds()) * MICROSECONDS_PER_SECOND)
 }
 
 /// A unit of an interval literal, `date_trunc` or `extract`, in ascending order of length.

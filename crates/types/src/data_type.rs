@@ -23,6 +23,8 @@ pub enum DataType {
     Array(Box<DataType>),
     /// An unrounded sum of products of floating-point numbers. Only the planner creates it.
     ExactFloat,
+    /// A time of day. Stored catalogs number the variants, so new ones come last.
+    Time,
 }
 
 impl DataType {
@@ -95,6 +97,7 @@ impl std::fmt::Display for DataType {
             Self::Date => "date",
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
+            Self::Time => "time without time zone",
             Self::Interval => "interval",
             Self::ExactFloat => "exact_float",
         })

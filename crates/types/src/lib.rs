@@ -16,6 +16,7 @@ mod quote;
 mod schema;
 pub mod simd;
 mod text;
+mod time_zone;
 mod value;
 
 pub use batch::Batch;
@@ -29,7 +30,10 @@ pub use identifiers::{NodeId, NodeSet, Position, TableId};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use oid::{POSTGRES_TYPES, PostgresType};
 pub use quote::{quote_identifier, quote_literal};
-pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema};
+pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema, ViewEnvironment};
 pub use simd::find_set_indexes;
-pub use text::{format_value, parse_value, truncate_text};
+pub use text::{
+    format_value, format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
+};
+pub use time_zone::{TimeZone, format_offset};
 pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

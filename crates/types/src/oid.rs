@@ -25,7 +25,7 @@ const fn define(
     PostgresType { data_type, name, oid, array_oid, length }
 }
 
-pub static POSTGRES_TYPES: [PostgresType; 13] = [
+pub static POSTGRES_TYPES: [PostgresType; 14] = [
     define(DataType::Boolean, "bool", 16, 1000, 1),
     define(DataType::SmallInt, "int2", 21, 1005, 2),
     define(DataType::Integer, "int4", 23, 1007, 4),
@@ -36,6 +36,7 @@ pub static POSTGRES_TYPES: [PostgresType; 13] = [
     define(DataType::Text, "text", 25, 1009, -1),
     define(DataType::Varchar(None), "varchar", 1043, 1015, -1),
     define(DataType::Date, "date", 1082, 1182, 4),
+    define(DataType::Time, "time", 1083, 1183, 8),
     define(DataType::Timestamp, "timestamp", 1114, 1115, 8),
     define(DataType::TimestampTz, "timestamptz", 1184, 1185, 8),
     define(DataType::Interval, "interval", 1186, 1187, 16),

@@ -1,4 +1,6 @@
-//! Table definitions.
+//! Table and view definitions.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,4 +42,13 @@ pub struct ForeignKey {
 pub struct Retention {
     pub column: usize,
     pub period: Interval,
+}
+
+/// The state at `CREATE VIEW` that fixes the meaning of the view's text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewEnvironment {
+    /// The number of columns of each relation that the view reads. It does not see later ones.
+    pub column_counts: BTreeMap<String, usize>,
+    /// The time zone of `TIMESTAMPTZ` literals without an offset.
+    pub time_zone: String,
 }

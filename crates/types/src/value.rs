@@ -13,7 +13,8 @@ use crate::{ExactFloat, Numeric};
 pub enum Value {
     Null,
     Boolean(bool),
-    /// Any integer type, a date in days, or a timestamp in microseconds, both since 1970-01-01.
+    /// Any integer type, a date in days or a timestamp in microseconds since 1970-01-01, or a time
+    /// in microseconds since midnight.
     Integer(i64),
     /// `DOUBLE PRECISION`, or a `REAL` widened without loss.
     Float(f64),

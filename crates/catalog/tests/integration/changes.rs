@@ -5,7 +5,7 @@ use crate::*;
 fn create_view(name: &str, dependency: &str) -> CatalogChange {
     let view = View {
         name: name.to_owned(),
-        column_names: Vec::new(),
+        environment: None,
         query_sql: format!("SELECT * FROM {dependency}"),
         dependencies: vec![dependency.to_owned()],
     };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cutwise_formats::{CopyEncoder, CopyEncoding, CsvOptions, DateOrder, FileReader};
-use cutwise_types::{ColumnSchema, DataType, quote_identifier};
+use cutwise_types::{ColumnSchema, DataType, TimeZone, quote_identifier};
 use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio_postgres::{Client, Row};
@@ -115,6 +115,7 @@ async fn copy_file(
     let encoder = CopyEncoder::new(
         CopyEncoding::Binary,
         indexes.iter().map(|&index| columns[index].data_type.clone()),
+        TimeZone::UTC,
     );
     let progress = create_progress_bar(path)?;
     let mut data = Vec::new();

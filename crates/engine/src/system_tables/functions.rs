@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwise_expression::{Expr, Function, evaluate_constant, resolve_call};
+use cutwise_expression::{Expr, Function, Resolver, evaluate_constant};
 use cutwise_types::{DataType, POSTGRES_TYPES, Result};
 
 use super::schema::{compute_oid, describe_columns, describe_constraints};
@@ -56,7 +56,8 @@ fn build_lookup(key: &Expr, entries: impl IntoIterator<Item = (i64, String)>) ->
 }
 
 fn build_equality(expr: &Expr, value: i64) -> Result<Expr> {
-    resolve_call("=", vec![expr.clone().cast_to(DataType::BigInt), Expr::bigint(value)])
+    Resolver::default()
+        .resolve_call("=", vec![expr.clone().cast_to(DataType::BigInt), Expr::bigint(value)])
 }
 
 fn build_case(branches: impl Iterator<Item = Result<(Expr, String)>>) -> Result<Expr> {

@@ -25,7 +25,7 @@ pub fn read_system_table(
     if schema != "cutwise" {
         let (_, definition) =
             COMPATIBILITY_VIEWS.split_once(&format!("CREATE VIEW {schema}.{name} AS"))?;
-        return Some(CatalogRelation::View(definition.split_once(';')?.0.to_owned()));
+        return Some(CatalogRelation::View(definition.split_once(';')?.0.to_owned(), None));
     }
     let node = context.node.as_ref()?;
     Some(match name {

@@ -4,6 +4,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::CatalogRelation;
 use cutwise_types::{
     ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, hash_text,
+    quote_identifier,
 };
 
 use super::TableBuilder;
@@ -58,7 +59,7 @@ pub fn describe_columns(
         .catalog
         .views
         .values()
-        .filter_map(|view| Some((&view.name, describe_view(context, &view.query_sql)?)));
+        .filter_map(|view| Some((&view.name, describe_view(context, &view.name)?)));
     tables.chain(views).flat_map(|(name, columns)| {
         (1i64..).zip(columns).map(move |(position, column)| (name, position, column))
     })
@@ -79,13 +80,14 @@ pub fn list_columns(context: &SessionContext) -> CatalogRelation {
         .build()
 }
 
-/// Binds `query_sql` in a context that lists no view's columns, because it may read them itself.
-fn describe_view(context: &SessionContext, query_sql: &str) -> Option<Vec<ColumnSchema>> {
+/// Binds the view in a context that lists no view's columns, because it may read them itself.
+fn describe_view(context: &SessionContext, name: &str) -> Option<Vec<ColumnSchema>> {
     if context.is_describing_view {
         return None;
     }
     let context = SessionContext { is_describing_view: true, ..context.clone() };
-    let statement = cutwise_sql::parse(query_sql).ok()?.pop()?;
+    let query = format!("SELECT * FROM public.{}", quote_identifier(name));
+    let statement = cutwise_sql::parse(&query).ok()?.pop()?;
     let columns = cutwise_sql::describe(&statement, &context, &[]).ok()?.columns?.into_iter();
     Some(
         columns

@@ -19,8 +19,11 @@ async fn settings_are_validated_and_scoped() {
          0: SET cutwise.scope = 'nearby' => 22023 global, local
          0: SET statement_timeout = '-1s' => 22023
          0: SET cutwise.scoop = 'local' => 42704
-         0: SET TIME ZONE 'utc' => SET
-         0: SET TIME ZONE 'Europe/Oslo' => 0A000 UTC",
+         0: SET TIME ZONE 'europe/oslo'; SHOW TIME ZONE => [Europe/Oslo]
+         0: SET TIME ZONE -3.5; SHOW TIME ZONE => [<-03:30>+03:30]
+         0: SET TIME ZONE LOCAL; SHOW TIME ZONE => [UTC]
+         0: SET LOCAL TIME ZONE '+02:00'; SELECT 'epoch'::timestamptz => [1969-12-31 22:00:00-02]
+         0: SET TIME ZONE 'Nowhere/Town' => 22023 Nowhere/Town",
     )
     .await;
 }
@@ -79,4 +82,28 @@ async fn uncommitted_rows_and_syntax_trees_count_against_the_memory_limit() {
     assert!(run_statement(&mut session, &long_insert).await.starts_with("53200 cannot parse"));
     sleep(Duration::from_millis(1)).await;
     assert_eq!(cluster.get_node(NodeId(0)).unwrap().resources.memory.get_used_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_password_locks_out_the_other_sessions_of_a_role() {
+    let cluster = start_cluster().await;
+    check_script(&cluster, "0: CREATE ROLE collector READWRITE PASSWORD 'leaked' => CREATE ROLE")
+        .await;
+    let [mut owner, mut other] =
+        [(); 2].map(|()| cluster.get_node(NodeId(0)).unwrap().open_session("collector"));
+    let change = "ALTER ROLE collector PASSWORD 'rotated'";
+    assert_eq!(
+        run_statement(&mut owner, &format!("BEGIN; {change}; ROLLBACK; SELECT 1")).await,
+        "[1]"
+    );
+    assert_eq!(run_statement(&mut other, "SELECT 1").await, "[1]");
+    assert_eq!(run_statement(&mut owner, change).await, "ALTER ROLE");
+    assert_eq!(run_statement(&mut owner, "SELECT 1").await, "[1]");
+    assert!(run_statement(&mut other, "SELECT 1").await.starts_with("42501"));
+    check_script(
+        &cluster,
+        "0: DROP ROLE collector; CREATE ROLE collector PASSWORD 'new' => CREATE ROLE",
+    )
+    .await;
+    assert!(run_statement(&mut owner, "SELECT 1").await.starts_with("42501"));
 }

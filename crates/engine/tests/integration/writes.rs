@@ -110,3 +110,17 @@ async fn rows_expire_on_every_node() {
     tokio::time::sleep(Duration::from_secs(61)).await;
     check_script(&cluster, "3: SELECT id FROM events ORDER BY id => [2, 4]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn grouping_by_a_key_that_two_fragments_hold_never_splits_the_group() {
+    check_on_new_cluster(
+        "0: CREATE TABLE meters (id INTEGER PRIMARY KEY, model TEXT, site TEXT, note TEXT) => CREATE TABLE
+         0: INSERT INTO meters VALUES (1, 'm1', 'north', NULL) => INSERT 0 1
+         1: INSERT INTO meters VALUES (1, 'm1', 'south', 'moved') => INSERT 0 1
+         2: SELECT id, model, count(*) FROM meters GROUP BY id => [1|m1|2]
+         2: SELECT id, site, count(*) FROM meters GROUP BY id => 21000 meters.site
+         2: SELECT id, note, count(*) FROM meters GROUP BY id => 21000 meters.note
+         2: SELECT count(*) FROM meters GROUP BY id HAVING site = 'north' => 21000 meters.site",
+    )
+    .await;
+}

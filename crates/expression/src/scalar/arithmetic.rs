@@ -23,6 +23,22 @@ pub fn apply_operator(call: &Call<'_>, left: &Value, right: &Value) -> Result<Va
             compute_numeric(operator, &left, &convert_to_numeric(right, call.get_argument_type(1))?)
         }
         (.., DataType::ExactFloat) => compute_exact_float(operator, left, right),
+        (Value::Integer(left), Value::Integer(right), DataType::Interval)
+            if *call.get_argument_type(0) == DataType::Time =>
+        {
+            Ok(Value::Interval(Interval { microseconds: left - right, ..Interval::default() }))
+        }
+        (Value::Integer(left), Value::Integer(right), DataType::Timestamp) => {
+            let is_date_first = *call.get_argument_type(0) == DataType::Date;
+            let (days, time) = if is_date_first { (left, right) } else { (right, left) };
+            build_timestamp(*days, *time).map(Value::Integer)
+        }
+        (Value::Integer(time), Value::Interval(interval), DataType::Time)
+        | (Value::Interval(interval), Value::Integer(time), DataType::Time) => {
+            let shift = interval.microseconds % MICROSECONDS_PER_DAY;
+            let time = if operator == Subtract { time - shift } else { time + shift };
+            Ok(Value::Integer(time.rem_euclid(MICROSECONDS_PER_DAY)))
+        }
         (Value::Integer(left), Value::Integer(right), DataType::Interval) => {
             let difference = i128::from(*left) - i128::from(*right);
             let day = i128::from(MICROSECONDS_PER_DAY);

@@ -2,10 +2,10 @@
 
 use std::cmp::Ordering;
 
-use cutwise_types::{Error, Result, SqlState, Value, format_value};
+use cutwise_types::{Error, Result, SqlState, TimeZone, Value, format_value};
 
 use super::Call;
-use super::arithmetic::add_interval;
+use super::zoned::add_interval_in_zone;
 use crate::ArrayFunction::{self, *};
 
 const MAX_SERIES_LENGTH: usize = 10_000_000;
@@ -15,8 +15,12 @@ pub fn apply_array(function: ArrayFunction, call: &Call<'_>, values: &[Value]) -
     let concatenate = |left: &[Value], right: &[Value]| Value::Array([left, right].concat().into());
     Ok(match (function, values) {
         (Construct, _) => Value::Array(values.into()),
-        (GenerateSeries, [start, stop]) => generate_series(call, start, stop, &Value::Integer(1))?,
-        (GenerateSeries, [start, stop, step]) => generate_series(call, start, stop, step)?,
+        (GenerateSeries, [start, stop]) => {
+            generate_series(call, start, stop, &Value::Integer(1), &TimeZone::UTC)?
+        }
+        (GenerateSeries, [start, stop, step]) => {
+            generate_series(call, start, stop, step, &TimeZone::UTC)?
+        }
         (Concatenate, [Value::Null, Value::Null]) => Value::Null,
         (Concatenate, [_, _]) => concatenate(get_elements(0), get_elements(1)),
         (Append, [_, _]) => concatenate(get_elements(0), &values[1..]),
@@ -100,7 +104,13 @@ fn contains_element(elements: &[Value], target: &Value) -> bool {
     !target.is_null() && find_positions(elements, target).next().is_some()
 }
 
-fn generate_series(call: &Call<'_>, start: &Value, stop: &Value, step: &Value) -> Result<Value> {
+pub fn generate_series(
+    call: &Call<'_>,
+    start: &Value,
+    stop: &Value,
+    step: &Value,
+    zone: &TimeZone,
+) -> Result<Value> {
     let direction = match step {
         Value::Interval(step) => step.get_total_microseconds().cmp(&0),
         _ => step.compare(&Value::Integer(0)),
@@ -133,7 +143,7 @@ fn generate_series(call: &Call<'_>, start: &Value, stop: &Value, step: &Value) -
         }
         let next = match (&current, step) {
             (Value::Integer(timestamp), Value::Interval(step)) => {
-                Value::Integer(add_interval(*timestamp, *step)?)
+                Value::Integer(add_interval_in_zone(*timestamp, *step, zone)?)
             }
             (Value::Numeric(value), Value::Numeric(step)) => Value::Numeric(value + step),
             (Value::Numeric(value), Value::Integer(step)) => {

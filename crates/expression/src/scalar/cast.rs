@@ -2,38 +2,65 @@
 
 use cutwise_types::calendar::{build_timestamp, split_timestamp};
 use cutwise_types::{
-    DataType, Error, ExactFloat, FloatFormat, Numeric, Result, SqlState, Value, format_value,
-    parse_value, truncate_text,
+    DataType, Error, ExactFloat, FloatFormat, Interval, Numeric, Result, SqlState, TimeZone, Value,
+    format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
 };
 
 use super::arithmetic::{check_float, check_integer};
 
-/// Converts `value` by the rules of an explicit cast.
-pub fn cast_value(value: &Value, source: &DataType, target: &DataType) -> Result<Value> {
-    use DataType::{Array, Boolean, Date, Double, Real, Text, Timestamp, TimestampTz, Varchar};
+/// Converts `value` by the rules of an explicit cast. `zone` is that of a `TIMESTAMPTZ`.
+pub fn cast_value(
+    value: &Value,
+    source: &DataType,
+    target: &DataType,
+    zone: &TimeZone,
+) -> Result<Value> {
+    use DataType::{
+        Array, Boolean, Date, Double, Real, Text, Time, Timestamp, TimestampTz, Varchar,
+    };
     let create_error =
         || Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {source} to {target}"));
     Ok(match (value, target) {
         (Value::Null, _) | (Value::Text(_), Text | Varchar(None)) => value.clone(),
-        (_, Text | Varchar(None)) => convert_to_text(value, source).into(),
+        (_, Text | Varchar(None)) => convert_to_text(value, source, zone).into(),
         (_, Varchar(Some(length))) => {
-            truncate_text(&convert_to_text(value, source), *length as usize).into()
+            truncate_text(&convert_to_text(value, source, zone), *length as usize).into()
         }
         (Value::Text(text), Array(_)) => {
             let base_type = target.strip_modifiers();
-            cast_value(&parse_value(text, &base_type)?, &base_type, target)?
+            cast_value(&parse_value_in_zone(text, &base_type, zone)?, &base_type, target, zone)?
         }
-        (Value::Text(text), _) => parse_value(text, target)?,
+        (Value::Text(text), _) => parse_value_in_zone(text, target, zone)?,
         (Value::Array(elements), Array(target)) => {
             let source = source.get_element_type().ok_or_else(create_error)?;
             Value::Array(
                 elements
                     .iter()
-                    .map(|element| cast_value(element, source, target))
+                    .map(|element| cast_value(element, source, target, zone))
                     .collect::<Result<_>>()?,
             )
         }
-        (Value::Integer(days), Timestamp | TimestampTz) if *source == Date => {
+        (Value::Integer(timestamp), Date | Time | Timestamp) if *source == TimestampTz => {
+            cast_value(
+                &Value::Integer(zone.convert_to_local(*timestamp)?),
+                &Timestamp,
+                target,
+                zone,
+            )?
+        }
+        (Value::Integer(local), TimestampTz) if *source != TimestampTz => {
+            let local = if *source == Date { build_timestamp(*local, 0)? } else { *local };
+            Value::Integer(zone.convert_to_utc(local)?)
+        }
+        (Value::Integer(microseconds) | Value::Interval(Interval { microseconds, .. }), Time)
+            if *source != Time =>
+        {
+            Value::Integer(split_timestamp(*microseconds).1)
+        }
+        (&Value::Integer(microseconds), DataType::Interval) => {
+            Value::Interval(Interval { microseconds, ..Interval::default() })
+        }
+        (Value::Integer(days), Timestamp) if *source == Date => {
             Value::Integer(build_timestamp(*days, 0)?)
         }
         (Value::Integer(timestamp), Date) if *source != Date => {
@@ -92,8 +119,10 @@ pub fn check_length(value: &Value, target: &DataType) -> Result<Value> {
 }
 
 /// Differs from the output function only in spelling out Booleans.
-pub fn convert_to_text(value: &Value, source: &DataType) -> String {
-    value.as_boolean().map_or_else(|| format_value(value, source), |value| value.to_string())
+pub fn convert_to_text(value: &Value, source: &DataType, zone: &TimeZone) -> String {
+    value
+        .as_boolean()
+        .map_or_else(|| format_value_in_zone(value, source, zone), |value| value.to_string())
 }
 
 /// Returns `None` on overflow.

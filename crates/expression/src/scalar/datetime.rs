@@ -1,10 +1,11 @@
-//! Date, timestamp and interval functions. The session's time zone is always UTC.
+//! Date, timestamp and interval functions.
 
 use cutwise_types::calendar::{
-    CivilDate, MICROSECONDS_PER_MINUTE, TimeZone, build_timestamp, create_range_error,
-    split_timestamp,
+    CivilDate, MICROSECONDS_PER_MINUTE, build_timestamp, create_range_error, split_timestamp,
 };
-use cutwise_types::{DataType, Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState, Value};
+use cutwise_types::{
+    DataType, Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone, Value,
+};
 
 use super::Call;
 use super::cast::round_to_integer;
@@ -37,7 +38,9 @@ pub fn apply_datetime(
         (DateBin, [Value::Interval(stride), Integer(timestamp), Integer(origin)]) => {
             Integer(find_bin(*stride, *timestamp, *origin)?)
         }
-        (Age, [Integer(end), Integer(start)]) => Value::Interval(compute_age(*end, *start)?),
+        (Age, [Integer(end), Integer(start)]) => {
+            Value::Interval(compute_age(*end, *start, &TimeZone::UTC)?)
+        }
         (AtTimeZone, [zone, Integer(timestamp)]) => {
             Integer(convert_zone(zone, *timestamp, *call.result_type == DataType::Timestamp)?)
         }
@@ -62,22 +65,25 @@ pub fn apply_datetime(
             )?;
             Integer(zone.first().map_or(Ok(local), |zone| convert_zone(zone, local, false))?)
         }
+        (MakeTime, [Integer(hour), Integer(minute), Float(second)]) => {
+            Integer(make_time(*hour, *minute, *second)?)
+        }
         (MakeInterval, _) => Value::Interval(make_interval(values)?),
         (JustifyDays | JustifyHours | JustifyInterval, [Value::Interval(interval)]) => {
             Value::Interval(justify_interval(function, *interval)?)
         }
         (IsFinite, [_]) => Value::Boolean(true),
         (FromEpoch, [Float(seconds)]) => Integer(convert_from_epoch(*seconds)?),
-        (ToChar, [_, Text(template)]) if template.is_empty() => Value::Null,
+
         (ToChar, [value, Text(template)]) => {
-            format_with_template(value, call.get_argument_type(0), template)?.into()
+            format_with_template(value, call.get_argument_type(0), template, None)?
         }
         (FromText, [Text(text), Text(template)]) => {
-            let (days, time) = parse_with_template(text, template)?;
+            let (days, time, offset) = parse_with_template(text, template)?;
             Integer(if *call.result_type == DataType::Date {
                 days
             } else {
-                build_timestamp(days, time)?
+                build_timestamp(days, time - offset.unwrap_or(0))?
             })
         }
         _ => return Err(call.create_mismatch_error(values)),
@@ -85,7 +91,7 @@ pub fn apply_datetime(
 }
 
 /// Truncation to less than a day keeps the offset of `timestamp`, also in a repeated hour.
-fn truncate_in_zone(unit_name: &str, timestamp: i64, zone: &TimeZone) -> Result<i64> {
+pub fn truncate_in_zone(unit_name: &str, timestamp: i64, zone: &TimeZone) -> Result<i64> {
     let local = zone.convert_to_local(timestamp)?;
     let truncated = truncate_timestamp(unit_name, local)?;
     let noon = MICROSECONDS_PER_DAY / 2;
@@ -109,9 +115,9 @@ fn find_bin(stride: Interval, timestamp: i64, origin: i64) -> Result<i64> {
 }
 
 /// Subtracts field by field, borrowing the length of the earlier timestamp's month.
-fn compute_age(end: i64, start: i64) -> Result<Interval> {
-    let ((later_days, later_time), (earlier_days, earlier_time)) =
-        (split_timestamp(end.max(start)), split_timestamp(end.min(start)));
+pub fn compute_age(end: i64, start: i64, zone: &TimeZone) -> Result<Interval> {
+    let (later_days, later_time) = split_timestamp(zone.convert_to_local(end.max(start))?);
+    let (earlier_days, earlier_time) = split_timestamp(zone.convert_to_local(end.min(start))?);
     let (later, earlier) = (CivilDate::from_days(later_days), CivilDate::from_days(earlier_days));
     let (borrowed_days, time) = split_timestamp(later_time - earlier_time);
     let mut days = later.day - earlier.day + borrowed_days;

@@ -6,7 +6,7 @@ use cutwise_types::calendar::{
     CivilDate, MICROSECONDS_PER_SECOND, MIN_DATE, MONTH_NAMES, WEEKDAY_NAMES, create_range_error,
     split_timestamp,
 };
-use cutwise_types::{DataType, Error, Result, SqlState, Value};
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
 
 use super::datetime::make_date;
 use super::extract::{get_day_of_year, get_iso_week, get_iso_weekday, get_period_number};
@@ -111,37 +111,65 @@ fn copy_case(spelling: &str, name: &str) -> String {
     }
 }
 
-/// `value` is a timestamp or an interval.
-pub fn format_with_template(value: &Value, data_type: &DataType, template: &str) -> Result<String> {
-    let format_field = |field: TemplateField<'_>| match (value, field.pattern) {
-        (Value::Interval(interval), "YYYY") => {
-            Some(field.format_number((interval.months / 12).into(), 4))
-        }
-        (Value::Interval(interval), "MM") => {
-            Some(field.format_number((interval.months % 12).into(), 2))
-        }
-        (Value::Interval(interval), "DD") => {
-            Some(field.format_number(interval.days.into(), 1 + usize::from(interval.days >= 0)))
-        }
-        (Value::Interval(interval), _) => format_time_field(field, interval.microseconds),
-        (_, "TZ") => {
-            Some(field.format_name(if *data_type == DataType::TimestampTz { "UTC" } else { "" }))
-        }
-        (_, "OF") if !field.is_padded => Some("+0".into()),
-        (_, "OF" | "TZH") => Some("+00".into()),
-        (_, "TZM") => Some("00".into()),
-        _ => {
-            let (days, time) = split_timestamp(value.as_integer()?);
-            format_time_field(field, time).or_else(|| format_date_field(field, days))
-        }
-    };
+/// `value` is a timestamp or an interval. Only a `TIMESTAMPTZ` has a `zone`.
+pub fn format_with_template(
+    value: &Value,
+    data_type: &DataType,
+    template: &str,
+    zone: Option<&TimeZone>,
+) -> Result<Value> {
+    if template.is_empty() {
+        return Ok(Value::Null);
+    }
+    let timestamp = value.as_integer().unwrap_or(0);
+    let local_timestamp = zone.map_or(Ok(timestamp), |zone| zone.convert_to_local(timestamp))?;
+    let format_field =
+        |field: TemplateField<'_>| match (value, field.pattern) {
+            (Value::Interval(interval), "YYYY") => {
+                Some(field.format_number((interval.months / 12).into(), 4))
+            }
+            (Value::Interval(interval), "MM") => {
+                Some(field.format_number((interval.months % 12).into(), 2))
+            }
+            (Value::Interval(interval), "DD") => {
+                Some(field.format_number(interval.days.into(), 1 + usize::from(interval.days >= 0)))
+            }
+            (Value::Interval(interval), _) => format_time_field(field, interval.microseconds),
+            (_, "TZ") => Some(field.format_name(
+                &zone.map(|zone| zone.get_abbreviation(timestamp)).unwrap_or_default(),
+            )),
+            (_, "OF" | "TZH" | "TZM") => Some(format_offset_field(
+                field,
+                (local_timestamp - timestamp) / MICROSECONDS_PER_SECOND,
+            )),
+            _ => {
+                let (days, time) = split_timestamp(local_timestamp);
+                format_time_field(field, time).or_else(|| format_date_field(field, days))
+            }
+        };
     let format_token = |token| match token {
         Token::Literal(character) => Ok(character.to_string()),
         Token::Field(field) => {
             format_field(field).ok_or_else(|| field.create_unsupported_error(data_type))
         }
     };
-    tokenize_template(template).into_iter().map(format_token).collect()
+    tokenize_template(template)
+        .into_iter()
+        .map(format_token)
+        .collect::<Result<String>>()
+        .map(Value::from)
+}
+
+fn format_offset_field(field: TemplateField<'_>, offset_seconds: i64) -> String {
+    let sign = if offset_seconds < 0 { '-' } else { '+' };
+    let (hours, minutes) = (offset_seconds.abs() / 3600, offset_seconds.abs() / 60 % 60);
+    let width = if field.is_padded { 2 } else { 0 };
+    match field.pattern {
+        "TZH" => format!("{sign}{hours:02}"),
+        "TZM" => format!("{minutes:02}"),
+        _ if offset_seconds % 3600 == 0 => format!("{sign}{hours:0width$}"),
+        _ => format!("{sign}{hours:0width$}:{minutes:02}"),
+    }
 }
 
 fn format_time_field(field: TemplateField<'_>, time: i64) -> Option<String> {
@@ -202,8 +230,9 @@ fn format_date_field(field: TemplateField<'_>, days: i64) -> Option<String> {
     Some(field.format_number(number, field.pattern.len()))
 }
 
-/// Returns the day number and the microseconds from its midnight in UTC.
-pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64)> {
+/// Returns the day number, the microseconds from its midnight, and the microseconds east of UTC if
+/// `text` has an offset.
+pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64, Option<i64>)> {
     let tokens = tokenize_template(template);
     let mut parser = TemplateParser { remainder: text, fields: BTreeMap::new() };
     for (index, token) in tokens.iter().enumerate() {
@@ -304,7 +333,7 @@ impl TemplateParser<'_> {
         })
     }
 
-    fn compute_datetime(&self) -> Option<(i64, i64)> {
+    fn compute_datetime(&self) -> Option<(i64, i64, Option<i64>)> {
         let get_field = |pattern| self.fields.get(pattern).copied();
         let get_ordinal = |pattern| get_field(pattern).filter(|&value| value != 0);
         let get_below =
@@ -324,9 +353,11 @@ impl TemplateParser<'_> {
         };
         let offset_minutes =
             get_field("OF").unwrap_or(1) * (60 * get_below("TZH", 16)? + get_below("TZM", 60)?);
-        let seconds =
-            60 * (60 * hours + get_below("MI", 60)? - offset_minutes) + get_below("SS", 60)?;
+        let seconds = 60 * (60 * hours + get_below("MI", 60)?) + get_below("SS", 60)?;
         let fraction = 1000 * get_field("MS").unwrap_or(0) + get_field("US").unwrap_or(0);
-        Some((days, seconds * MICROSECONDS_PER_SECOND + fraction))
+        let offset = get_field("TZH")
+            .or(get_field("TZM"))
+            .map(|_| 60 * offset_minutes * MICROSECONDS_PER_SECOND);
+        Some((days, seconds * MICROSECONDS_PER_SECOND + fraction, offset))
     }
 }

@@ -34,6 +34,10 @@ pub fn extract_field(field_name: &str, value: &Value, data_type: &DataType) -> R
     let field = match value {
         Value::Interval(interval) => extract_from_interval(&name, *interval),
         Value::Integer(days) if *data_type == DataType::Date => extract_from_date(&name, *days),
+        Value::Integer(time) if *data_type == DataType::Time => match TimeUnit::from_name(&name) {
+            Some(unit) => (unit < TimeUnit::Day).then(|| extract_from_time(unit, *time)),
+            None => (name == "epoch").then(|| Numeric::new(*time, 6)),
+        },
         _ if *data_type == DataType::TimestampTz && ZONE_FIELDS.contains(&&*name) => Some(0.into()),
         _ => value.as_integer().and_then(|timestamp| extract_from_timestamp(&name, timestamp)),
     };

@@ -1,8 +1,11 @@
 //! Mathematical functions and bitwise operators.
 
 use std::f64::consts::PI;
+use std::sync::LazyLock;
 
-use cutwise_types::{DataType, Error, Numeric, Result, Rounding, SqlState, Value};
+use cutwise_types::{
+    DataType, Error, Numeric, Result, Rounding, SqlState, Value, create_float_overflow_error,
+};
 use dashu_base::Gcd as _;
 use dashu_int::IBig;
 
@@ -65,7 +68,7 @@ fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
         Trunc => value.trunc(),
         Sqrt if value < 0.0 => return Err(create_negative_root_error()),
         Sqrt => value.sqrt(),
-        Cbrt => value.cbrt(),
+        Cbrt => compute_cube_root(value)?,
         Exp => value.exp(),
         Ln => value.ln(),
         Log => value.log10(),
@@ -89,6 +92,22 @@ fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
     let is_infinity_allowed = value.is_infinite() || matches!(function, Cot | Sinh | Cosh);
     let is_zero_allowed = value == 0.0 || value.is_infinite() || !matches!(function, Exp | Radians);
     check_float(result, &DataType::Double, is_infinity_allowed, is_zero_allowed).map(Some)
+}
+
+/// PostgreSQL calls the C library, as the other methods of `f64` do. `f64::cbrt` and a linked
+/// `cbrt` symbol both resolve to Rust's own implementation, whose last digit can differ.
+fn compute_cube_root(value: f64) -> Result<f64> {
+    type CubeRoot = Option<extern "C" fn(f64) -> f64>;
+    static CUBE_ROOT: LazyLock<CubeRoot> = LazyLock::new(|| {
+        // SAFETY: `dlsym` returns null or the address of the C function `double cbrt(double)`.
+        unsafe {
+            let address = libc::dlsym(libc::RTLD_NEXT, c"cbrt".as_ptr());
+            std::mem::transmute::<*mut libc::c_void, CubeRoot>(address)
+        }
+    });
+    let function =
+        CUBE_ROOT.ok_or_else(|| Error::unsupported("cbrt in a statically linked binary"))?;
+    Ok(function(value))
 }
 
 fn compute_float_power(base: f64, exponent: f64) -> Result<Value> {
@@ -188,7 +207,11 @@ fn find_bucket(value: &Value, start: &Value, end: &Value, count: i64) -> Result<
         _ if value.compare(start) == direction => Some(0),
         _ if value.compare(end) != direction => Some(count + 1),
         (Value::Float(value), Value::Float(start), Value::Float(end)) => {
-            Some((count as f64 * (value - start) / (end - start) + 1.0) as i64)
+            let (offset, width) = (count as f64 * (value - start), end - start);
+            if offset.is_infinite() || width.is_infinite() {
+                return Err(create_float_overflow_error());
+            }
+            Some((offset / width + 1.0) as i64)
         }
         (Value::Numeric(value), Value::Numeric(start), Value::Numeric(end)) => {
             let offset = &(value - start) * &count.into();

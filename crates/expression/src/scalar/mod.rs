@@ -13,9 +13,13 @@ mod number_template;
 mod numeric_math;
 mod pattern;
 mod regex;
+mod regex_groups;
 mod text;
+mod zoned;
 
-use cutwise_types::{DataType, Error, Result, Value};
+use std::cell::OnceCell;
+
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
 
 pub use self::cast::cast_value;
 use crate::{Expr, Function};
@@ -26,11 +30,19 @@ pub struct Call<'a> {
     pub arguments: &'a [Expr],
     pub result_type: &'a DataType,
     patterns: pattern::PatternCache,
+    /// The last argument of a [`Function::Zoned`].
+    zone: OnceCell<Result<TimeZone>>,
 }
 
 impl<'a> Call<'a> {
     pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
-        Self { function, arguments, result_type, patterns: pattern::PatternCache::default() }
+        Self {
+            function,
+            arguments,
+            result_type,
+            patterns: pattern::PatternCache::default(),
+            zone: OnceCell::new(),
+        }
     }
 
     pub fn get_argument_type(&self, index: usize) -> &DataType {
@@ -63,9 +75,14 @@ impl<'a> Call<'a> {
             (All(test), [value, Value::Array(elements)]) => {
                 self.test_elements(test.to_function(), value, elements, false)
             }
-            (Cast, [value]) => cast_value(value, self.get_argument_type(0), self.result_type),
+            (Cast, [value]) => {
+                cast_value(value, self.get_argument_type(0), self.result_type, &TimeZone::UTC)
+            }
             (CheckLength, [value]) => cast::check_length(value, self.result_type),
             (CheckFinite, [value]) => cast::check_finite(value),
+            (CheckSingleValue, [min, max, has_null, Value::Text(name)]) => {
+                check_single_value(min, max, has_null.as_boolean() == Some(true), name)
+            }
             (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
                 arithmetic::apply_operator(self, left, right)
             }
@@ -77,6 +94,10 @@ impl<'a> Call<'a> {
             (Pattern(function), _) => pattern::apply_pattern(function, self, values),
             (Datetime(function), _) => datetime::apply_datetime(function, self, values),
             (Array(function), _) => array::apply_array(function, self, values),
+            (Zoned(function), [values @ .., Value::Text(zone_name)]) => {
+                let zone = self.zone.get_or_init(|| TimeZone::from_specification(zone_name));
+                zoned::apply_zoned(function, self, values, zone.as_ref().map_err(Error::clone)?)
+            }
             (Finalize(finalizer), _) => finalize::apply_finalizer(finalizer, self, values),
             _ => Err(self.create_mismatch_error(values)),
         }
@@ -117,4 +138,20 @@ fn select_extreme(comparison: Function, values: &[Value]) -> Value {
         if comparison.accepts_ordering(value.compare(best)) { value } else { best }
     });
     extreme.cloned().unwrap_or(Value::Null)
+}
+
+fn check_single_value(
+    min: &Value,
+    max: &Value,
+    has_null: bool,
+    column_name: &str,
+) -> Result<Value> {
+    if min.is_null() || !has_null && min.compare(max).is_eq() {
+        return Ok(min.clone());
+    }
+    let message = format!(
+        "column \"{column_name}\" must appear in the GROUP BY clause, because fragments with the \
+         same primary key have different values in it"
+    );
+    Err(Error::new(SqlState::CARDINALITY_VIOLATION, message))
 }

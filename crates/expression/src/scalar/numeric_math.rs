@@ -94,7 +94,10 @@ pub fn compute_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     let scale = match small_exponent {
         Some(_) => select_scale(0, base.scale),
         None if base.is_zero() => select_scale(0, 0),
-        None => select_scale((estimate * LOG10_E) as i32, base.scale.max(exponent.scale)),
+        None => select_scale(
+            estimate_power_weight(&base.abs(), exponent)?,
+            base.scale.max(exponent.scale),
+        ),
     };
     if base.is_zero() {
         return Ok(Numeric::from(i64::from(exponent.is_zero())).round(scale.into()));
@@ -112,6 +115,13 @@ pub fn compute_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     let is_negative =
         base.is_negative() && integer_exponent.is_some_and(|exponent| exponent.bit(0));
     Ok(if is_negative { -&magnitude } else { magnitude })
+}
+
+/// Rounds to about 8 digits as PostgreSQL does, which decides the weight near a power of ten.
+fn estimate_power_weight(base: &Numeric, exponent: &Numeric) -> Result<i32> {
+    let scale = (8 - estimate_logarithm_weight(base)).max(0);
+    let logarithm = &compute_logarithm(None, base)?.round(scale) * exponent;
+    Ok((logarithm.round(scale).to_f64() * LOG10_E) as i32)
 }
 
 fn compute_exact_power(base: &Numeric, exponent: i32, scale: u16) -> Result<Numeric> {

@@ -5,11 +5,11 @@ use std::collections::hash_map::Entry;
 
 use cutwise_types::{Error, Result, SqlState, Value};
 use foldhash::HashMap;
-use regex_automata::util::captures::Captures;
 
 use super::Call;
 use super::like::LikePattern;
 use super::regex::Regex;
+use super::regex_groups::Match;
 use super::text::check_text_length;
 use crate::PatternFunction::{self, *};
 
@@ -52,12 +52,13 @@ pub fn apply_pattern(
         Matcher::Regex(regex) => &*regex,
     };
     let find_groups = || {
-        Ok::<_, Error>(
-            regex.find_matches(text, 1)?.first().map(|captures| get_groups(text, captures)),
-        )
+        Ok::<_, Error>(regex.find_matches(text, 1)?.first().map(|found| get_groups(text, found)))
     };
     Ok(match function {
         RegexSubstring => find_groups()?.map_or(Value::Null, |mut groups| groups.swap_remove(0)),
+        RegexWholeMatch => {
+            regex.find_matches(text, 1)?.pop().map_or(Value::Null, |found| text[found.range].into())
+        }
         RegexMatch => find_groups()?.map_or(Value::Null, |groups| Value::Array(groups.into())),
         RegexCount => Value::Integer(regex.find_matches(text, usize::MAX)?.len() as i64),
         RegexSplit => split_at_matches(text, &regex.find_matches(text, usize::MAX)?),
@@ -112,39 +113,43 @@ fn parse_escape(option: Option<&str>) -> Result<Option<char>> {
 }
 
 /// The parenthesized groups, or the whole match if there are none.
-fn get_groups(text: &str, captures: &Captures) -> Vec<Value> {
-    let spans = captures.iter().skip(usize::from(captures.group_len() > 1));
-    spans.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
+fn get_groups(text: &str, found: &Match) -> Vec<Value> {
+    if found.groups.is_empty() {
+        return vec![text[found.range.clone()].into()];
+    }
+    found
+        .groups
+        .iter()
+        .map(|range| range.clone().map_or(Value::Null, |range| text[range].into()))
+        .collect()
 }
 
 /// Ignores an empty match at either end of `text` or directly after another match.
-fn split_at_matches(text: &str, matches: &[Captures]) -> Value {
+fn split_at_matches(text: &str, matches: &[Match]) -> Value {
     let (mut parts, mut start) = (Vec::new(), 0);
-    for found in matches.iter().filter_map(Captures::get_match) {
-        if found.start() < text.len() && found.end() > start {
-            parts.push(text[start..found.start()].into());
-            start = found.end();
+    for Match { range, .. } in matches {
+        if range.start < text.len() && range.end > start {
+            parts.push(text[start..range.start].into());
+            start = range.end;
         }
     }
     parts.push(text[start..].into());
     Value::Array(parts.into())
 }
 
-fn replace_matches(text: &str, matches: &[Captures], replacement: &str) -> Result<String> {
+fn replace_matches(text: &str, matches: &[Match], replacement: &str) -> Result<String> {
     let (mut output, mut start) = (String::new(), 0);
-    for (captures, found) in
-        matches.iter().filter_map(|captures| Some((captures, captures.get_match()?)))
-    {
-        output.push_str(&text[start..found.start()]);
-        start = found.end();
-        let get_group = |index| captures.get_group(index).map(|span| &text[span]);
+    for Match { range, groups } in matches {
+        output.push_str(&text[start..range.start]);
+        start = range.end;
+        let get_group = |index: usize| Some(&text[groups.get(index)?.clone()?]);
         let mut characters = replacement.chars().peekable();
         while let Some(character) = characters.next() {
             match characters
                 .next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\'))
             {
-                Some('&') => output.extend(get_group(0)),
-                Some(digit @ '1'..='9') => output.extend(get_group(digit as usize - '0' as usize)),
+                Some('&') => output.push_str(&text[range.clone()]),
+                Some(digit @ '1'..='9') => output.extend(get_group(digit as usize - '1' as usize)),
                 _ => output.push(character),
             }
         }

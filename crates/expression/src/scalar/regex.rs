@@ -1,22 +1,22 @@
 //! PostgreSQL's regular expressions, translated for a linear-time engine.
 //!
-//! The engines agree on whether a text matches. They may disagree on the extent of a match:
-//! PostgreSQL selects the longest, and `regex-automata` the first alternative. A search that would
-//! expose that difference is an error.
+//! The engines agree on whether a text matches and on where the first match starts. PostgreSQL
+//! selects the longest match from there, and `regex-automata` by default the first alternative.
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::str::Chars;
 
 use cutwise_types::{Error, Result, SqlState};
-use regex_automata::meta;
-use regex_automata::util::captures::Captures;
-use regex_automata::{Anchored, Input, MatchKind};
+use regex_automata::util::syntax;
+use regex_automata::{Input, MatchKind, meta};
+
+use super::regex_groups::{GroupMatcher, Match};
 
 pub struct Regex {
     source: String,
     first_matcher: meta::Regex,
-    longest_matcher: OnceCell<Result<meta::Regex>>,
+    group_matcher: OnceCell<Result<GroupMatcher>>,
     ignores_case: bool,
     has_lazy_quantifier: bool,
 }
@@ -27,7 +27,7 @@ impl Regex {
             pattern.strip_prefix("(?i)").map_or((pattern, ignores_case), |pattern| (pattern, true));
         let mut translator = Translator {
             input: pattern.chars(),
-            output: "(?s)".into(),
+            output: String::new(),
             ignores_case,
             has_lazy_quantifier: false,
         };
@@ -37,7 +37,7 @@ impl Regex {
         Ok(Self {
             source,
             first_matcher,
-            longest_matcher: OnceCell::new(),
+            group_matcher: OnceCell::new(),
             ignores_case,
             has_lazy_quantifier,
         })
@@ -78,33 +78,24 @@ impl Regex {
     }
 
     /// Returns up to `max_count` matches that do not overlap.
-    pub fn find_matches(&self, text: &str, max_count: usize) -> Result<Vec<Captures>> {
+    pub fn find_matches(&self, text: &str, max_count: usize) -> Result<Vec<Match>> {
         if self.has_lazy_quantifier {
             return Err(Error::unsupported("extracting the match of a non-greedy quantifier"));
         }
-        let longest_matcher =
-            self.longest_matcher.get_or_init(|| build_matcher(&self.source, MatchKind::All));
-        let longest_matcher = longest_matcher.as_ref().map_err(Error::clone)?;
+        let group_matcher = self.group_matcher.get_or_init(|| GroupMatcher::new(&self.source));
+        let group_matcher = group_matcher.as_ref().map_err(Error::clone)?;
         let text = self.fold_case(text);
         let (mut matches, mut start) = (Vec::new(), 0);
-        while start <= text.len() && matches.len() < max_count {
-            let mut captures = self.first_matcher.create_captures();
-            self.first_matcher.search_captures(&Input::new(&*text).range(start..), &mut captures);
-            let Some(found) = captures.get_match() else { break };
-            let anchored_input = Input::new(&*text).range(found.start()..).anchored(Anchored::Yes);
-            if longest_matcher
-                .search_half(&anchored_input)
-                .is_some_and(|longest| longest.offset() > found.end())
-            {
-                return Err(Error::unsupported(
-                    "a regular expression that lists a shorter alternative before a longer one",
-                ));
-            }
-            start = found.end();
-            if found.is_empty() {
+        while start <= text.len()
+            && matches.len() < max_count
+            && let Some(first) = self.first_matcher.search(&Input::new(&*text).range(start..))
+        {
+            let found = group_matcher.match_at(&text, first.start())?;
+            start = found.range.end;
+            if found.range.is_empty() {
                 start += text[start..].chars().next().map_or(1, char::len_utf8);
             }
-            matches.push(captures);
+            matches.push(found);
         }
         Ok(matches)
     }
@@ -115,16 +106,18 @@ impl Regex {
     }
 }
 
-fn build_matcher(source: &str, match_kind: MatchKind) -> Result<meta::Regex> {
-    let matcher =
-        meta::Regex::builder().configure(meta::Config::new().match_kind(match_kind)).build(source);
+pub fn build_matcher(source: &str, match_kind: MatchKind) -> Result<meta::Regex> {
+    let matcher = meta::Regex::builder()
+        .syntax(syntax::Config::new().dot_matches_new_line(true))
+        .configure(meta::Config::new().match_kind(match_kind))
+        .build(source);
     matcher.map_err(|error| {
         let details = error.syntax_error().map_or(error.to_string(), ToString::to_string);
         create_syntax_error(details.rsplit("error: ").next().unwrap_or_default())
     })
 }
 
-fn create_syntax_error(cause: &str) -> Error {
+pub fn create_syntax_error(cause: &str) -> Error {
     Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {cause}"))
 }
 

@@ -1,6 +1,6 @@
 //! Text functions. Positions count characters from one, and only ASCII letters have a case.
 
-use cutwise_types::{Error, Result, SqlState, Value, format_value, truncate_text};
+use cutwise_types::{Error, Result, SqlState, TimeZone, Value, format_value, truncate_text};
 
 use super::Call;
 use super::cast::convert_to_text;
@@ -10,8 +10,9 @@ use crate::TextFunction::{self, *};
 const MAX_TEXT_BYTES: usize = 64 << 20;
 
 pub fn apply_text(function: TextFunction, call: &Call<'_>, values: &[Value]) -> Result<Value> {
-    let cast_argument =
-        |index: usize| convert_to_text(&values[index], call.get_argument_type(index));
+    let cast_argument = |index: usize| {
+        convert_to_text(&values[index], call.get_argument_type(index), &TimeZone::UTC)
+    };
     let format_arguments = |start: usize| {
         (start..values.len()).map(|index| {
             (!values[index].is_null())
@@ -84,7 +85,10 @@ fn transform_text(function: TextFunction, text: &str, others: &[Value]) -> Resul
         (Right, [Integer(count @ 0..)]) => {
             split_after(text, count_characters(text) - count).1.into()
         }
-        (Right, [Integer(count)]) => split_after(text, -count).1.into(),
+        // PostgreSQL's negation wraps around.
+        (Right, [Integer(count)]) => {
+            split_after(text, (*count as i32).wrapping_neg().into()).1.into()
+        }
         (Overlay, [Text(inserted), Integer(start), length @ ..]) => {
             let length =
                 length.first().and_then(Value::as_integer).unwrap_or(count_characters(inserted));

@@ -3,13 +3,13 @@
 use cutwise_types::calendar::{
     MICROSECONDS_PER_HOUR, MICROSECONDS_PER_MINUTE, MICROSECONDS_PER_SECOND, TimeUnit,
 };
-use cutwise_types::{ColumnData, DataType, MICROSECONDS_PER_DAY, Value};
+use cutwise_types::{ColumnData, DataType, MICROSECONDS_PER_DAY, TimeZone, Value};
 
 use super::arithmetic::check_range;
 use super::datum::Datum;
 use crate::DatetimeFunction::{self, DateBin, DatePart, DateTrunc, Extract};
-use crate::Function;
 use crate::scalar::Call;
+use crate::{Function, ZonedFunction};
 
 pub fn compute_datetime(
     function: DatetimeFunction,
@@ -48,14 +48,32 @@ pub fn compute_datetime(
     truncated.map(ColumnData::Integer)
 }
 
-/// Returns the day numbers of `timestamps` if the result of `call` depends only on the day.
-pub fn convert_to_days(call: &Call<'_>, timestamps: &[i64]) -> Option<Vec<i64>> {
-    let unit_name = get_timestamp_unit_name(call)?;
-    let is_daily = matches!(unit_name.as_str(), "dow" | "isodow" | "doy" | "isoyear")
-        || TimeUnit::from_name(&unit_name)? >= TimeUnit::Day;
-    is_daily.then(|| {
-        timestamps.iter().map(|timestamp| timestamp.div_euclid(MICROSECONDS_PER_DAY)).collect()
-    })
+/// Numbers the local days or hours of `timestamps`, if the result of `call` depends on nothing else.
+pub fn convert_to_periods(call: &Call<'_>, timestamps: &[i64]) -> Option<Vec<i64>> {
+    let (unit_name, offset) = match (call.function, call.arguments) {
+        (Function::Zoned(function), [first, .., zone_name]) => {
+            let unit_name = match function {
+                ZonedFunction::Cast if *call.result_type == DataType::Date => "day",
+                ZonedFunction::Extract | ZonedFunction::DatePart | ZonedFunction::DateTrunc => {
+                    first.as_literal()?.as_text()?
+                }
+                _ => return None,
+            };
+            let zone = TimeZone::from_specification(zone_name.as_literal()?.as_text()?).ok()?;
+            let range = *timestamps.iter().min()?..=*timestamps.iter().max()?;
+            (unit_name.to_ascii_lowercase(), zone.find_constant_offset(range)?)
+        }
+        _ => (get_timestamp_unit_name(call)?, 0),
+    };
+    let local_timestamps = timestamps.iter().map(|timestamp| timestamp.saturating_add(offset));
+    let is_day_field = matches!(unit_name.as_str(), "dow" | "isodow" | "doy" | "isoyear");
+    match if is_day_field { TimeUnit::Day } else { TimeUnit::from_name(&unit_name)? } {
+        TimeUnit::Hour => {
+            Some(local_timestamps.map(|local| local.div_euclid(MICROSECONDS_PER_HOUR)).collect())
+        }
+        unit if unit < TimeUnit::Hour => None,
+        _ => Some(local_timestamps.map(|local| local.div_euclid(MICROSECONDS_PER_DAY)).collect()),
+    }
 }
 
 /// The literal unit of a call that truncates a timestamp or extracts a field from one.

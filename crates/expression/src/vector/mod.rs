@@ -133,8 +133,8 @@ fn classify_rows(call: &Call<'_>, column: &Column) -> Option<(Vec<u32>, usize)> 
             (codes.clone(), dictionary.len())
         }
         ColumnData::Boolean(values) => (values.iter().map(|&value| value.into()).collect(), 2),
-        ColumnData::Integer(values) => match datetime::convert_to_days(call, values) {
-            Some(days) => classify_integers(&days)?,
+        ColumnData::Integer(values) => match datetime::convert_to_periods(call, values) {
+            Some(periods) => classify_integers(&periods)?,
             None => classify_integers(values)?,
         },
         ColumnData::Decimal { mantissas, .. } => classify_integers(mantissas)?,

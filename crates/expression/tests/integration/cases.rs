@@ -1,8 +1,7 @@
 //! Seeded calls of every function with every combination of argument types that it accepts.
 
 use cutwise_expression::{
-    Coercion, Expr, Operand, can_coerce, coerce, list_function_names, resolve_call,
-    resolve_signature,
+    Coercion, Expr, Operand, Resolver, can_coerce, list_function_names, resolve_signature,
 };
 use cutwise_types::{DataType, Result};
 use itertools::{Itertools, iproduct};
@@ -13,6 +12,10 @@ use crate::samples::{list_samples, list_spellings, list_types};
 
 const SPECIAL_FORMS: [&str; 9] =
     ["and", "or", "not", "in", "nullif", "coalesce", "greatest", "least", "array"];
+
+/// Session time zones. Havana changes its offset at midnight, and Lord Howe by half an hour.
+const ZONES: [&str; 7] =
+    ["UTC", "GMT", "Europe/Berlin", "America/Havana", "Australia/Lord_Howe", "GMT-02:00", "-3.5"];
 
 /// A function with argument types, where `None` is an untyped literal.
 #[derive(Clone, Debug)]
@@ -95,10 +98,18 @@ impl CallShape {
         (0..types.len()).map(draw_argument).collect()
     }
 
-    pub fn build_expr(&self, mut operands: Vec<Operand>) -> Result<Expr> {
+    pub fn draw_zone(&self, rng: &mut ChaCha8Rng) -> &'static str {
+        let is_temporal =
+            self.types.iter().chain([&self.cast_target]).flatten().any(DataType::is_datetime)
+                || self.types.contains(&None)
+                || self.name.contains("timestamp");
+        ZONES[if is_temporal { rng.random_range(0..ZONES.len()) } else { 0 }]
+    }
+
+    pub fn build_expr(&self, mut operands: Vec<Operand>, resolver: &Resolver) -> Result<Expr> {
         match &self.cast_target {
-            Some(target) => coerce(operands.remove(0), target, Coercion::Explicit),
-            None => resolve_call(self.name, operands),
+            Some(target) => resolver.coerce(operands.remove(0), target, Coercion::Explicit),
+            None => resolver.resolve_call(self.name, operands),
         }
     }
 }

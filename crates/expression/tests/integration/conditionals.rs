@@ -1,8 +1,8 @@
 //! A branch raises errors only for the rows that reach it.
 
 use cutwise_expression::{
-    Coercion, ColumnId, Expr, Function, Operand, coerce, evaluate, evaluate_constant,
-    evaluate_predicate, fold_constants, resolve_call, resolve_quantified,
+    Coercion, ColumnId, Expr, Function, Operand, Resolver, evaluate, evaluate_constant,
+    evaluate_predicate, fold_constants,
 };
 use cutwise_types::{Batch, DataType, SqlState, Value, format_value};
 use itertools::Itertools;
@@ -10,7 +10,7 @@ use itertools::Itertools;
 const IDS: [ColumnId; 1] = [ColumnId(0)];
 
 fn build_call(name: &str, arguments: &[&Expr]) -> Expr {
-    resolve_call(name, arguments.iter().copied().cloned().collect()).unwrap()
+    Resolver::default().resolve_call(name, arguments.iter().copied().cloned().collect()).unwrap()
 }
 
 fn build_integers() -> Batch {
@@ -93,9 +93,9 @@ fn any_and_all_follow_three_valued_logic() {
     ];
     for (operator, is_all, array, expected) in cases {
         let column = Expr::column(IDS[0], DataType::BigInt).into();
-        let expr =
-            resolve_quantified(operator, is_all, column, Operand::Unknown(Some(array.into())))
-                .unwrap();
+        let expr = Resolver::default()
+            .resolve_quantified(operator, is_all, column, Operand::Unknown(Some(array.into())))
+            .unwrap();
         for form in [fold_constants(expr.clone()).unwrap(), expr] {
             assert_eq!(format_results(&form, &build_integers()), expected, "{form}");
         }
@@ -105,7 +105,11 @@ fn any_and_all_follow_three_valued_logic() {
 #[test]
 fn assignment_rejects_text_that_a_cast_truncates() {
     let convert = |context| {
-        evaluate_constant(&coerce(Expr::text("abcdef"), &DataType::Varchar(Some(3)), context)?)
+        evaluate_constant(&Resolver::default().coerce(
+            Expr::text("abcdef"),
+            &DataType::Varchar(Some(3)),
+            context,
+        )?)
     };
     assert_eq!(convert(Coercion::Explicit), Ok("abc".into()));
     assert_eq!(convert(Coercion::Assignment).unwrap_err().state, SqlState::STRING_TOO_LONG);

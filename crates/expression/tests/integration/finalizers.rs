@@ -1,13 +1,15 @@
 //! Aggregates from exact sums. The numeric results are PostgreSQL's.
 
 use cutwise_expression::Finalizer::{self, *};
-use cutwise_expression::{Expr, Function, evaluate_constant, resolve_call};
+use cutwise_expression::{Expr, Function, Resolver, evaluate_constant};
 use cutwise_types::{DataType, format_value};
 
 /// `points` are pairs of `x` and `y`.
 fn compute_aggregate(finalizer: Finalizer, points: &[[&str; 2]], result_type: DataType) -> String {
     let sum_type = if result_type.is_float() { DataType::ExactFloat } else { result_type.clone() };
-    let combine = |operator| move |left, right| resolve_call(operator, vec![left, right]).unwrap();
+    let combine = |operator| {
+        move |left, right| Resolver::default().resolve_call(operator, vec![left, right]).unwrap()
+    };
     let sum_products = |coordinates: &&[usize]| {
         let build_product = |point: &[&str; 2]| {
             coordinates

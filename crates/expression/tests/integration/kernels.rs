@@ -1,9 +1,9 @@
 //! Evaluation over columns equals evaluation of each row by itself.
 
 use cutwise_expression::{
-    ColumnId, Expr, evaluate, evaluate_constant, evaluate_predicate, fold_constants,
+    ColumnId, Expr, Resolver, evaluate, evaluate_constant, evaluate_predicate, fold_constants,
 };
-use cutwise_types::{Batch, Result, Value, parse_value};
+use cutwise_types::{Batch, Result, TimeZone, Value, parse_value};
 use itertools::Itertools;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -61,6 +61,7 @@ fn every_call_has_the_same_result_for_columns_and_constants() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
     let shapes = list_shapes().into_iter().filter(|shape| !shape.types.contains(&None));
     for (shape, row_count) in shapes.cartesian_product([1, 2, 3, 8]) {
+        let resolver = Resolver::new(TimeZone::from_setting(shape.draw_zone(rng)).unwrap());
         let constants =
             draw_row(&shape, rng).into_iter().zip(shape.types.iter().flatten().cloned());
         let build_operand = |(index, (constant, data_type))| match rng.random_bool(0.6) {
@@ -68,7 +69,9 @@ fn every_call_has_the_same_result_for_columns_and_constants() {
             false => Expr::literal(constant, data_type).into(),
         };
         // `AND`, `OR` and `NOT` reject their argument types only here.
-        let Ok(expr) = shape.build_expr((0..).zip(constants).map(build_operand).collect()) else {
+        let Ok(expr) =
+            shape.build_expr((0..).zip(constants).map(build_operand).collect(), &resolver)
+        else {
             continue;
         };
         let mut rows = (0..row_count).map(|_| draw_row(&shape, rng)).collect_vec();

@@ -6,8 +6,8 @@
 use std::io::Write;
 use std::process::Command;
 
-use cutwise_expression::{Coercion, Operand, coerce, evaluate_constant};
-use cutwise_types::{DataType, Result, SqlState, format_value};
+use cutwise_expression::{Coercion, Operand, Resolver, evaluate_constant};
+use cutwise_types::{DataType, Result, SqlState, TimeZone, format_value_in_zone};
 use itertools::Itertools;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -20,10 +20,10 @@ const MIN_CASES_PER_NAME: usize = 600;
 const RECORDED_CASES_PER_NAME: usize = 8;
 
 const EVALUATION_FUNCTION: &str = "
-    SET timezone = 'UTC';
-    CREATE FUNCTION pg_temp.evaluate(expr text) RETURNS text LANGUAGE plpgsql AS $$
+    CREATE FUNCTION pg_temp.evaluate(zone text, expr text) RETURNS text LANGUAGE plpgsql AS $$
     DECLARE result text;
     BEGIN
+        PERFORM set_config('timezone', zone, true);
         EXECUTE 'SELECT concat(pg_typeof(x), CASE WHEN x IS NOT NULL THEN ''='' END, x) FROM (SELECT '
             || expr || ' AS x) AS input' INTO result;
         RETURN result;
@@ -31,6 +31,7 @@ const EVALUATION_FUNCTION: &str = "
     END $$;";
 
 struct Case {
+    zone: &'static str,
     shape: CallShape,
     arguments: Vec<Option<&'static str>>,
 }
@@ -43,10 +44,11 @@ fn format_cell(data_type: Option<&DataType>, text: Option<&str>) -> String {
 
 impl Case {
     fn evaluate_locally(&self) -> Result<String> {
+        let resolver = Resolver::new(TimeZone::from_setting(self.zone)?);
         let build_operand = |(data_type, text): (&Option<DataType>, &Option<&str>)| {
             let literal = Operand::Unknown(text.map(Into::into));
             data_type.as_ref().map_or(Ok(literal.clone()), |data_type| {
-                Ok(coerce(literal, data_type, Coercion::Explicit)?.into())
+                Ok(resolver.coerce(literal, data_type, Coercion::Explicit)?.into())
             })
         };
         let expr = self.shape.build_expr(
@@ -56,9 +58,11 @@ impl Case {
                 .zip(&self.arguments)
                 .map(build_operand)
                 .collect::<Result<_>>()?,
+            &resolver,
         )?;
         let value = evaluate_constant(&expr)?;
-        let text = (!value.is_null()).then(|| format_value(&value, expr.get_type()));
+        let text = (!value.is_null())
+            .then(|| format_value_in_zone(&value, expr.get_type(), &resolver.session_zone));
         Ok(format_cell(Some(&expr.get_type().strip_modifiers()), text.as_deref()))
     }
 
@@ -96,27 +100,27 @@ impl Case {
         }
     }
 
-    /// The differences that `docs/functions.md` lists.
+    /// The calls that `docs/functions.md` lists as failing on one side. No two values may differ.
     fn is_documented_difference(&self, expected: &str, actual: &str) -> bool {
+        let is_error =
+            |outcome: &str| outcome.starts_with(|character: char| character.is_ascii_digit());
         match self.shape.name {
-            "cbrt" | "||/" => {
-                let parse =
-                    |cell: &str| cell.split_once('=').unwrap().1.parse::<f64>().unwrap().to_bits();
-                parse(expected).abs_diff(parse(actual)) <= 3
+            "like" | "ilike" | "similar to" => self.arguments.contains(&None) && is_error(expected),
+            // Both are no rows.
+            "generate_series" => {
+                self.arguments.contains(&None) && expected == format!("{actual}={{}}")
             }
-            "[]" | "[:]" => expected == "22003",
-            "like" | "ilike" | "similar to" | "generate_series" => self.arguments.contains(&None),
-            "right" => self.arguments[1] == Some("-2147483648"),
             "to_date" | "to_timestamp" => actual == "22007",
             "make_interval" => actual == "22008",
-            "width_bucket" => self.arguments.contains(&Some("1.7e308")),
+            "power" | "pow" | "^" => actual == "22003" && expected.len() > 2600,
+            "width_bucket" => actual == "22003",
             "trunc" => expected == "42725",
-            "cast" => self.arguments == [Some("0x1")],
+            "cast" => self.arguments == [Some("0x1")] && is_error(actual),
             _ => false,
         }
     }
 
-    /// The function name or the cast's type, then the arguments.
+    /// The session time zone, the function name or the cast's type, then the arguments.
     fn format_cells(&self) -> Vec<String> {
         let label = self
             .shape
@@ -124,7 +128,7 @@ impl Case {
             .as_ref()
             .map_or(self.shape.name.into(), |target| format!("::{target}"));
         let arguments = self.shape.types.iter().zip(&self.arguments);
-        [label]
+        [self.zone.into(), label]
             .into_iter()
             .chain(arguments.map(|(data_type, text)| format_cell(data_type.as_ref(), *text)))
             .collect()
@@ -135,7 +139,7 @@ impl Case {
             list_cast_targets().into_iter().find(|data_type| data_type.to_string() == name)
         };
         let mut cells = line.split('\t');
-        let label = cells.next().unwrap();
+        let (zone, label) = cells.next_tuple().unwrap();
         let parse_cell = |cell: &'static str| match cell.split_once('=') {
             Some((type_name, text)) => (find_type(type_name), Some(text)),
             None => (find_type(cell), None),
@@ -143,6 +147,7 @@ impl Case {
         let (types, arguments) = cells.map(parse_cell).unzip();
         let name = list_names().find(|&name| name == label).unwrap_or("cast");
         Self {
+            zone,
             shape: CallShape {
                 name,
                 types,
@@ -160,7 +165,11 @@ fn draw_cases() -> Vec<Case> {
     let mut cases = Vec::new();
     for shape in &shapes {
         for _ in 0..MIN_CASES_PER_NAME / shape_counts[&(shape.name, &shape.cast_target)].min(20) {
-            cases.push(Case { shape: shape.clone(), arguments: shape.draw_arguments(rng) });
+            cases.push(Case {
+                zone: shape.draw_zone(rng),
+                shape: shape.clone(),
+                arguments: shape.draw_arguments(rng),
+            });
         }
     }
     cases.shuffle(rng);
@@ -169,9 +178,9 @@ fn draw_cases() -> Vec<Case> {
 
 fn query_server(cases: &[Case]) -> Vec<String> {
     let dsn = std::env::var("POSTGRES_DSN").expect("POSTGRES_DSN is not set");
-    let mut queries = cases
-        .iter()
-        .map(|case| format!("SELECT pg_temp.evaluate($sql${} $sql$);", case.format_sql()));
+    let mut queries = cases.iter().map(|case| {
+        format!("SELECT pg_temp.evaluate('{}', $sql${} $sql$);", case.zone, case.format_sql())
+    });
     let mut script = tempfile::NamedTempFile::new().unwrap();
     writeln!(script, "{EVALUATION_FUNCTION}\n{}", queries.join("\n")).unwrap();
     let output = Command::new("psql")
@@ -202,9 +211,10 @@ fn calls_match_a_postgresql_server() {
             actual if actual == SqlState::UNSUPPORTED.as_str() => unsupported_count += 1,
             actual if case.is_documented_difference(&expected, &actual) => documented_count += 1,
             actual => differences.push(format!(
-                "{}: {}: expected {expected}, found {actual}",
+                "{}: {} in {}: expected {expected}, found {actual}",
                 case.shape.name,
-                case.format_sql()
+                case.format_sql(),
+                case.zone
             )),
         }
     }
@@ -214,7 +224,7 @@ fn calls_match_a_postgresql_server() {
     );
     assert!(differences.is_empty(), "\n{}", differences.iter().sorted().join("\n"));
     if std::env::var_os("UPDATE_GOLDEN").is_some() {
-        let groups = agreements.iter().into_group_map_by(|cells| &cells[0]).into_values();
+        let groups = agreements.iter().into_group_map_by(|cells| &cells[1]).into_values();
         let recorded = groups.flat_map(|group| group.into_iter().take(RECORDED_CASES_PER_NAME));
         std::fs::write(
             GOLDEN_PATH,

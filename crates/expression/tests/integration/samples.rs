@@ -10,16 +10,18 @@ const TEXTS: &str = ";a;b;abc;Hello, wORLD;  pad  ;é漢ß;aXbXc;X;a,b,,c;,;it's
 const DATES: &str = "2024-02-29;2023-01-31;2021-01-03;2024-12-30;2000-01-01;1969-12-31;1900-03-01;0001-01-01;0044-03-15 BC;9000-12-31";
 const TIMESTAMPS: &str = "2024-02-29 13:45:56.789012;2023-01-31 00:00;2024-03-31 02:30;2024-10-27 02:30;2024-10-27 00:30:00.5;\
     2021-01-03 23:59:59.999999;1969-12-31 12:00:01;2000-12-31 07:08:09.1;0044-03-15 10:00 BC";
+/// Near changes of offset in the session time zones of `postgresql.rs`, and after year 9999.
+const INSTANTS: &str = "2024-03-30 01:30+00;2024-10-27 00:45+00;2024-10-27 01:15+00;2024-11-03 04:00+00;12024-07-01 12:00+00";
 const INTERVALS: &str = "0;1 day;24:00;-1 day;15 minutes;1 mon;30 days;1 year 2 mons 3 days 04:05:06.789;\
     -1 mon 40 days -30:00:00.5;1 mon -1 hour;-14 mons;1234 years";
 
 const UNITS: &str = "microseconds;milliseconds;second;minute;HOUR;day;week;month;quarter;year;decade;century;millennium;\
     epoch;dow;isodow;doy;isoyear;julian;timezone;fortnight";
-const ZONES: &str = "UTC;Europe/Oslo;america/new_york;Asia/Kolkata;CET;PDT;Nowhere/Town";
+const ZONES: &str = "UTC;Europe/Berlin;america/new_york;Asia/Kolkata;CET;PDT;Nowhere/Town";
 const LIKE_PATTERNS: &str =
     "%;_;;a%;%c;%b%;a_c;%X_X%;h%world;_漢_;a\\\\b;%_%_;a%b%c;(a|b)%;[a-c]+;%#%";
-const REGULAR_EXPRESSIONS: &str =
-    "a;^a.*c$;[A-Z];(a)(X)?;\\w+;\\s*;\\d{2};a|ab;[^,]*;;\\mw;[[:alpha:]]+;(;X.*?;[]a-];É";
+const REGULAR_EXPRESSIONS: &str = "a;^a.*c$;[A-Z];(a)(X)?;\\w+;\\s*;\\d{2};a|ab;[^,]*;;\\mw;[[:alpha:]]+;(;X.*?;[]a-];É;\
+    (a|ab)(bc|c)?;(\\w+)+;((a)|.)*;(a?(?:ab)?)(.*)";
 const NUMBER_TEMPLATES: &str =
     "999;FM999;000;990.99;FM990.00;FM999.99;9,999,999.00;FM0,000;999D9%;99.999999";
 const DATETIME_TEMPLATES: &str = "YYYY-MM-DD;YYYY-MM-DD\"T\"HH24:MI:SS.US;Day, FMDDth Month YY;dy mon DD HH12 am;\
@@ -30,7 +32,7 @@ const INPUT_TEMPLATES: &str = "YYYY-MM-DD;YYYYMMDD;DD/MM/YYYY;YYYY-MM-DD HH24:MI
 const DATETIME_SPELLINGS: &str = "2024-3-5;20240305;240305;2024/03/05;3/5/2024;3/5/24;13/5/2024;05-Mar-2024;March 5, 2024;5 march 2024;\
     Tue Mar 5 10:11:12 2024;2024-03-05T10:11:12Z;2024-03-05 10:11:12+02;2024-03-05 10:11:12.5 -0530;2024-03-05 10:11-05:30;\
     2024-03-05 10:11:12.1234565;2024-03-05 23:59:59.9999999;2024-03-05 24:00;2024-03-05 25:00;2024-03-05 10:11:60;\
-    2024-03-05 12:30 AM;2024-03-05 1:30pm;2024-07-05 10:00 Europe/Oslo;2024-07-05 10:00 PST;20240305T101112;20240305 1011;\
+    2024-03-05 12:30 AM;2024-03-05 1:30pm;2024-07-05 10:00 Europe/Berlin;2024-07-05 10:00 PST;20240305T101112;20240305 1011;\
     2023-02-29;0000-01-01;12024-01-01;epoch;2024-03;;soon; 2024-03-05 ";
 const INTERVAL_SPELLINGS: &str = "1.5 years;1.75 months;1.5 weeks;-1.25 days;0.5 hours;90 min;1h 30m;1h30m;2.5;1 2:03:04;1-2;-1-2;\
     1:30.5;-1:30;@ 1 day 2 hours ago;3 ms 4 us;P1Y2M3DT4H5M6.5S;PT-90M;P2W;1 day 1 day;1 quarter;3000000000 days;;day;1 day, 2 hours";
@@ -51,6 +53,7 @@ pub fn list_types() -> Vec<DataType> {
         Text,
         Varchar(None),
         Date,
+        Time,
         Timestamp,
         TimestampTz,
         Interval,
@@ -81,7 +84,9 @@ pub fn list_samples(name: &str, index: usize, types: &[DataType]) -> Vec<&'stati
         }
         DataType::Interval if name == "generate_series" => vec!["0;1 mon;-20 days"],
         DataType::Date => vec![DATES],
-        DataType::Timestamp | DataType::TimestampTz => vec![TIMESTAMPS],
+        DataType::Time => vec!["00:00;24:00;02:30;13:45:56.789012;23:59:59.999999"],
+        DataType::Timestamp => vec![TIMESTAMPS],
+        DataType::TimestampTz => vec![TIMESTAMPS, INSTANTS],
         DataType::Interval => vec![INTERVALS],
         DataType::Array(element_type) if element_type.is_text() => {
             vec!["{};{a};{a,b,abc};{b,NULL,\"x y\"}"]
@@ -120,6 +125,9 @@ pub fn list_spellings(data_type: &DataType) -> Vec<&'static str> {
         DataType::Boolean => "TRUE; yes ;of;o;1;2;",
         DataType::Interval => INTERVAL_SPELLINGS,
         DataType::Array(_) => ARRAY_SPELLINGS,
+        DataType::Time => {
+            "10:11;1:2:3.5;24:00;24:00:01;12:30 am;1:30pm;10:11+02;2024-03-05 10:11;2024-03-05;10:61;"
+        }
         _ if data_type.is_datetime() => DATETIME_SPELLINGS,
         _ => NUMBER_SPELLINGS,
     }])

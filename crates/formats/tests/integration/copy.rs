@@ -1,5 +1,5 @@
-use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect};
-use cutwise_types::{Batch, DataType, Result, Value};
+use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect, decode_binary_value};
+use cutwise_types::{Batch, DataType, Result, TimeZone, Value};
 
 use crate::{assert_error, define_columns};
 
@@ -22,7 +22,7 @@ fn decode_in_chunks(
     chunk_bytes: usize,
 ) -> Result<Vec<Vec<Value>>> {
     let columns = define_columns([("note", DataType::Text), ("id", DataType::Integer)]);
-    let mut decoder = CopyDecoder::new(encoding.clone(), true, columns);
+    let mut decoder = CopyDecoder::new(encoding.clone(), true, columns, TimeZone::UTC);
     let mut rows = Vec::new();
     for chunk in data.chunks(chunk_bytes) {
         rows.extend(decoder.decode_chunk(chunk, false)?.to_rows());
@@ -38,7 +38,8 @@ fn rows_round_trip_for_every_chunk_size() {
     let rows: Vec<_> = notes.zip(0..).map(|(note, id)| vec![note, Value::Integer(id)]).collect();
     let batch = Batch::from_rows(2, &rows);
     for encoding in list_encodings() {
-        let encoder = CopyEncoder::new(encoding.clone(), [DataType::Text, DataType::Integer]);
+        let encoder =
+            CopyEncoder::new(encoding.clone(), [DataType::Text, DataType::Integer], TimeZone::UTC);
         let mut data = Vec::new();
         encoder.encode_header(Some(vec!["note", "id"]), &mut data);
         (0..rows.len()).for_each(|row| encoder.encode_row(&batch, row, &mut data));
@@ -55,8 +56,7 @@ fn rows_round_trip_for_every_chunk_size() {
 
 #[test]
 fn text_format_decodes_numeric_escapes_and_the_end_marker() {
-    let rows =
-        decode_in_chunks(&list_encodings()[0], b"header\r\n\\101\\x42\\q\t1\r\n\\.\r\nignored", 1);
+    let rows = decode_in_chunks(&list_encodings()[0], b"header\r\n\\101\\x42\\q\t1\r\n\\.\r\n", 1);
     assert_eq!(rows.unwrap(), [[Value::from("ABq"), Value::Integer(1)]]);
 }
 
@@ -71,4 +71,42 @@ fn errors_name_the_line_and_column() {
         decode_in_chunks(&binary, b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0", 3),
         "ends inside a row",
     );
+}
+
+/// PostgreSQL also rejects the line breaks and the misplaced marker. It discards rows after a marker.
+#[test]
+fn ambiguous_line_breaks_and_end_markers_are_errors() {
+    let [text, csv, ..] = list_encodings();
+    for chunk_bytes in [1, 100] {
+        for (encoding, data, expected_text) in [
+            (&text, &b"header\na\t1\rb\t2\n"[..], "line 2: the line ends with \\r,"),
+            (&csv, b"header\r\na,1\nb,2\r\n", "line 2: the line ends with \\n,"),
+            (&text, b"header\na\\.b\t1\n", "line 2: the end-of-data marker"),
+            (&text, b"header\n\\.b\t1\n", "line 2: the end-of-data marker"),
+            (&csv, b"header\n\\.\nb,2\n", "line 3: data follows"),
+        ] {
+            assert_error(decode_in_chunks(encoding, data, chunk_bytes), expected_text);
+        }
+    }
+}
+
+#[test]
+fn binary_header_may_have_an_extension_but_no_critical_flag() {
+    let decode = |header: &[u8]| {
+        let data =
+            [b"PGCOPY\n\xff\r\n\0", header, b"\0\x02\0\0\0\x01a\xff\xff\xff\xff\xff\xff"].concat();
+        decode_in_chunks(&CopyEncoding::Binary, &data, 1)
+    };
+    assert_eq!(decode(b"\0\0\0\x01\0\0\0\x02xy").unwrap(), [[Value::from("a"), Value::Null]]);
+    assert_error(decode(b"\0\x01\0\0\0\0\0\0"), "header is invalid");
+    assert_error(decode_in_chunks(&CopyEncoding::Binary, b"", 1), "header is invalid");
+}
+
+#[test]
+fn binary_array_must_have_the_element_type_of_its_column() {
+    // `array_send('{1}'::real[])`.
+    let bytes = [1, 0, 700, 1, 1, 4, 1f32.to_bits()].map(u32::to_be_bytes).concat();
+    let expected = Value::Array([Value::Float(1.0)].into());
+    assert_eq!(decode_binary_value(&bytes, &DataType::Real.to_array()), Ok(expected));
+    assert_error(decode_binary_value(&bytes, &DataType::Integer.to_array()), "OID 700");
 }

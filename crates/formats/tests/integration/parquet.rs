@@ -3,11 +3,15 @@ use std::sync::Arc;
 use arrow_array::types::{Int8Type, Int64Type};
 use arrow_array::{
     Array, ArrayRef, Decimal128Array, DictionaryArray, Float64Array, Int32Array, Int64Array,
-    LargeListArray, NullArray, RecordBatch, StringViewArray, TimestampNanosecondArray, UInt64Array,
+    LargeListArray, NullArray, RecordBatch, StringViewArray, Time64NanosecondArray,
+    TimestampNanosecondArray, UInt64Array,
 };
 use cutwise_formats::CsvOptions;
 use cutwise_types::{DataType, Result};
 use parquet::arrow::ArrowWriter;
+use parquet::data_type::{Int96, Int96Type};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
 
 use crate::{assert_error, define_columns, read_file};
 
@@ -53,6 +57,10 @@ fn physical_types_of_common_writers_convert_without_loss() {
             ),
             "1970-01-01 00:00:00.000002+00",
         ),
+        (
+            convert(Time64NanosecondArray::from(vec![61_000_001_500]), DataType::Time),
+            "00:01:01.000002",
+        ),
         (convert(lists, DataType::Integer.to_array()), "{1,NULL} NULL"),
     ];
     for (actual, expected) in cases {
@@ -81,4 +89,50 @@ fn values_that_do_not_fit_are_errors() {
         convert(Int32Array::from(vec![1]), DataType::Date),
         "Int32 in the file and date in the table",
     );
+}
+
+#[test]
+fn int96_timestamps_outside_the_range_of_nanoseconds_are_exact() {
+    let schema = "message readings { required int96 single;
+        required group several (LIST) { repeated group list { required int96 element; } } }";
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
+    let mut writer = SerializedFileWriter::new(file.as_file(), schema, Arc::default()).unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    // The days are PostgreSQL's `to_char(date, 'J')`.
+    for (julian_day, definition_level) in [(5_373_484, 0), (2_305_448, 1)] {
+        let mut column = row_group.next_column().unwrap().unwrap();
+        let values = [Int96::from(vec![1_000_001_000, 0, julian_day])];
+        column
+            .typed::<Int96Type>()
+            .write_batch(&values, Some(&[definition_level]), Some(&[0]))
+            .unwrap();
+        column.close().unwrap();
+    }
+    row_group.close().unwrap();
+    writer.close().unwrap();
+    let columns = define_columns([
+        ("single", DataType::Timestamp),
+        ("several", DataType::Timestamp.to_array()),
+    ]);
+    assert_eq!(
+        read_file(file.path(), &columns, CsvOptions::default()).unwrap(),
+        ["9999-12-31 00:00:01.000001|{\"1600-01-01 00:00:01.000001\"}"]
+    );
+}
+
+/// The `parquet` crate writes no checksums. PyArrow wrote the file, with `write_page_checksum` and
+/// without compression, a dictionary or statistics.
+#[test]
+fn page_that_fails_its_checksum_is_an_error() {
+    let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
+    let read_content = |content: &[u8]| {
+        std::fs::write(file.path(), content).unwrap();
+        read_file(file.path(), &define_columns([("value", DataType::Text)]), CsvOptions::default())
+    };
+    let mut content = *include_bytes!("checksum.parquet");
+    assert_eq!(read_content(&content).unwrap(), ["north"]);
+    let offset = content.windows(5).position(|bytes| bytes == b"north").unwrap();
+    content[offset] = b'f';
+    assert_error(read_content(&content), "checksum");
 }

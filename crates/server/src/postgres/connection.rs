@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 
 use cutwise_engine::{Command, Outcome, ResultSet, Session, StatementResult, TransactionStatus};
 use cutwise_formats::{ValueFormat, encode_tuple};
@@ -18,7 +17,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use super::cancel::Registration;
-use super::extended::{Portal, PreparedStatement};
+use super::extended::Portal;
 use super::wire::{
     Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, get_format,
 };
@@ -27,7 +26,6 @@ pub struct Connection {
     pub reader: MessageReader,
     pub writer: MessageWriter,
     pub session: Session,
-    pub statements: HashMap<String, Arc<PreparedStatement>>,
     pub portals: HashMap<String, Portal>,
     /// After an error in the extended protocol, messages are discarded until `Sync`.
     is_awaiting_sync: bool,
@@ -41,13 +39,11 @@ impl Connection {
         session: Session,
         guards: (Registration, OwnedSemaphorePermit),
     ) -> Self {
-        let (statements, portals) = Default::default();
         Self {
             reader,
             writer,
             session,
-            statements,
-            portals,
+            portals: HashMap::new(),
             is_awaiting_sync: false,
             _guards: guards,
         }
@@ -104,6 +100,8 @@ impl Connection {
     }
 
     async fn handle_query(&mut self, text: String) -> WireResult {
+        self.session.prepared_statements.remove_statement("");
+        self.portals.remove("");
         let commands = self.session.parse_commands(text).await?;
         if commands.is_empty() {
             self.session.commit_implicit_transaction().await?;
@@ -130,14 +128,14 @@ impl Connection {
         is_last: bool,
     ) -> WireResult<StatementResult> {
         let outcome = self.execute_until_disconnect(command, parameters, is_last).await;
+        if command.ends_transaction() {
+            self.close_expired_portals();
+        }
         self.queue_notices()?;
         match outcome? {
             Outcome::Complete(result) => Ok(result),
             Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
             Outcome::CopyOut(copy) => self.send_copy(copy).await,
-            Outcome::Deallocate { name, result } => {
-                self.deallocate_statements(name).map(|()| result)
-            }
         }
     }
 
@@ -172,10 +170,17 @@ impl Connection {
         let mut body = Vec::new();
         for row in range {
             body.clear();
-            encode_tuple(&rows.batch, row, &fields, &mut body);
+            encode_tuple(&rows.batch, row, &fields, &rows.time_zone, &mut body);
             self.writer.write_data(MESSAGE_TYPE_BYTE_DATA_ROW, &body).await?;
         }
         Ok(())
+    }
+
+    /// Portals end with their transaction.
+    fn close_expired_portals(&mut self) {
+        if self.session.get_transaction_status() == TransactionStatus::Idle {
+            self.portals.clear();
+        }
     }
 
     fn queue_notices(&mut self) -> io::Result<()> {
@@ -193,9 +198,7 @@ impl Connection {
             TransactionStatus::Active => response::TransactionStatus::Transaction,
             TransactionStatus::Failed => response::TransactionStatus::Error,
         };
-        if status != response::TransactionStatus::Transaction {
-            self.portals.clear();
-        }
+        self.close_expired_portals();
         self.writer.queue_message(Backend::ReadyForQuery(ReadyForQuery::new(status)))?;
         self.writer.flush().await
     }

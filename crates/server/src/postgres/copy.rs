@@ -29,8 +29,12 @@ impl Connection {
         self.writer.queue_message(Backend::CopyInResponse(response))?;
         self.writer.flush().await?;
 
-        let mut decoder =
-            CopyDecoder::new(convert_options(&copy.options), copy.options.has_header, columns);
+        let mut decoder = CopyDecoder::new(
+            convert_options(&copy.options),
+            copy.options.has_header,
+            columns,
+            self.session.get_time_zone(),
+        );
         let mut row_count = 0;
         loop {
             let (chunk, is_end) = self.read_copy_chunk().await?;
@@ -71,11 +75,11 @@ impl Connection {
     }
 
     pub async fn send_copy(&mut self, copy: CopyOut) -> WireResult<StatementResult> {
-        let CopyOut { columns, ref options, mut batches } = copy;
+        let CopyOut { columns, ref options, time_zone, mut batches } = copy;
         let response = create_response(CopyOutResponse::new, options, columns.len());
         self.writer.queue_message(Backend::CopyOutResponse(response))?;
         let data_types = columns.iter().map(|column| column.data_type.clone());
-        let encoder = CopyEncoder::new(convert_options(options), data_types);
+        let encoder = CopyEncoder::new(convert_options(options), data_types, time_zone);
         let names =
             options.has_header.then(|| columns.iter().map(|column| column.name.as_str()).collect());
         let mut data = Vec::new();

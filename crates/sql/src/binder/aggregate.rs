@@ -2,7 +2,7 @@
 //! their partial states merge in any order.
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, SortKey};
-use cutwise_expression::{Coercion, Expr, Finalizer, Function, coerce, fold_constants};
+use cutwise_expression::{Coercion, Expr, Finalizer, Function, fold_constants};
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use super::comparison::list_row_elements;
@@ -174,7 +174,11 @@ impl Binder<'_> {
                 let data_type =
                     if is_array { DataType::Double.to_array() } else { DataType::Double };
                 self.infer_parameter_type(argument, &data_type);
-                let fraction = fold_constants(coerce(operand, &data_type, Coercion::Implicit)?)?;
+                let fraction = fold_constants(self.resolver.coerce(
+                    operand,
+                    &data_type,
+                    Coercion::Implicit,
+                )?)?;
                 reject_features(&[(!fraction.is_constant(), "a variable percentile fraction")])?;
                 fraction
             } else {

@@ -1,8 +1,6 @@
 //! Comparisons of values and of rows, and the other predicates with their own syntax.
 
-use cutwise_expression::{
-    Expr, Function, Operand, resolve_call, resolve_quantified, resolve_quantified_signature,
-};
+use cutwise_expression::{Expr, Function, Operand, resolve_quantified_signature};
 use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, BinaryOperator};
 
@@ -47,10 +45,10 @@ impl Binder<'_> {
         for element in elements {
             let value = self.bind_expr(element)?;
             let canonical = match value.get_type() {
-                DataType::Numeric(_) => resolve_call("trim_scale", vec![value])?,
+                DataType::Numeric(_) => self.resolver.resolve_call("trim_scale", vec![value])?,
                 // Adding zero turns negative zero into zero.
                 DataType::Real | DataType::Double => {
-                    resolve_call("+", vec![value, Expr::bigint(0)])?
+                    self.resolver.resolve_call("+", vec![value, Expr::bigint(0)])?
                 }
                 data_type @ (DataType::Interval | DataType::Array(_)) => {
                     return Err(Error::unsupported(format_args!("a row with type {data_type}")));
@@ -59,7 +57,7 @@ impl Binder<'_> {
             };
             texts.push(canonical.cast_to(DataType::Text));
         }
-        resolve_call("array", texts)
+        self.resolver.resolve_call("array", texts)
     }
 
     pub(super) fn bind_binary(
@@ -232,7 +230,7 @@ impl Binder<'_> {
             resolve_quantified_signature(operator, is_all, value.get_type(), array.get_type())?;
         self.infer_parameter_type(left, &signature.parameter_types[0]);
         self.infer_parameter_type(right, &signature.parameter_types[1]);
-        resolve_quantified(operator, is_all, value, array)
+        self.resolver.resolve_quantified(operator, is_all, value, array)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Type names.
 
-use cutwise_types::{DataType, Error, Result};
+use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, TimezoneInfo};
 
 use super::naming::get_unqualified_name;
@@ -43,6 +43,9 @@ pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
             Some(_) => return Err(create_error()),
         },
         Syntax::Date => DataType::Date,
+        Syntax::Time(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+            DataType::Time
+        }
         Syntax::Timestamp(None | Some(6), zone) => match zone {
             TimezoneInfo::None | TimezoneInfo::WithoutTimeZone => DataType::Timestamp,
             TimezoneInfo::Tz | TimezoneInfo::WithTimeZone => DataType::TimestampTz,
@@ -56,8 +59,9 @@ pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
         },
         Syntax::Custom(name, modifiers) if modifiers.is_empty() => {
             let name = get_unqualified_name(name)?;
-            let mut types = CATALOG_NAMES.into_iter();
-            types.find(|(type_name, _)| *type_name == name).ok_or_else(create_error)?.1
+            let name = if name == "name" { "text" } else { &name };
+            let entry = POSTGRES_TYPES.iter().find(|entry| entry.name == name);
+            entry.ok_or_else(create_error)?.data_type.clone()
         }
         _ => return Err(create_error()),
     })
@@ -77,26 +81,8 @@ fn bind_numeric(precision: u64, scale: i64) -> Result<DataType> {
     Ok(DataType::Numeric(Some((precision as u16, scale as u16))))
 }
 
-/// The names in PostgreSQL's `pg_type`.
-const CATALOG_NAMES: [(&str, DataType); 14] = [
-    ("bool", DataType::Boolean),
-    ("int2", DataType::SmallInt),
-    ("int4", DataType::Integer),
-    ("int8", DataType::BigInt),
-    ("numeric", DataType::Numeric(None)),
-    ("float4", DataType::Real),
-    ("float8", DataType::Double),
-    ("text", DataType::Text),
-    ("name", DataType::Text),
-    ("varchar", DataType::Varchar(None)),
-    ("date", DataType::Date),
-    ("timestamp", DataType::Timestamp),
-    ("timestamptz", DataType::TimestampTz),
-    ("interval", DataType::Interval),
-];
-
 /// Returns the `pg_type` name of `data_type`, or of its elements.
 pub fn get_catalog_name(data_type: &DataType) -> Option<&'static str> {
     let base_type = data_type.get_element_type().unwrap_or(data_type).strip_modifiers();
-    CATALOG_NAMES.into_iter().find(|entry| entry.1 == base_type).map(|entry| entry.0)
+    POSTGRES_TYPES.iter().find(|entry| entry.data_type == base_type).map(|entry| entry.name)
 }

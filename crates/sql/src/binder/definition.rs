@@ -1,20 +1,19 @@
-//! Definitions of tables and views.
+//! Definitions of tables.
 
 use cutwise_types::{
     ColumnSchema, DataType, Error, ForeignKey, NodeSet, Result, Retention, SqlState, TableId,
-    TableSchema, parse_value,
+    TableSchema, TimeZone, format_value, parse_value, quote_literal,
 };
 use itertools::Itertools;
 use sqlparser::ast::{self, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::data_type::bind_data_type;
 use super::naming::{get_unqualified_name, split_object_name};
-use super::scope::Scope;
 use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
 use super::{Binder, HOME_COLUMN_NAME, create_syntax_error, reject_features};
 use crate::Statement;
-use crate::parser::{create_limit_error, fold_identifier, format_expression, parse_query};
+use crate::parser::{create_limit_error, fold_identifier, format_expression};
 
 /// Returns the name of a table or view in the only user schema.
 pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
@@ -83,17 +82,30 @@ impl Binder<'_> {
                 ColumnOption::Collation(name) if get_unqualified_name(name)? == "C" => {}
                 ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => column.is_nullable = false,
                 ColumnOption::Default(expr) => {
-                    // Binding checks the nesting limit, on which formatting relies.
-                    self.enter_row_level(Scope::default(), "DEFAULT", |binder| {
-                        binder.bind_operand(expr)
-                    })?;
-                    column.default_sql = Some(format_expression(expr)?);
+                    column.default_sql = Some(self.format_default(expr, &column)?)
                 }
                 other => return Err(Error::unsupported(format_args!("the column option {other}"))),
             }
         }
-        self.bind_default(&column)?;
         Ok(column)
+    }
+
+    /// Returns text that has the meaning of `syntax` when its literals are read in UTC.
+    fn format_default(&mut self, syntax: &ast::Expr, column: &ColumnSchema) -> Result<String> {
+        // Binding checks the nesting limit, on which formatting relies.
+        let bind = |binder: &mut Self| binder.bind_default_syntax(syntax, column);
+        let expr = bind(self)?;
+        if expr == self.enter_literal_zone(TimeZone::UTC, bind)? {
+            return format_expression(syntax);
+        }
+        match (expr.as_literal(), &column.data_type) {
+            (Some(value), DataType::TimestampTz) => {
+                Ok(quote_literal(&format_value(value, &column.data_type)))
+            }
+            _ => Err(Error::unsupported(format_args!(
+                "in the default {syntax}, a timestamp without a UTC offset"
+            ))),
+        }
     }
 
     fn bind_constraints(
@@ -287,30 +299,5 @@ impl Binder<'_> {
             create.columns.iter().try_for_each(|key| binder.bind_expr(&key.column.expr).map(drop))
         })?;
         Ok(Statement::CreateIndex)
-    }
-
-    pub(super) fn bind_create_view(
-        &mut self,
-        create: &ast::CreateView,
-        query_text: &str,
-    ) -> Result<Statement> {
-        reject_features(&[
-            (create.materialized, "a materialized view"),
-            (create.temporary, "a temporary view"),
-            (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
-        ])?;
-        let mut sql = query_text.to_string();
-        if !create.columns.is_empty() {
-            let names = create.columns.iter().map(|column| &column.name).join(", ");
-            sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
-        }
-        reject_duplicate_names(&self.bind_query(&*parse_query(&sql)?)?.names)?;
-        let name = get_public_name(&create.name)?;
-        reject_features(&[(
-            create.or_replace && self.relation_names.contains(&name),
-            "a view that reads itself",
-        )])?;
-        let dependencies = self.relation_names.iter().cloned().collect();
-        Ok(Statement::CreateView { name, sql, dependencies, or_replace: create.or_replace })
     }
 }

@@ -1,15 +1,12 @@
 //! Scalar expressions. Overload resolution and coercion belong to `cutwise_expression`.
 
-use cutwise_expression::{
-    Coercion, Expr, Function, Operand, coerce, coerce_to_common_type, evaluate_constant,
-    resolve_call, resolve_signature,
-};
+use cutwise_expression::{Coercion, Expr, Function, Operand, evaluate_constant, resolve_signature};
 use cutwise_types::{DataType, Error, Result, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
 use super::data_type::bind_data_type;
-use super::literal::bind_number;
+use super::literal::{bind_number, build_integer};
 use super::naming::{get_trim_function, get_unqualified_name};
 use super::scope::Scope;
 use crate::predicate::{build_not, count_nodes};
@@ -42,7 +39,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let operand = self.bind_operand(syntax)?;
         self.infer_parameter_type(syntax, data_type);
-        coerce(operand, data_type, coercion)
+        self.resolver.coerce(operand, data_type, coercion)
     }
 
     pub(super) fn bind_boolean(&mut self, syntax: &ast::Expr) -> Result<Expr> {
@@ -74,7 +71,8 @@ impl Binder<'_> {
         construct: &str,
         syntax: &[&ast::Expr],
     ) -> Result<(Vec<Expr>, DataType)> {
-        let (exprs, data_type) = coerce_to_common_type(construct, self.bind_operands(syntax)?)?;
+        let operands = self.bind_operands(syntax)?;
+        let (exprs, data_type) = self.resolver.coerce_to_common_type(construct, operands)?;
         syntax.iter().for_each(|operand| self.infer_parameter_type(operand, &data_type));
         Ok((exprs, data_type))
     }
@@ -98,7 +96,7 @@ impl Binder<'_> {
                 self.infer_parameter_type(argument, data_type);
             }
         }
-        resolve_call(name, operands)
+        self.resolver.resolve_call(name, operands)
     }
 
     /// Copies an operand that a construct evaluates more than once.
@@ -139,7 +137,8 @@ impl Binder<'_> {
             } => self.bind_cast(expr, &bind_data_type(data_type)?),
             Syntax::TypedString(literal) => {
                 let data_type = bind_data_type(&literal.data_type)?;
-                coerce(self.bind_literal(&literal.value.value)?, &data_type, Coercion::Explicit)
+                let literal = self.bind_literal(&literal.value.value)?;
+                self.resolver.coerce(literal, &data_type, Coercion::Explicit)
             }
             Syntax::Interval(interval) => self.bind_interval(interval),
             Syntax::Collate { expr, collation } => {
@@ -154,7 +153,8 @@ impl Binder<'_> {
             Syntax::Array(array) => self.bind_call("array", &Vec::from_iter(&array.elem)),
             Syntax::Extract { field, expr, .. } => {
                 let unit = field.to_string().trim_matches('\'').to_lowercase();
-                resolve_call("extract", vec![Expr::text(&unit).into(), self.bind_operand(expr)?])
+                let operands = vec![Expr::text(&unit).into(), self.bind_operand(expr)?];
+                self.resolver.resolve_call("extract", operands)
             }
             Syntax::Function(function) => self.bind_function(function),
             Syntax::Subquery(query) => self.bind_scalar_subquery(query),
@@ -256,11 +256,12 @@ impl Binder<'_> {
         };
         let mut bind_index = |index: Option<&ast::Expr>, default: i32| match index {
             Some(index) => self.bind_coerced(index, &DataType::Integer, Coercion::Assignment),
-            None => Ok(Expr::bigint(default.into())),
+            None => Ok(build_integer(default.into())),
         };
         match chain {
             [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] => {
-                resolve_call("[]", vec![array, bind_index(Some(index), 0)?])
+                let index = bind_index(Some(index), 0)?;
+                self.resolver.resolve_call("[]", vec![array, index])
             }
             [
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
@@ -270,7 +271,8 @@ impl Binder<'_> {
                 }),
             ] => {
                 let lower = bind_index(lower_bound.as_ref(), 1)?;
-                resolve_call("[:]", vec![array, lower, bind_index(upper_bound.as_ref(), i32::MAX)?])
+                let upper = bind_index(upper_bound.as_ref(), i32::MAX)?;
+                self.resolver.resolve_call("[:]", vec![array, lower, upper])
             }
             _ => Err(Error::unsupported("a field selection or a multidimensional subscript")),
         }

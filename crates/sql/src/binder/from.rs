@@ -1,7 +1,7 @@
 //! `FROM` lists and joins.
 
 use cutwise_algebra::{JoinKind, Plan};
-use cutwise_expression::{Expr, coerce_to_common_type, resolve_call};
+use cutwise_expression::{Expr, Resolver};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
@@ -145,7 +145,8 @@ impl Binder<'_> {
             _ if is_swapped => right,
             _ => left,
         };
-        let (scope, equalities) = merge_scopes(left.scope, right.scope, &names, merge_values)?;
+        let (scope, equalities) =
+            merge_scopes(&self.resolver, left.scope, right.scope, &names, merge_values)?;
         let plan = match constraint {
             JoinConstraint::On(condition) => {
                 self.enter_level(scope.clone(), Clause::Scalar("JOIN conditions"), |binder| {
@@ -206,6 +207,7 @@ fn list_common_names(left: &Scope, right: &Scope) -> Vec<String> {
 
 /// Returns the scope of a join `USING (names)`, and the equalities that are its condition.
 fn merge_scopes(
+    resolver: &Resolver,
     mut left: Scope,
     mut right: Scope,
     names: &[String],
@@ -217,9 +219,9 @@ fn merge_scopes(
             take_column(&mut left, name, "left")?.into(),
             take_column(&mut right, name, "right")?.into(),
         ];
-        let (mut values, _) = coerce_to_common_type("JOIN/USING", operands.clone())?;
+        let (mut values, _) = resolver.coerce_to_common_type("JOIN/USING", operands.clone())?;
         merged_columns.push((name, merge_values(values.remove(0), values.remove(0))));
-        equalities.push(resolve_call("=", operands)?);
+        equalities.push(resolver.resolve_call("=", operands)?);
     }
     let mut scope = Scope::new(None, merged_columns);
     scope.columns.extend(left.columns);

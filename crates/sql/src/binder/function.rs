@@ -1,7 +1,7 @@
 //! Function calls, and the functions that read the session.
 
-use cutwise_expression::{Expr, Operand, resolve_call};
-use cutwise_types::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, Value};
+use cutwise_expression::{Coercion, Expr, Operand};
+use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
 use super::naming::get_unqualified_name;
@@ -133,8 +133,9 @@ impl Binder<'_> {
                 Ok(Expr::text(&data_type.map_or("unknown".into(), |known| known.to_string())))
             }
             ("age", [operand]) => {
-                let midnight = self.get_current_date().cast_to(DataType::Timestamp);
-                resolve_call("age", vec![midnight.into(), self.bind_operand(operand)?])
+                let midnight = self.get_current_time(DataType::Date).cast_to(DataType::Timestamp);
+                let operands = vec![midnight.into(), self.bind_operand(operand)?];
+                self.resolver.resolve_call("age", operands)
             }
             (name, arguments) => match self.bind_session_function(name) {
                 Some(value) if arguments.is_empty() => Ok(value),
@@ -161,21 +162,24 @@ impl Binder<'_> {
         self.bind_session_function(&name).filter(|_| is_keyword)
     }
 
-    fn get_current_date(&self) -> Expr {
-        let days = self.context.get_transaction_time().div_euclid(MICROSECONDS_PER_DAY);
-        Expr::literal(Value::Integer(days), DataType::Date)
+    /// Returns the start of the transaction as a value of `data_type`.
+    fn get_current_time(&self, data_type: DataType) -> Expr {
+        let now = Expr::literal(
+            Value::Integer(self.context.get_transaction_time()),
+            DataType::TimestampTz,
+        );
+        self.resolver.coerce(now, &data_type, Coercion::Explicit).expect("the cast exists")
     }
 
     fn bind_session_function(&self, name: &str) -> Option<Expr> {
         let context = self.context;
-        let get_time =
-            |data_type| Expr::literal(Value::Integer(context.get_transaction_time()), data_type);
         Some(match name {
             "now" | "current_timestamp" | "transaction_timestamp" => {
-                get_time(DataType::TimestampTz)
+                self.get_current_time(DataType::TimestampTz)
             }
-            "localtimestamp" => get_time(DataType::Timestamp),
-            "current_date" => self.get_current_date(),
+            "localtime" => self.get_current_time(DataType::Time),
+            "localtimestamp" => self.get_current_time(DataType::Timestamp),
+            "current_date" => self.get_current_time(DataType::Date),
             "current_node" => Expr::text(context.get_node_name(context.get_current_node())),
             "current_user" | "session_user" | "current_role" | "user" => {
                 Expr::text(context.get_current_user())

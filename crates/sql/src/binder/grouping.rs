@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Plan, pass_fields};
-use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -15,7 +15,9 @@ use super::scope::{Clause, Level};
 use super::select::OutputItem;
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
-use crate::predicate::{ColumnSet, build_coalesce, references_any, replace_subexpressions};
+use crate::predicate::{
+    ColumnSet, build_coalesce, build_is_null, references_any, replace_subexpressions,
+};
 use crate::properties::{get_column_set, operator_references};
 
 /// PostgreSQL's limit.
@@ -177,10 +179,10 @@ impl Binder<'_> {
     pub(super) fn apply_grouping(
         &mut self,
         mut input: Plan,
-        mut grouping: Grouping,
+        grouping: Grouping,
         mut outputs: Vec<&mut Expr>,
     ) -> Result<Plan> {
-        let calls = std::mem::take(&mut self.get_level().aggregates);
+        let mut calls = std::mem::take(&mut self.get_level().aggregates);
         let key_columns: ColumnSet = grouping.keys.iter().flat_map(Expr::get_columns).collect();
         let arrays: Vec<_> =
             self.get_level().arrays.extract_if(.., |(id, _)| key_columns.contains(id)).collect();
@@ -193,20 +195,42 @@ impl Binder<'_> {
                 operator_references(&input, &calls.iter().map(|(id, _)| *id).collect());
             reject_features(&[(has_aggregate, "GROUP BY over the elements of an aggregate")])?;
         }
-        let mut group_by = self.factory.assign_ids(grouping.keys.clone());
+        let group_by = self.factory.assign_ids(grouping.keys.clone());
         let remaining_columns = replace_keys(&group_by, &mut outputs, self.get_level());
         let ungrouped_columns = &remaining_columns & &get_column_set(&input);
-        // A primary key is unique only within a fragment, so its dependents become keys too.
-        for &id in &ungrouped_columns {
-            let column = self.find_dependent_column(id, &grouping)?;
-            let index = grouping.add_key(column.clone());
-            grouping.sets.iter_mut().for_each(|set| set.extend([index]));
-            group_by.extend(self.factory.assign_ids([column]));
+        let dependents =
+            ungrouped_columns.iter().map(|&id| self.find_dependent_column(id, &grouping));
+        let dependents = dependents.collect::<Result<Vec<_>>>()?;
+        let mut dependents = self.factory.assign_ids(dependents);
+        if !dependents.is_empty() {
+            replace_keys(&dependents, &mut outputs, self.get_level());
         }
-        if !ungrouped_columns.is_empty() {
-            replace_keys(&group_by, &mut outputs, self.get_level());
+        for (_, column) in &mut dependents {
+            *column = self.aggregate_dependent_column(column, &mut calls);
         }
-        self.build_grouping_sets(Aggregate { input, group_by, calls }, &grouping)
+        let groups = self.build_grouping_sets(Aggregate { input, group_by, calls }, &grouping)?;
+        Ok(groups.append_columns(dependents))
+    }
+
+    /// Returns a group's value of `column`. A primary key is unique only within a fragment, so the
+    /// expression checks that the group has only one.
+    fn aggregate_dependent_column(
+        &mut self,
+        column: &Expr,
+        calls: &mut Vec<(ColumnId, AggregateCall)>,
+    ) -> Expr {
+        use AggregateFunction::{Max, Min};
+        let mut arguments = Vec::new();
+        for (function, argument) in
+            [(Min, column.clone()), (Max, column.clone()), (Max, build_is_null(column.clone()))]
+        {
+            let field = self.factory.columns.allocate_field(argument.get_type().clone());
+            arguments.push(field.to_expr());
+            calls.push((field.id, AggregateCall::new(function, vec![argument], field.data_type)));
+        }
+        let name = column.as_column().map(|id| self.get_level().scope.describe_column(id));
+        arguments.push(Expr::text(&name.unwrap_or_default()));
+        Expr::call(Function::CheckSingleValue, arguments, column.get_type().clone())
     }
 
     fn find_dependent_column(&mut self, id: ColumnId, grouping: &Grouping) -> Result<Expr> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cutwise_algebra::Plan;
-use cutwise_expression::{Coercion, Expr, Operand, coerce, evaluate_constant, fold_constants};
-use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema};
+use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant, fold_constants};
+use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -19,12 +19,6 @@ use crate::{CopyIn, Insert, OnConflict, Statement};
 fn is_default_keyword(syntax: &ast::Expr) -> bool {
     matches!(syntax, ast::Expr::Identifier(name)
         if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("default"))
-}
-
-pub fn coerce_to_column(value: impl Into<Operand>, column: &ColumnSchema) -> Result<Expr> {
-    coerce(value, &column.data_type, Coercion::Assignment).map_err(|error| {
-        Error::new(error.state, format!("{} (column \"{}\")", error.message, column.name))
-    })
 }
 
 /// No `names` select every column.
@@ -121,8 +115,8 @@ impl Binder<'_> {
         for (position, (field, &index)) in query.plan.get_fields().iter().zip(&targets).enumerate()
         {
             let column = &table.columns[index];
-            row[index] =
-                coerce_to_column(query.resolve_column(position, field, &column.data_type), column)?;
+            let value = query.resolve_column(position, field, &column.data_type, &self.resolver);
+            row[index] = self.coerce_to_column(value, column)?;
             if let Some(select) = source
                 .body
                 .as_select()
@@ -136,6 +130,16 @@ impl Binder<'_> {
         Ok(query.plan.project(self.factory.assign_ids(row)))
     }
 
+    pub(super) fn coerce_to_column(
+        &self,
+        value: impl Into<Operand>,
+        column: &ColumnSchema,
+    ) -> Result<Expr> {
+        self.resolver.coerce(value, &column.data_type, Coercion::Assignment).map_err(|error| {
+            Error::new(error.state, format!("{} (column \"{}\")", error.message, column.name))
+        })
+    }
+
     /// Binds an expression or `DEFAULT` that is stored in `column`.
     pub(super) fn bind_column_value(
         &mut self,
@@ -147,7 +151,7 @@ impl Binder<'_> {
         }
         let value = self.bind_operand(syntax)?;
         self.infer_parameter_type(syntax, &column.data_type);
-        coerce_to_column(value, column)
+        self.coerce_to_column(value, column)
     }
 
     pub(super) fn bind_default(&mut self, column: &ColumnSchema) -> Result<Expr> {
@@ -155,9 +159,17 @@ impl Binder<'_> {
             return Ok(Expr::null(column.data_type.clone()));
         };
         let syntax = parse_expression(text)?;
+        self.enter_literal_zone(TimeZone::UTC, |binder| binder.bind_default_syntax(&syntax, column))
+    }
+
+    pub(super) fn bind_default_syntax(
+        &mut self,
+        syntax: &ast::Expr,
+        column: &ColumnSchema,
+    ) -> Result<Expr> {
         let value = self
-            .enter_row_level(Scope::default(), "DEFAULT", |binder| binder.bind_operand(&syntax))?;
-        coerce_to_column(value, column)
+            .enter_row_level(Scope::default(), "DEFAULT", |binder| binder.bind_operand(syntax))?;
+        self.coerce_to_column(value, column)
     }
 
     fn bind_default_row(&mut self, table: &TableSchema) -> Result<Vec<Expr>> {

@@ -13,6 +13,7 @@ mod insert;
 mod literal;
 mod modification;
 mod naming;
+mod prepared;
 mod query;
 mod scope;
 mod select;
@@ -21,12 +22,14 @@ mod statement;
 mod subquery;
 mod table;
 mod table_function;
+mod view;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cutwise_algebra::Plan;
-use cutwise_types::{DataType, Error, Result, SqlState};
+use cutwise_expression::Resolver;
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
 
 use crate::normalize::normalize_plan;
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
@@ -75,6 +78,7 @@ enum Parameters<'a> {
 struct Binder<'a> {
     context: &'a dyn BindContext,
     parameters: Parameters<'a>,
+    resolver: Resolver,
     factory: PlanFactory,
     /// The enclosing queries, innermost last.
     levels: Vec<Level>,
@@ -84,6 +88,10 @@ struct Binder<'a> {
     key_dependencies: Vec<KeyDependency>,
     /// The tables and views that the statement reads.
     relation_names: BTreeSet<String>,
+    /// The current number of columns of each user relation that the statement reads.
+    column_counts: BTreeMap<String, usize>,
+    /// The same at the creation of the view that is being bound.
+    visible_column_counts: BTreeMap<String, usize>,
     nesting_depth: usize,
 }
 
@@ -92,12 +100,15 @@ impl<'a> Binder<'a> {
         Self {
             context,
             parameters,
+            resolver: Resolver::new(context.get_time_zone()),
             factory: PlanFactory::default(),
             levels: Vec::new(),
             ctes: Vec::new(),
             not_null: NotNullColumns::new(),
             key_dependencies: Vec::new(),
             relation_names: BTreeSet::new(),
+            column_counts: BTreeMap::new(),
+            visible_column_counts: BTreeMap::new(),
             nesting_depth: 0,
         }
     }
@@ -114,6 +125,14 @@ impl<'a> Binder<'a> {
         self.nesting_depth += 1;
         let result = stacker::maybe_grow(STACK_RESERVE_BYTES, STACK_SEGMENT_BYTES, || bind(self));
         self.nesting_depth -= 1;
+        result
+    }
+
+    /// Runs `bind` on a stored definition whose literals are in `zone`.
+    fn enter_literal_zone<T>(&mut self, zone: TimeZone, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let previous = std::mem::replace(&mut self.resolver.literal_zone, zone);
+        let result = bind(self);
+        self.resolver.literal_zone = previous;
         result
     }
 

@@ -9,7 +9,6 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::expression::strip_parentheses;
-use super::insert::coerce_to_column;
 use super::naming::get_unqualified_name;
 use super::scope::{Clause, Relation};
 use super::table::find_column_indexes;
@@ -176,7 +175,7 @@ impl Binder<'_> {
                     let values = self.bind_row_subquery(query)?.into_iter();
                     values
                         .zip(columns)
-                        .map(|(value, column)| coerce_to_column(value, column))
+                        .map(|(value, column)| self.coerce_to_column(value, column))
                         .try_collect()?
                 }
                 ast::Expr::Tuple(values) => values

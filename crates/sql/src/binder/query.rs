@@ -1,7 +1,7 @@
 //! Queries: `ORDER BY`, `LIMIT` and `VALUES`.
 
 use cutwise_algebra::{Plan, SortKey, WindowFunction};
-use cutwise_expression::{Coercion, Expr, Field, coerce, evaluate_constant};
+use cutwise_expression::{Coercion, Expr, Field, Resolver, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
@@ -30,9 +30,15 @@ impl BoundQuery {
     }
 
     /// Returns column `index`, parsed as `data_type` if it is untyped.
-    pub fn resolve_column(&self, index: usize, field: &Field, data_type: &DataType) -> Expr {
+    pub fn resolve_column(
+        &self,
+        index: usize,
+        field: &Field,
+        data_type: &DataType,
+        resolver: &Resolver,
+    ) -> Expr {
         if self.is_untyped[index] {
-            field.to_expr().cast_to(data_type.strip_modifiers())
+            resolver.cast_literal_text(field.to_expr(), data_type.strip_modifiers())
         } else {
             field.to_expr()
         }
@@ -215,7 +221,11 @@ impl Binder<'_> {
             return Ok(query.plan);
         }
         let exprs = fields.iter().zip(types).enumerate().map(|(index, (field, data_type))| {
-            coerce(query.resolve_column(index, field, data_type), data_type, Coercion::Implicit)
+            self.resolver.coerce(
+                query.resolve_column(index, field, data_type, &self.resolver),
+                data_type,
+                Coercion::Implicit,
+            )
         });
         let columns = self.factory.assign_ids(exprs.collect::<Result<Vec<_>>>()?);
         Ok(query.plan.project(columns))

@@ -1,7 +1,7 @@
 //! `UNION`, `INTERSECT` and `EXCEPT`.
 
 use cutwise_algebra::{AggregateCall, JoinKind, Plan, pass_fields};
-use cutwise_expression::{Expr, find_common_type, resolve_call};
+use cutwise_expression::{Expr, find_common_type};
 use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, SetOperator};
 
@@ -99,11 +99,13 @@ impl Binder<'_> {
         });
         let (kind, operator) =
             if is_intersection { (JoinKind::Inner, "least") } else { (JoinKind::Left, "-") };
-        let count =
-            resolve_call(operator, vec![left_count, build_coalesce(right_count, Expr::bigint(0))])?;
-        let arrays = self
-            .factory
-            .assign_ids([resolve_call("generate_series", vec![Expr::bigint(1), count])?]);
+        let count = self.resolver.resolve_call(
+            operator,
+            vec![left_count, build_coalesce(right_count, Expr::bigint(0))],
+        )?;
+        let arrays = self.factory.assign_ids([self
+            .resolver
+            .resolve_call("generate_series", vec![Expr::bigint(1), count])?]);
         let input = Box::new(left.join(kind, right, keys, None));
         Ok(Plan::Unnest { input, arrays, ordinality: None }.select_fields(fields))
     }

@@ -15,6 +15,18 @@ impl Binder<'_> {
             Syntax::General(statement) => self.bind_general(statement),
             Syntax::CreateView { create, query_text } => self.bind_create_view(create, query_text),
             Syntax::Copy(copy) => self.bind_copy(copy),
+            Syntax::Prepare { name, types, statement } => self.bind_prepare(name, types, statement),
+            Syntax::Execute { name, arguments } => self.bind_execute(name, arguments),
+            Syntax::DeclareCursor { name, query, is_holdable } => Ok(Statement::DeclareCursor {
+                name: name.clone(),
+                query: self.bind_result_query(query)?,
+                is_holdable: *is_holdable,
+            }),
+            Syntax::Fetch(name, direction) => Ok(Statement::Fetch {
+                name: name.clone(),
+                direction: *direction,
+                columns: Some(self.context.get_cursor_columns(name)?),
+            }),
             Syntax::Command(command) => Ok(Statement::clone(command)),
         }
     }

@@ -13,7 +13,6 @@ use super::grouping::KeyDependency;
 use super::naming::split_object_name;
 use super::scope::{Relation, Scope};
 use crate::CatalogRelation;
-use crate::parser::parse_query;
 
 /// The hidden column that names a row's home node.
 pub const HOME_COLUMN_NAME: &str = "cutwise_node";
@@ -73,26 +72,36 @@ impl Binder<'_> {
         {
             return Ok(relation);
         }
-        match self.find_relation(schema.as_deref(), &name)? {
+        let mut relation = match self.find_relation(schema.as_deref(), &name)? {
             CatalogRelation::Table(table) => {
                 let (scan, scope) = self.build_scan(&table);
-                Ok(Relation { plan: Plan::Scan(scan), scope })
+                Relation { plan: Plan::Scan(scan), scope }
             }
-            CatalogRelation::View(text) => {
-                self.factory.record_copy(text.len())?;
-                let enclosing = (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes));
-                let query = parse_query(&text).and_then(|query| self.bind_query(&query));
-                (self.levels, self.ctes) = enclosing;
-                query.map(|query| Relation::new(query.plan, Some(&name), query.names))
+            CatalogRelation::View(text, environment) => {
+                let query = self.bind_view(&text, environment)?;
+                Relation::new(query.plan, Some(&name), query.names)
             }
             CatalogRelation::Virtual { columns, rows } => {
                 let types = columns.iter().map(|column| column.data_type.clone());
                 let fields =
                     types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect();
                 let names = columns.into_iter().map(|column| column.name);
-                Ok(Relation::new(Plan::Values { fields, rows }, Some(&name), names))
+                Relation::new(Plan::Values { fields, rows }, Some(&name), names)
             }
+        };
+        if schema.is_none_or(|schema| schema == "public") {
+            self.hide_added_columns(name, &mut relation.scope);
         }
+        Ok(relation)
+    }
+
+    /// Removes the columns that the relation `name` got after the enclosing view was created.
+    fn hide_added_columns(&mut self, name: String, scope: &mut Scope) {
+        let column_count = scope.columns.iter().filter(|column| !column.is_hidden).count();
+        if let Some(&visible_count) = self.visible_column_counts.get(&name) {
+            scope.columns.drain(visible_count.min(column_count)..column_count);
+        }
+        self.column_counts.insert(name, column_count);
     }
 
     /// Reads the stored columns and the home's name from every fragment in the session's scope.

@@ -1,7 +1,7 @@
 //! Set-returning functions, and `marginals`.
 
 use cutwise_algebra::{Marginals, Plan};
-use cutwise_expression::{Expr, resolve_call};
+use cutwise_expression::Expr;
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
@@ -32,7 +32,7 @@ impl Binder<'_> {
             ("regexp_split_to_table", _) => self.bind_call("regexp_split_to_array", arguments)?,
             ("generate_subscripts", _) => {
                 let length = self.bind_call("array_length", arguments)?;
-                resolve_call("generate_series", vec![build_integer(1), length])?
+                self.resolver.resolve_call("generate_series", vec![build_integer(1), length])?
             }
             _ => return Ok(None),
         };

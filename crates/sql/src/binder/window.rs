@@ -3,7 +3,7 @@
 use cutwise_algebra::{
     FrameBound, FrameUnit, Plan, SortKey, Window, WindowCall, WindowFrame, WindowFunction,
 };
-use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant, resolve_call};
+use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast::{self, WindowFrameBound};
 
@@ -191,14 +191,16 @@ impl Binder<'_> {
         };
         let operands = vec![key.expr.clone(), self.bind_frame_offset(offset, offset_type)?];
         let operator = if is_preceding == key.is_descending { "+" } else { "-" };
-        Ok(FrameBound::KeyValue(resolve_call(operator, operands)?))
+        Ok(FrameBound::KeyValue(self.resolver.resolve_call(operator, operands)?))
     }
 
     fn bind_frame_offset(&mut self, syntax: &ast::Expr, data_type: DataType) -> Result<Expr> {
         let value = self.bind_constant(syntax, &data_type, "a frame offset")?;
         let offset = Expr::literal(value, data_type);
         let zero = Operand::Unknown(Some("0".into()));
-        let is_valid = evaluate_constant(&resolve_call(">=", vec![offset.clone().into(), zero])?)?;
+        let is_valid = evaluate_constant(
+            &self.resolver.resolve_call(">=", vec![offset.clone().into(), zero])?,
+        )?;
         if is_valid != Value::Boolean(true) && !self.is_describing() {
             let message = format!("frame offset {syntax} must not be negative or null");
             return Err(Error::new(SqlState::INVALID_FRAME_OFFSET, message));

@@ -106,7 +106,9 @@ fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
     if !consume_words(parser, "to") && !parser.consume_token(&Token::Eq) && name != "timezone" {
         parser.expected("TO or =", parser.peek_token())?
     }
-    let value = if consume_words(parser, "default") {
+    let value = if consume_words(parser, "default")
+        || name == "timezone" && consume_words(parser, "local")
+    {
         None
     } else {
         Some(parser.parse_comma_separated(parse_option_value)?.join(", "))

@@ -1,22 +1,26 @@
 //! `COPY`, in its current and its legacy syntax. sqlparser would read the text after
 //! `FROM STDIN;` as data.
 
-use cutwise_types::{Error, Result};
+use cutwise_types::{Error, Result, SqlState};
+use itertools::Itertools;
 use sqlparser::ast;
 use sqlparser::parser::{IsOptional, Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use super::{ParseResult, consume_words, is_at_statement_end, parse_name, parse_option_value};
+use super::{
+    ParseResult, consume_words, is_at_statement_end, parse_name, parse_option_value,
+    parse_optional_list,
+};
 use crate::{CopyFormat, CopyOptions};
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Copy {
     pub source: CopySource,
     pub is_import: bool,
     pub options: CopyOptions,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub enum CopySource {
     Table { name: ast::ObjectName, columns: Vec<ast::Ident> },
     Query(Box<ast::Query>),
@@ -43,11 +47,8 @@ pub(super) fn parse_copy(parser: &mut Parser) -> ParseResult<Copy> {
         return Err(Error::unsupported(feature).into());
     }
     consume_words(parser, "with");
-    let mut options = Vec::new();
-    if parser.consume_token(&Token::LParen) {
-        options = parser.parse_comma_separated(parse_option)?;
-        parser.expect_token(&Token::RParen)?;
-    } else {
+    let mut options = parse_optional_list(parser, parse_option)?;
+    if options.is_empty() {
         while !is_at_statement_end(parser) {
             options.push(parse_legacy_option(parser)?);
         }
@@ -81,6 +82,12 @@ fn resolve_options(options: &[CopyOption]) -> Result<CopyOptions> {
     if let Some((name, _)) = options.iter().find(|(name, _)| !NAMES.contains(&name.as_str())) {
         return Err(Error::unsupported(format_args!("COPY option \"{name}\"")));
     }
+    if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
+        return Err(Error::new(
+            SqlState::SYNTAX_ERROR,
+            format!("COPY option \"{name}\" is repeated"),
+        ));
+    }
     let get_value =
         |name: &str| options.iter().find(|option| option.0 == name).map(|option| option.1.as_str());
     let get_keyword = |name, default| get_value(name).unwrap_or(default).to_ascii_lowercase();
@@ -107,8 +114,18 @@ fn resolve_options(options: &[CopyOption]) -> Result<CopyOptions> {
     if encoding != "utf8" && encoding != "utf-8" {
         return reject("encoding", encoding);
     }
+    let inapplicable_names: &[&str] = match format {
+        CopyFormat::Csv => &[],
+        CopyFormat::Text => &["quote", "escape"],
+        CopyFormat::Binary if has_header => &["header"],
+        CopyFormat::Binary => &["quote", "escape", "delimiter", "null"],
+    };
+    if let Some(name) = inapplicable_names.iter().find(|name| get_value(name).is_some()) {
+        let format = get_keyword("format", "text");
+        return Err(Error::unsupported(format_args!("COPY option \"{name}\" in {format} format")));
+    }
     let quote = get_byte("quote", b'"')?;
-    Ok(CopyOptions {
+    check_special_bytes(CopyOptions {
         format,
         delimiter: get_byte("delimiter", delimiter)?,
         quote,
@@ -116,4 +133,23 @@ fn resolve_options(options: &[CopyOption]) -> Result<CopyOptions> {
         null_text: get_value("null").unwrap_or(null_text).to_string(),
         has_header,
     })
+}
+
+/// Rejects the `options` under which data would be ambiguous.
+fn check_special_bytes(options: CopyOptions) -> Result<CopyOptions> {
+    let CopyOptions { format, delimiter, quote, ref null_text, .. } = options;
+    let is_csv = format == CopyFormat::Csv;
+    let problem = if !is_csv && matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') {
+        "the delimiter must not be a backslash, a period, a lower-case letter or a digit"
+    } else if is_csv && delimiter == quote {
+        "the delimiter and the quote must differ"
+    } else if null_text
+        .bytes()
+        .any(|byte| [delimiter, b'\r', b'\n'].contains(&byte) || is_csv && byte == quote)
+    {
+        "the NULL text must not contain the delimiter, the quote or a line break"
+    } else {
+        return Ok(options);
+    };
+    Err(Error::invalid_parameter(format!("invalid COPY options: {problem}")))
 }

@@ -2,6 +2,7 @@
 
 mod command;
 mod copy;
+mod cursor;
 mod limits;
 mod subquery_marker;
 mod tokens;
@@ -15,17 +16,19 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use crate::Statement;
+use crate::{FetchDirection, Statement};
 pub(crate) use copy::{Copy, CopySource};
 pub use limits::MAX_STATEMENT_BYTES;
 pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
 
-#[derive(Clone, Debug)]
+const MAX_NAME_BYTES: usize = 63;
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct ParsedStatement {
     pub(crate) syntax: Arc<Syntax>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub(crate) enum Syntax {
     General(Box<ast::Statement>),
     Copy(Copy),
@@ -33,6 +36,21 @@ pub(crate) enum Syntax {
         create: Box<ast::CreateView>,
         query_text: String,
     },
+    Prepare {
+        name: String,
+        types: Vec<ast::DataType>,
+        statement: ParsedStatement,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<ast::Expr>,
+    },
+    DeclareCursor {
+        name: String,
+        query: Box<ast::Query>,
+        is_holdable: bool,
+    },
+    Fetch(String, FetchDirection),
     /// A statement that needs no binding.
     Command(Box<Statement>),
 }
@@ -91,10 +109,16 @@ pub(crate) fn parse_object_name(text: &str) -> Result<ast::ObjectName> {
 
 /// Folds an unquoted identifier to lower case.
 pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
+    let name = truncate_name(&identifier.value);
     match identifier.quote_style {
-        None => identifier.value.to_ascii_lowercase(),
-        Some(_) => identifier.value.clone(),
+        None => name.to_ascii_lowercase(),
+        Some(_) => name.to_owned(),
     }
+}
+
+/// Returns the part of `name` that PostgreSQL keeps.
+pub fn truncate_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
 }
 
 /// Lets `?` convert both sqlparser's errors and ours.
@@ -141,6 +165,19 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
     if let Some(command) = command::parse_command(parser)? {
         return Ok(Syntax::Command(Box::new(command)));
     }
+    if let Some(syntax) = cursor::parse_cursor_statement(parser)? {
+        return Ok(syntax);
+    }
+    if consume_words(parser, "prepare") {
+        return parse_prepare(parser);
+    }
+    if consume_words(parser, "execute") {
+        let name = parse_name(parser)?;
+        return Ok(Syntax::Execute {
+            name,
+            arguments: parse_optional_list(parser, Parser::parse_expr)?,
+        });
+    }
     let start_index = parser.index();
     Ok(match parser.parse_statement()? {
         ast::Statement::CreateView(create) => {
@@ -154,6 +191,36 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
         }
         statement => Syntax::General(Box::new(statement)),
     })
+}
+
+fn parse_prepare(parser: &mut Parser) -> ParseResult<Syntax> {
+    use ast::Statement::{Delete, Insert, Query, Update};
+    if consume_words(parser, "transaction") {
+        return Err(Error::unsupported("two-phase commit").into());
+    }
+    let name = parse_name(parser)?;
+    let types = parse_optional_list(parser, Parser::parse_data_type)?;
+    parser.expect_keyword(Keyword::AS)?;
+    let first_token = parser.peek_token();
+    let statement = parser.parse_statement()?;
+    if !matches!(statement, Query(_) | Insert(_) | Update(_) | Delete(_)) {
+        parser.expected("a query, INSERT, UPDATE or DELETE", first_token)?
+    }
+    let statement = ParsedStatement { syntax: Arc::new(Syntax::General(Box::new(statement))) };
+    Ok(Syntax::Prepare { name, types, statement })
+}
+
+/// Parses a list in parentheses, if one comes next.
+fn parse_optional_list<'a, T>(
+    parser: &mut Parser<'a>,
+    parse_item: impl FnMut(&mut Parser<'a>) -> Result<T, ParserError>,
+) -> Result<Vec<T>, ParserError> {
+    if !parser.consume_token(&Token::LParen) {
+        return Ok(Vec::new());
+    }
+    let items = parser.parse_comma_separated(parse_item)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(items)
 }
 
 fn is_at_statement_end(parser: &Parser) -> bool {
@@ -182,7 +249,8 @@ fn parse_name(parser: &mut Parser) -> Result<String, ParserError> {
 
 /// Parses a word, a string or a signed number as text.
 fn parse_option_value(parser: &mut Parser) -> Result<String, ParserError> {
-    let sign = if parser.consume_token(&Token::Minus) { "-" } else { "" };
+    let is_negative = !parser.consume_token(&Token::Plus) && parser.consume_token(&Token::Minus);
+    let sign = if is_negative { "-" } else { "" };
     let token = parser.next_token();
     let value = match token.token {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),

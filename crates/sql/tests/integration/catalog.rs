@@ -38,7 +38,7 @@ impl Catalog {
 impl BindContext for Catalog {
     fn get_relation(&self, _schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>> {
         if name == "cyclic_view" {
-            return Ok(Some(CatalogRelation::View("SELECT * FROM cyclic_view".into())));
+            return Ok(Some(CatalogRelation::View("SELECT * FROM cyclic_view".into(), None)));
         }
         Ok(self.tables.iter().find(|table| table.name == name).cloned().map(CatalogRelation::Table))
     }

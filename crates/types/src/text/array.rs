@@ -2,10 +2,10 @@
 
 use std::str::Chars;
 
-use super::{format_value, parse_value};
-use crate::{DataType, Error, Result, SqlState, Value};
+use super::{format_value_in_zone, parse_value_in_zone};
+use crate::{DataType, Error, Result, SqlState, TimeZone, Value};
 
-pub fn parse_array(text: &str, element_type: &DataType) -> Result<Value> {
+pub fn parse_array(text: &str, element_type: &DataType, zone: &TimeZone) -> Result<Value> {
     let create_error =
         || Error::new(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
     let trimmed = text.trim_ascii();
@@ -25,7 +25,10 @@ pub fn parse_array(text: &str, element_type: &DataType) -> Result<Value> {
         if is_closed && !characters.as_str().is_empty() {
             return Err(create_error());
         }
-        elements.push(element.map_or(Ok(Value::Null), |text| parse_value(&text, element_type))?);
+        elements.push(
+            element
+                .map_or(Ok(Value::Null), |text| parse_value_in_zone(&text, element_type, zone))?,
+        );
     }
     Ok(Value::Array(elements.into()))
 }
@@ -69,9 +72,9 @@ fn read_quoted_element(characters: &mut Chars<'_>) -> Option<String> {
     }
 }
 
-pub fn format_array(elements: &[Value], element_type: &DataType) -> String {
+pub fn format_array(elements: &[Value], element_type: &DataType, zone: &TimeZone) -> String {
     let format_element = |element: &Value| {
-        let text = format_value(element, element_type);
+        let text = format_value_in_zone(element, element_type, zone);
         let needs_quotes = text.is_empty()
             || text.eq_ignore_ascii_case("null") && !element.is_null()
             || text.contains(|character| "{},\"\\ \t\n\r\x0b\x0c".contains(character));

@@ -2,22 +2,25 @@
 
 use super::create_syntax_error;
 use crate::calendar::{
-    CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, TimeZone,
-    WEEKDAY_NAMES, build_timestamp, split_timestamp,
+    CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, WEEKDAY_NAMES,
+    build_timestamp, split_timestamp,
 };
-use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState};
+use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone, format_offset};
 
 const UNSUPPORTED_WORDS: [&str; 6] =
     ["infinity", "-infinity", "now", "today", "tomorrow", "yesterday"];
 
-pub fn format_datetime(value: i64, data_type: &DataType) -> String {
+pub fn format_datetime(value: i64, data_type: &DataType, zone: &TimeZone) -> String {
     let (days, time) =
         if *data_type == DataType::Date { (value, 0) } else { split_timestamp(value) };
-    let date = CivilDate::from_days(days);
+    let offset_seconds =
+        if *data_type == DataType::TimestampTz { zone.get_offset_seconds(value) } else { 0 };
+    let (carried_days, time) = split_timestamp(time + offset_seconds * MICROSECONDS_PER_SECOND);
+    let date = CivilDate::from_days(days + carried_days);
     let time = match data_type {
         DataType::Date => String::new(),
         DataType::Timestamp => format!(" {}", format_time(time as u64)),
-        _ => format!(" {}+00", format_time(time as u64)),
+        _ => format!(" {}{}", format_time(time as u64), format_offset(offset_seconds)),
     };
     let era = if date.year > 0 { "" } else { " BC" };
     format!("{:04}-{:02}-{:02}{time}{era}", date.get_era_year(), date.month, date.day)
@@ -41,12 +44,14 @@ pub enum FieldError {
 
 pub type FieldResult<T> = Result<T, FieldError>;
 
-pub fn parse_datetime(text: &str, data_type: &DataType) -> Result<i64> {
+/// `default_zone` applies to a `TIMESTAMPTZ` whose text has no zone.
+pub fn parse_datetime(text: &str, data_type: &DataType, default_zone: &TimeZone) -> Result<i64> {
     let lowercase = text.trim_ascii().to_ascii_lowercase();
-    if lowercase == "epoch" {
+    if lowercase == "epoch" && *data_type != DataType::Time {
         return Ok(0);
     }
-    let value = Fields::parse(&lowercase).and_then(|fields| fields.convert_to(data_type));
+    let value =
+        Fields::parse(&lowercase).and_then(|fields| fields.convert_to(data_type, default_zone));
     value.map_err(|error| match error {
         FieldError::Syntax => create_syntax_error(text, data_type),
         FieldError::Range => Error::new(
@@ -184,7 +189,16 @@ impl<'a> Fields<'a> {
         }
     }
 
-    fn convert_to(&self, data_type: &DataType) -> FieldResult<i64> {
+    fn convert_to(&self, data_type: &DataType, default_zone: &TimeZone) -> FieldResult<i64> {
+        if *data_type == DataType::Time {
+            if self.time.is_none() || self.named_month.is_some() {
+                return Err(FieldError::Syntax);
+            }
+            if !self.date_numbers.is_empty() {
+                self.compute_days()?;
+            }
+            return self.compute_time();
+        }
         let (days, time) = (self.compute_days()?, self.compute_time()?);
         match (data_type, &self.zone) {
             (DataType::Date, _) => Ok(days),
@@ -193,6 +207,9 @@ impl<'a> Fields<'a> {
             }
             (DataType::TimestampTz, Some(Zone::Named(zone))) => {
                 build_timestamp(days, time).and_then(|local| zone.convert_to_utc(local))
+            }
+            (DataType::TimestampTz, None) => {
+                build_timestamp(days, time).and_then(|local| default_zone.convert_to_utc(local))
             }
             _ => build_timestamp(days, time),
         }

@@ -1,4 +1,4 @@
-//! PostgreSQL's text formats, with `DateStyle` `ISO, MDY`, `IntervalStyle` `postgres` and UTC.
+//! PostgreSQL's text formats, with `DateStyle` `ISO, MDY` and `IntervalStyle` `postgres`.
 
 mod array;
 mod datetime;
@@ -7,11 +7,21 @@ mod interval;
 
 use std::num::IntErrorKind;
 
-use crate::{DataType, Error, Numeric, Result, SqlState, Value};
+use crate::{DataType, Error, Numeric, Result, SqlState, TimeZone, Value};
+
+/// [`parse_value_in_zone`] in UTC.
+pub fn parse_value(text: &str, data_type: &DataType) -> Result<Value> {
+    parse_value_in_zone(text, data_type, &TimeZone::UTC)
+}
+
+/// [`format_value_in_zone`] in UTC.
+pub fn format_value(value: &Value, data_type: &DataType) -> String {
+    format_value_in_zone(value, data_type, &TimeZone::UTC)
+}
 
 /// The input function of `data_type`. It rounds to a declared scale, and rejects a value that
 /// exceeds a declared precision or length.
-pub fn parse_value(text: &str, data_type: &DataType) -> Result<Value> {
+pub fn parse_value_in_zone(text: &str, data_type: &DataType, zone: &TimeZone) -> Result<Value> {
     Ok(match data_type {
         DataType::Boolean => Value::Boolean(parse_boolean(text)?),
         DataType::SmallInt | DataType::Integer | DataType::BigInt => {
@@ -24,21 +34,24 @@ pub fn parse_value(text: &str, data_type: &DataType) -> Result<Value> {
         DataType::Real | DataType::Double => Value::Float(float::parse_float(text, data_type)?),
         DataType::ExactFloat => Value::ExactFloat(float::parse_float(text, data_type)?.into()),
         DataType::Text | DataType::Varchar(_) => parse_text(text, data_type)?.into(),
-        DataType::Date | DataType::Timestamp | DataType::TimestampTz => {
-            Value::Integer(datetime::parse_datetime(text, data_type)?)
+        DataType::Date | DataType::Time | DataType::Timestamp | DataType::TimestampTz => {
+            Value::Integer(datetime::parse_datetime(text, data_type, zone)?)
         }
         DataType::Interval => Value::Interval(interval::parse_interval(text)?),
-        DataType::Array(element_type) => array::parse_array(text, element_type)?,
+        DataType::Array(element_type) => array::parse_array(text, element_type, zone)?,
     })
 }
 
 /// The output function of `data_type`. NULL, which has no text form, gives `NULL`.
-pub fn format_value(value: &Value, data_type: &DataType) -> String {
+pub fn format_value_in_zone(value: &Value, data_type: &DataType, zone: &TimeZone) -> String {
     match value {
         Value::Null => "NULL".into(),
         Value::Boolean(value) => if *value { "t" } else { "f" }.into(),
         Value::Integer(value) if data_type.is_datetime() => {
-            datetime::format_datetime(*value, data_type)
+            datetime::format_datetime(*value, data_type, zone)
+        }
+        Value::Integer(value) if *data_type == DataType::Time => {
+            datetime::format_time(*value as u64)
         }
         Value::Integer(value) => value.to_string(),
         Value::Float(value) => float::format_float(*value, *data_type == DataType::Real),
@@ -47,7 +60,7 @@ pub fn format_value(value: &Value, data_type: &DataType) -> String {
         Value::Text(value) => value.to_string(),
         Value::Interval(value) => interval::format_interval(*value),
         Value::Array(elements) => {
-            array::format_array(elements, data_type.get_element_type().unwrap_or(data_type))
+            array::format_array(elements, data_type.get_element_type().unwrap_or(data_type), zone)
         }
     }
 }
@@ -58,7 +71,8 @@ pub fn truncate_text(text: &str, character_count: usize) -> &str {
 }
 
 fn create_syntax_error(text: &str, data_type: &DataType) -> Error {
-    let is_temporal = data_type.is_datetime() || *data_type == DataType::Interval;
+    let is_temporal =
+        data_type.is_datetime() || matches!(data_type, DataType::Time | DataType::Interval);
     let state =
         if is_temporal { SqlState::INVALID_DATETIME_FORMAT } else { SqlState::INVALID_TEXT };
     Error::new(state, format!("invalid input syntax for type {data_type}: \"{text}\""))

@@ -1,0 +1,122 @@
+//! Cursors. `DECLARE` runs the query and keeps its rows, so a cursor holds nothing on other nodes.
+
+use cutwise_sql::{FetchDirection, OutputColumn, Query};
+use cutwise_types::{Error, Result, SqlState};
+
+use crate::{ResultSet, Session, StatementResult, TransactionStatus};
+
+const MAX_CURSOR_COUNT: usize = 64;
+
+pub struct Cursor {
+    pub rows: ResultSet,
+    /// The number of the current row. Zero is before the first one.
+    position: i64,
+    /// Whether the cursor outlives a commit.
+    is_holdable: bool,
+    /// The number of savepoints before the declaration, or `None` once that is committed.
+    savepoint_count: Option<usize>,
+}
+
+impl Cursor {
+    /// Returns the indexes of the rows that `direction` selects.
+    fn move_position(&mut self, direction: FetchDirection) -> Vec<u32> {
+        let (start, end) = (self.position, self.rows.batch.row_count as i64 + 1);
+        let target = match direction {
+            FetchDirection::Forward(count) | FetchDirection::Relative(count) => {
+                start.saturating_add(count)
+            }
+            FetchDirection::Absolute(number @ 0..) => number,
+            FetchDirection::Absolute(number) => end + number,
+        };
+        self.position = target.clamp(0, end);
+        let numbers: Vec<i64> = match direction {
+            FetchDirection::Forward(1..) => (start + 1..=self.position).collect(),
+            FetchDirection::Forward(..=-1) => (self.position..start).rev().collect(),
+            _ => vec![self.position],
+        };
+        numbers
+            .iter()
+            .filter(|number| (1..end).contains(number))
+            .map(|number| (number - 1) as u32)
+            .collect()
+    }
+}
+
+impl Session {
+    pub(crate) async fn declare_cursor(
+        &mut self,
+        name: String,
+        query: Query,
+        is_holdable: bool,
+    ) -> Result<StatementResult> {
+        if !is_holdable && self.transaction.status == TransactionStatus::Idle {
+            let message = "DECLARE CURSOR can only be used in transaction blocks";
+            return Err(Error::new(SqlState::NO_ACTIVE_TRANSACTION, message));
+        }
+        if self.cursors.contains_key(&name) {
+            return Err(Error::new(
+                SqlState::DUPLICATE_PORTAL,
+                format!("cursor \"{name}\" already exists"),
+            ));
+        }
+        if self.cursors.len() == MAX_CURSOR_COUNT {
+            let message = format!("a connection may have at most {MAX_CURSOR_COUNT} cursors");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        let rows = self.run_query(query).await?;
+        let savepoint_count = Some(self.transaction.savepoints.len());
+        self.cursors.insert(name, Cursor { rows, position: 0, is_holdable, savepoint_count });
+        Ok(StatementResult::from_tag("DECLARE CURSOR"))
+    }
+
+    pub(crate) fn fetch_rows(
+        &mut self,
+        name: &str,
+        direction: FetchDirection,
+        returns_rows: bool,
+    ) -> Result<StatementResult> {
+        let cursor = self.cursors.get_mut(name).ok_or_else(|| create_missing_cursor_error(name))?;
+        let indexes = cursor.move_position(direction);
+        if !returns_rows {
+            return Ok(StatementResult::from_tag(format!("MOVE {}", indexes.len())));
+        }
+        let (columns, batch) = (cursor.rows.columns.clone(), cursor.rows.batch.take(&indexes));
+        let rows = ResultSet::new(columns, batch, &self.node.resources.memory)?;
+        Ok(StatementResult { tag: format!("FETCH {}", indexes.len()), rows: Some(rows) })
+    }
+
+    /// Closes the cursor `name`, or all cursors if it is `None`.
+    pub(crate) fn close_cursors(&mut self, name: Option<&str>) -> Result<StatementResult> {
+        let Some(name) = name else {
+            self.cursors.clear();
+            return Ok(StatementResult::from_tag("CLOSE CURSOR ALL"));
+        };
+        self.cursors.remove(name).ok_or_else(|| create_missing_cursor_error(name))?;
+        Ok(StatementResult::from_tag("CLOSE CURSOR"))
+    }
+
+    pub fn get_cursor_columns(&self, name: &str) -> Option<&[OutputColumn]> {
+        Some(&self.cursors.get(name)?.rows.columns)
+    }
+
+    pub(crate) fn commit_cursors(&mut self) {
+        self.cursors.retain(|_, cursor| cursor.is_holdable);
+        self.cursors.values_mut().for_each(|cursor| cursor.savepoint_count = None);
+    }
+
+    /// Closes the uncommitted cursors that were declared after `savepoint_count` savepoints or more.
+    pub(crate) fn roll_back_cursors(&mut self, savepoint_count: usize) {
+        self.cursors.retain(|_, cursor| cursor.savepoint_count < Some(savepoint_count));
+    }
+
+    /// Records that only the first `savepoint_count` savepoints remain.
+    pub(crate) fn release_cursors(&mut self, savepoint_count: usize) {
+        for cursor in self.cursors.values_mut() {
+            cursor.savepoint_count = cursor.savepoint_count.min(Some(savepoint_count));
+        }
+    }
+}
+
+pub fn create_missing_cursor_error(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_PORTAL, format!("cursor \"{name}\" does not exist"))
+}

@@ -1,0 +1,97 @@
+//! Views. They are stored as text, with the state that fixes the text's meaning.
+
+use cutwise_types::{Error, Result, SqlState, TimeZone, ViewEnvironment};
+use itertools::Itertools;
+use sqlparser::ast;
+
+use super::definition::get_public_name;
+use super::query::BoundQuery;
+use super::table::reject_duplicate_names;
+use super::{Binder, Parameters, reject_features};
+use crate::parser::parse_query;
+use crate::{CatalogRelation, OutputColumn, Statement};
+
+impl Binder<'_> {
+    pub(super) fn bind_create_view(
+        &mut self,
+        create: &ast::CreateView,
+        query_text: &str,
+    ) -> Result<Statement> {
+        reject_features(&[
+            (create.materialized, "a materialized view"),
+            (create.temporary, "a temporary view"),
+            (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
+        ])?;
+        let mut sql = query_text.to_string();
+        if !create.columns.is_empty() {
+            let names = create.columns.iter().map(|column| &column.name).join(", ");
+            sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
+        }
+        let query = self.bind_query(&*parse_query(&sql)?)?;
+        reject_duplicate_names(&query.names)?;
+        let name = get_public_name(&create.name)?;
+        reject_features(&[(
+            create.or_replace && self.relation_names.contains(&name),
+            "a view that reads itself",
+        )])?;
+        if create.or_replace {
+            self.check_replacement(&name, &query.get_columns())?;
+        }
+        let environment = ViewEnvironment {
+            column_counts: self.column_counts.clone(),
+            time_zone: self.resolver.session_zone.get_name().to_owned(),
+        };
+        let dependencies = self.relation_names.iter().cloned().collect();
+        Ok(Statement::CreateView {
+            name,
+            sql,
+            environment,
+            dependencies,
+            or_replace: create.or_replace,
+        })
+    }
+
+    /// Views that read the view `name` rely on its columns, so a replacement may only add some.
+    fn check_replacement(&self, name: &str, columns: &[OutputColumn]) -> Result<()> {
+        let Some(CatalogRelation::View(text, environment)) =
+            self.context.get_relation(Some("public"), name)?
+        else {
+            return Ok(());
+        };
+        let mut binder = Binder::new(self.context, Parameters::Values(&[]));
+        let old_columns = binder.bind_view(&text, environment)?.get_columns();
+        match old_columns.iter().enumerate().find(|&(index, old)| columns.get(index) != Some(old)) {
+            Some((_, old)) => Err(Error::new(
+                SqlState::INVALID_TABLE_DEFINITION,
+                format!(
+                    "cannot drop, rename or change the type of column \"{}\" of view \"{name}\"",
+                    old.name
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn bind_view(
+        &mut self,
+        text: &str,
+        environment: Option<ViewEnvironment>,
+    ) -> Result<BoundQuery> {
+        self.factory.record_copy(text.len())?;
+        let query = parse_query(text)?;
+        let (column_counts, zone) = match environment {
+            Some(ViewEnvironment { column_counts, time_zone }) => {
+                (column_counts, TimeZone::from_specification(&time_zone)?)
+            }
+            None => Default::default(),
+        };
+        let enclosing = (
+            std::mem::take(&mut self.levels),
+            std::mem::take(&mut self.ctes),
+            std::mem::replace(&mut self.visible_column_counts, column_counts),
+        );
+        let query = self.enter_literal_zone(zone, |binder| binder.bind_query(&query));
+        (self.levels, self.ctes, self.visible_column_counts) = enclosing;
+        query
+    }
+}

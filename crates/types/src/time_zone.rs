@@ -1,0 +1,163 @@
+//! Time zones. The IANA rules are compiled into the binary, so that all nodes agree on them.
+
+use std::borrow::Cow;
+use std::ops::RangeInclusive;
+
+use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
+
+use crate::calendar::{
+    DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, build_timestamp, split_timestamp,
+};
+use crate::{Error, Result};
+
+/// The hours east of UTC. PostgreSQL reads these as fixed offsets, also where the IANA database
+/// has a zone of the same name with daylight saving time.
+const ZONE_ABBREVIATIONS: [(&[&str], i8); 9] = [
+    (&["z", "zulu", "utc", "gmt", "wet"], 0),
+    (&["cet", "met", "bst"], 1),
+    (&["cest", "eet"], 2),
+    (&["eest"], 3),
+    (&["edt"], -4),
+    (&["est", "cdt"], -5),
+    (&["cst", "mdt"], -6),
+    (&["mst", "pdt"], -7),
+    (&["pst"], -8),
+];
+
+#[derive(Clone, Debug)]
+pub struct TimeZone {
+    /// Invariant: [`Self::from_specification`] maps it to `rules`, unless it is an abbreviation.
+    name: Cow<'static, str>,
+    rules: jiff::tz::TimeZone,
+}
+
+impl Default for TimeZone {
+    fn default() -> Self {
+        Self::UTC
+    }
+}
+
+impl TimeZone {
+    pub const UTC: Self = Self { name: Cow::Borrowed("UTC"), rules: jiff::tz::TimeZone::UTC };
+
+    /// `text` is an IANA name, or a POSIX rule such as `GMT-2`, whose offset is west of UTC.
+    pub fn from_specification(text: &str) -> Result<Self> {
+        if let Ok(rules) = TimeZoneDatabase::bundled().get(text) {
+            return Ok(Self { name: rules.iana_name().unwrap_or(text).to_owned().into(), rules });
+        }
+        let name = text.to_ascii_uppercase();
+        let rule = split_fixed_zone(&name).map(|(_, offset)| format!("UTC{offset}"));
+        let rules = jiff::tz::TimeZone::posix(rule.as_ref().unwrap_or(&name));
+        Ok(Self { name: name.into(), rules: rules.map_err(|_| create_unknown_zone_error(text))? })
+    }
+
+    /// Parses the setting `TimeZone`: a specification, or a number of hours east of UTC.
+    pub fn from_setting(text: &str) -> Result<Self> {
+        let Some(hours) = text.parse::<f64>().ok().filter(|hours| hours.is_finite()) else {
+            return Self::from_specification(text);
+        };
+        let offset = format_offset((hours.clamp(-168.0, 168.0) * 3600.0) as i64);
+        let posix_sign = if offset.starts_with('-') { '+' } else { '-' };
+        Self::from_specification(&format!("<{offset}>{posix_sign}{}", &offset[1..]))
+    }
+
+    /// Parses the zone of a timestamp or of `AT TIME ZONE`: an abbreviation or a specification.
+    pub fn from_name(name: &str) -> Result<Self> {
+        let matches_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
+        match ZONE_ABBREVIATIONS.iter().find(|(names, _)| names.iter().any(matches_name)) {
+            Some(&(names, hours)) => {
+                Ok(Self { name: names[0].into(), rules: Offset::constant(hours).to_time_zone() })
+            }
+            // PostgreSQL's functions disagree on its sign.
+            None if is_bare_offset(name) => Err(create_unknown_zone_error(name)),
+            None => Self::from_specification(name),
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Whether local time always equals UTC.
+    pub fn is_utc(&self) -> bool {
+        let first_instant = jiff::Timestamp::MIN;
+        self.rules.to_offset(first_instant) == Offset::UTC
+            && self.rules.following(first_instant).next().is_none()
+    }
+
+    /// Returns the seconds east of UTC at `timestamp`.
+    pub fn get_offset_seconds(&self, timestamp: i64) -> i64 {
+        self.rules.to_offset(convert_to_instant(timestamp)).seconds().into()
+    }
+
+    /// Returns the microseconds east of UTC, unless they change within `timestamps`.
+    pub fn find_constant_offset(&self, timestamps: RangeInclusive<i64>) -> Option<i64> {
+        let (start, end) = timestamps.into_inner();
+        let instant = convert_to_instant(start);
+        let length_seconds = end.checked_sub(start)? / MICROSECONDS_PER_SECOND + 1;
+        let transition = self.rules.following(instant).next();
+        transition
+            .is_none_or(|next| next.timestamp().as_second() - instant.as_second() > length_seconds)
+            .then(|| self.get_offset_seconds(start) * MICROSECONDS_PER_SECOND)
+    }
+
+    pub fn get_abbreviation(&self, timestamp: i64) -> String {
+        if let Some((abbreviation, _)) = split_fixed_zone(&self.name) {
+            return abbreviation.to_owned();
+        }
+        self.rules.to_offset_info(convert_to_instant(timestamp)).abbreviation().to_owned()
+    }
+
+    pub fn convert_to_local(&self, timestamp: i64) -> Result<i64> {
+        shift_timestamp(timestamp, self.get_offset_seconds(timestamp))
+    }
+
+    /// As in PostgreSQL, a skipped or repeated local time gets the smaller of its two offsets.
+    pub fn convert_to_utc(&self, local_timestamp: i64) -> Result<i64> {
+        let datetime = Offset::UTC.to_datetime(convert_to_instant(local_timestamp));
+        let offset = match self.rules.to_ambiguous_timestamp(datetime).offset() {
+            AmbiguousOffset::Unambiguous { offset } => offset,
+            AmbiguousOffset::Gap { before, .. } => before,
+            AmbiguousOffset::Fold { after, .. } => after,
+        };
+        shift_timestamp(local_timestamp, -i64::from(offset.seconds()))
+    }
+}
+
+/// Writes `+hh`, and the minutes and seconds unless they are zero.
+pub fn format_offset(offset_seconds: i64) -> String {
+    let (sign, total) = (if offset_seconds < 0 { '-' } else { '+' }, offset_seconds.abs());
+    match (total / 3600, total / 60 % 60, total % 60) {
+        (hours, 0, 0) => format!("{sign}{hours:02}"),
+        (hours, minutes, 0) => format!("{sign}{hours:02}:{minutes:02}"),
+        (hours, minutes, seconds) => format!("{sign}{hours:02}:{minutes:02}:{seconds:02}"),
+    }
+}
+
+fn is_bare_offset(text: &str) -> bool {
+    text.bytes().all(|byte| matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9'))
+}
+
+/// Splits `offset` or `<abbreviation>offset`. Unlike POSIX, PostgreSQL allows any abbreviation.
+fn split_fixed_zone(name: &str) -> Option<(&str, &str)> {
+    let parts = name.strip_prefix('<').and_then(|rest| rest.split_once('>')).unwrap_or(("", name));
+    is_bare_offset(parts.1).then_some(parts)
+}
+
+fn create_unknown_zone_error(text: &str) -> Error {
+    Error::invalid_parameter(format!("time zone \"{text}\" not recognized"))
+}
+
+/// Returns an instant that `jiff` can represent and that has the offset of `timestamp`. Rules have
+/// a resolution of one second, and future ones repeat with the calendar.
+fn convert_to_instant(timestamp: i64) -> jiff::Timestamp {
+    const CYCLE_SECONDS: i64 = DAYS_PER_400_YEARS * 86_400;
+    let seconds = timestamp.div_euclid(MICROSECONDS_PER_SECOND);
+    let seconds = (seconds / CYCLE_SECONDS).signum() * CYCLE_SECONDS + seconds % CYCLE_SECONDS;
+    jiff::Timestamp::from_second(seconds).expect("the instant is within 800 years of 1970")
+}
+
+fn shift_timestamp(timestamp: i64, seconds: i64) -> Result<i64> {
+    let (days, time) = split_timestamp(timestamp);
+    build_timestamp(days, time + seconds * MICROSECONDS_PER_SECOND)
+}

@@ -1,0 +1,186 @@
+"""Message sequences that client libraries do not send on request.
+
+The expected replies are PostgreSQL's. Under `scripts/with-postgres` they are checked against it too.
+"""
+
+import os
+import socket
+import struct
+
+import psycopg
+import pytest
+
+SERIES = "SELECT generate_series(1, 4)"
+INSERT = "INSERT INTO wire VALUES (1)"
+COUNT = "SELECT count(*) FROM wire"
+
+
+def encode_message(message_type, body=b""):
+    return message_type + struct.pack("!i", 4 + len(body)) + body
+
+
+def encode_step(step):
+    """A step is the message type and its arguments, separated by `|`."""
+    match step.split("|"):
+        case ["P", statement, text]:
+            body = f"{statement}\0{text}\0".encode() + bytes(2)
+        case ["B", portal, statement]:
+            body = f"{portal}\0{statement}\0".encode() + bytes(6)
+        case ["E", portal, max_row_count]:
+            body = f"{portal}\0".encode() + struct.pack("!i", int(max_row_count))
+        case ["d", data]:
+            body = data.encode()
+        case [_, *texts]:
+            body = "".join(f"{text}\0" for text in texts).encode()
+    return encode_message(step[0].encode(), body)
+
+
+def list_steps(text):
+    return [f"P||{text}", "B||", "E||0"]
+
+
+def read_reply(stream):
+    message_type, length = struct.unpack("!ci", stream.read(5))
+    body = stream.read(length - 4)
+    match message_type:
+        case b"C":
+            return body[:-1].decode()
+        case b"D":
+            return f"({body[6:].decode()})"
+        case b"E":
+            return body.split(b"\0C")[1][:5].decode()
+        case b"Z":
+            return f"ready {body.decode()}"
+        case b"s":
+            return "suspended"
+        case b"I":
+            return "empty"
+        case _:
+            return None
+
+
+CASES = {
+    "row limit": (
+        [f"P||{SERIES}", "B||", "E||3", "E||3", "E||3", "B||", "E||4", "E||4", "S"],
+        (
+            "(1), (2), (3), suspended, (4), SELECT 1, SELECT 0, "
+            "(1), (2), (3), (4), suspended, SELECT 0, ready I"
+        ),
+    ),
+    "write runs once": (
+        [*list_steps(INSERT), "E||0", "S", f"Q|{COUNT}"],
+        "INSERT 0 1, 55000, ready I, (0), SELECT 1, ready I",
+    ),
+    "error undoes the pipeline and skips until Sync": (
+        [
+            *list_steps(INSERT),
+            *list_steps("SELECT 1/0"),
+            *list_steps(INSERT),
+            f"Q|{INSERT}",
+            "S",
+            *list_steps(COUNT),
+            "S",
+        ],
+        "INSERT 0 1, 22012, ready I, (0), SELECT 1, ready I",
+    ),
+    "COMMIT splits a pipeline": (
+        [
+            *list_steps(INSERT),
+            *list_steps("COMMIT"),
+            *list_steps(INSERT),
+            "E|missing|0",
+            "S",
+            f"Q|{COUNT}",
+        ],
+        "INSERT 0 1, COMMIT, INSERT 0 1, 34000, ready I, (1), SELECT 1, ready I",
+    ),
+    "portal name is unique": ([f"P||{SERIES}", "B|p|", "B|p|", "S"], "42P03, ready I"),
+    "portal ends with its transaction": (
+        ["Q|BEGIN", f"P||{INSERT}", "B|p|", "Q|COMMIT; BEGIN", "E|p|0", "S"],
+        "BEGIN, ready T, COMMIT, BEGIN, ready T, 34000, ready E",
+    ),
+    "portal survives a rollback to a later savepoint": (
+        [
+            "Q|BEGIN",
+            f"P||{SERIES}",
+            "B|p|",
+            "E|p|1",
+            "Q|SAVEPOINT s; SELECT 1/0",
+            "E|p|1",
+            "S",
+            "Q|ROLLBACK TO s",
+            "E|p|1",
+            "S",
+        ],
+        (
+            "BEGIN, ready T, (1), suspended, SAVEPOINT, 22012, ready E, 25P02, ready E, "
+            "ROLLBACK, ready T, (2), suspended, ready T"
+        ),
+    ),
+    "simple query closes the unnamed statement": (
+        [f"P||{INSERT}", "Q|", "B||", "S"],
+        "empty, ready I, 26000, ready I",
+    ),
+    "SQL and the protocol share statement names": (
+        [
+            "P|a|SELECT 1",
+            "Q|EXECUTE a; PREPARE b AS SELECT 2",
+            "B||b",
+            "E||0",
+            "Q|DEALLOCATE ALL",
+            "B||a",
+            "S",
+        ],
+        "(1), SELECT 1, PREPARE, ready I, (2), SELECT 1, DEALLOCATE ALL, ready I, 26000, ready I",
+    ),
+    "changed result type writes nothing": (
+        [
+            f"P|a|{INSERT} RETURNING *",
+            "Q|ALTER TABLE wire ADD note text",
+            "B||a",
+            "E||0",
+            "S",
+            f"Q|{COUNT}",
+        ],
+        "ALTER TABLE, ready I, 0A000, ready I, (0), SELECT 1, ready I",
+    ),
+    "COPY ignores Sync and fails as a whole": (
+        [
+            *list_steps("COPY wire FROM STDIN"),
+            "S",
+            "d|1\n",
+            "f|cause",
+            "S",
+            "Q|COPY wire FROM STDIN",
+            "d|1\r2\n",
+            "c",
+            f"Q|{COUNT}",
+        ],
+        "57014, ready I, 22P04, ready I, (0), SELECT 1, ready I",
+    ),
+    "COPY rejects options that it would ignore": (
+        [
+            "Q|COPY wire FROM STDIN (QUOTE '\"')",
+            "Q|COPY wire FROM STDIN (NULL 'a', NULL 'b')",
+            "Q|COPY wire FROM STDIN (DELIMITER '.')",
+        ],
+        "0A000, ready I, 42601, ready I, 22023, ready I",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_replies_are_those_of_postgresql(dsn, name):
+    steps, expected = CASES[name]
+    for server_dsn in filter(None, [os.environ.get("POSTGRES_DSN"), dsn]):
+        connection = psycopg.connect(server_dsn, sslmode="disable", autocommit=True)
+        connection.execute("DROP TABLE IF EXISTS wire; CREATE TABLE wire (id integer)")
+        with socket.socket(fileno=os.dup(connection.fileno())) as client:
+            client.settimeout(60)
+            client.sendall(b"".join(map(encode_step, steps)))
+            replies = []
+            with client.makefile("rb") as stream:
+                while ", ".join(replies).count("ready") < expected.count("ready"):
+                    replies += filter(None, [read_reply(stream)])
+        connection.close()
+        assert ", ".join(replies) == expected, server_dsn
