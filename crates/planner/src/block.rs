@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::{
-    ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, TextFunction,
+    ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, TextFunction, ZonedFunction,
 };
 use cutwise_types::{DataType, Error, Result, SqlState};
 
@@ -74,8 +74,8 @@ pub fn is_join_tree(plan: &Plan, ignores_duplicates: bool) -> bool {
     }
 }
 
-/// Whether `expr` may run on rows that a later join removes: it raises no error but overflow.
-pub fn is_speculation_safe(expr: &Expr) -> bool {
+/// Whether `expr` raises no error but overflow.
+fn can_only_overflow(expr: &Expr) -> bool {
     use MathFunction::{Abs, Ceil, Floor, Round, Sign, Trunc};
     let Some((function, arguments)) = expr.as_call() else { return true };
     let get_number = |index: usize| convert_to_float(arguments.get(index)?.as_literal()?);
@@ -87,7 +87,12 @@ pub fn is_speculation_safe(expr: &Expr) -> bool {
             get_number(2).is_some_and(|length| length >= 0.0)
         }
         Function::Divide | Function::Modulo => get_number(1).is_some_and(|divisor| divisor != 0.0),
-        Function::Cast if arguments[0].get_type().is_datetime() => true,
+        Function::Zoned(ZonedFunction::Add) => true,
+        Function::Cast | Function::Zoned(ZonedFunction::Cast)
+            if arguments[0].get_type().is_datetime() =>
+        {
+            true
+        }
         Function::Cast if matches!(expr.get_type(), DataType::Double | DataType::ExactFloat) => {
             arguments[0].get_type().is_number()
         }
@@ -104,7 +109,7 @@ pub fn is_speculation_safe(expr: &Expr) -> bool {
             .can_fail()
         }
     };
-    is_safe_call && arguments.iter().all(is_speculation_safe)
+    is_safe_call && arguments.iter().all(can_only_overflow)
 }
 
 fn resolve_columns(expr: &Expr, scope: &Scope) -> Expr {
@@ -153,10 +158,23 @@ impl<'a> Block<'a> {
         expr.get_columns().into_iter().map(|column| self.get_atom(column)).collect()
     }
 
+    /// Whether `expr` may run on rows that a later join removes.
+    pub fn is_speculation_safe(&self, expr: &Expr) -> bool {
+        if self.planner.options.speculative_arithmetic {
+            can_only_overflow(expr)
+        } else {
+            !expr.can_fail()
+        }
+    }
+
     /// Returns the atoms that must be joined before `expr` is evaluated.
     pub fn find_required_atoms(&self, expr: &Expr) -> AtomSet {
         let atoms = self.find_atoms(expr);
-        if atoms.is_empty() || !is_speculation_safe(expr) { self.get_all_atoms() } else { atoms }
+        if atoms.is_empty() || !self.is_speculation_safe(expr) {
+            self.get_all_atoms()
+        } else {
+            atoms
+        }
     }
 
     /// Returns the dependency of a set that is exactly one dependent atom.
@@ -170,7 +188,7 @@ impl<'a> Block<'a> {
         let atoms = self.find_atoms(&expr);
         if let Some(atom) = atoms.get_only_atom()
             && self.get_dependency(atoms).is_none()
-            && is_speculation_safe(&expr)
+            && self.is_speculation_safe(&expr)
         {
             return self.compute_in_atom(atom, expr).to_expr();
         }
@@ -270,7 +288,7 @@ impl<'a> Block<'a> {
             .clone()
             .map(|expr| self.find_atoms(expr))
             .fold(AtomSet::default(), AtomSet::union);
-        if join.kind == JoinKind::Single || !exprs.all(is_speculation_safe) {
+        if join.kind == JoinKind::Single || !exprs.all(|expr| self.is_speculation_safe(expr)) {
             // An error, such as a second match, counts only for the rows that survive the joins on the left.
             required_atoms = (first_left_atom..atom).collect();
         }

@@ -268,7 +268,7 @@ impl<'a> BlockSearch<'a> {
                         && self.block.find_atoms(right).is_subset(right_atoms)
                 })?;
             let nulls_equal = function == Function::IsNotDistinctFrom;
-            crate::block::is_speculation_safe(condition).then(|| JoinKey {
+            self.block.is_speculation_safe(condition).then(|| JoinKey {
                 left: left.clone(),
                 right: right.clone(),
                 nulls_equal,

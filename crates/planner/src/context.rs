@@ -55,6 +55,9 @@ pub struct PlannerOptions {
     pub decomposition_search: bool,
     /// Aggregates below joins. Otherwise a join is enumerated before it is aggregated.
     pub eager_aggregation: bool,
+    /// Evaluates arithmetic before a join that may discard the row. After an overflow, the query
+    /// runs again without it.
+    pub speculative_arithmetic: bool,
     /// Chooses the nodes of each operator. Otherwise every join runs at the coordinator.
     pub placement_search: bool,
     /// Allows `ToHolders` and `ToOwner`.
@@ -81,6 +84,7 @@ impl Default for PlannerOptions {
         Self {
             decomposition_search: true,
             eager_aggregation: true,
+            speculative_arithmetic: true,
             placement_search: true,
             holder_index: true,
             in_network_merging: true,

@@ -5,7 +5,7 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::DataType;
 use itertools::Itertools;
 
-use crate::block::{Block, is_speculation_safe};
+use crate::block::Block;
 use crate::hypergraph::AtomSet;
 use crate::measure::{Factor, Measure, coalesce_count, combine_exactly};
 
@@ -100,7 +100,7 @@ impl Block<'_> {
             .as_ref()
             .map_or(Vec::new(), |filter| self.resolve(filter).split_conjuncts());
         let argument = call.arguments.first().map(|argument| self.resolve(argument));
-        let is_safe = filters.iter().chain(&argument).all(is_speculation_safe);
+        let is_safe = filters.iter().chain(&argument).all(|expr| self.is_speculation_safe(expr));
         let mut add_measure = |measure: Measure| {
             measures.iter().position(|existing| *existing == measure).unwrap_or_else(|| {
                 measures.push(measure);

@@ -101,6 +101,14 @@ impl<'a> QueryRun<'a> {
             loop {
                 match self.run_attempt(mode).await {
                     Ok(output) => return Ok(output),
+                    // The row that overflowed may be one that a join discards.
+                    Err(Failure::Error(error))
+                        if [SqlState::OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW]
+                            .contains(&error.state)
+                            && self.request.options.planner.speculative_arithmetic =>
+                    {
+                        self.request.options.planner.speculative_arithmetic = false;
+                    }
                     // A product does not distribute over a sum with an infinite operand.
                     Err(Failure::Error(error))
                         if error.state == SqlState::FLOATING_POINT_EXCEPTION
