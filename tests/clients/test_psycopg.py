@@ -1,6 +1,6 @@
 """psycopg in its default transaction mode."""
 
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 
 import psycopg
@@ -18,6 +18,7 @@ TYPED_VALUES = {
     "text": 'tab\t "quote" \\ süd\n',
     "varchar": "",
     "date": date(1969, 7, 20),
+    "time": time(23, 59, 59, 1),
     "timestamp": datetime(2024, 2, 29, 12, 0, 0, 1),
     "timestamptz": datetime(2024, 2, 29, 12, tzinfo=UTC),
     "text[]": ["a,b", None, "NULL"],
@@ -101,3 +102,42 @@ def test_serializable_isolation_is_refused(connection):
     connection.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
     with pytest.raises(errors.FeatureNotSupported, match="SERIALIZABLE"):
         connection.execute("SELECT 1")
+
+
+def test_startup_time_zone_applies_to_parameters_results_and_copy(dsn):
+    with psycopg.connect(dsn, options="-c TimeZone=Asia/Kolkata") as connection:
+        connection.execute("CREATE TABLE zoned (seen_at timestamptz)")
+        connection.execute("INSERT INTO zoned VALUES (%s)", ["1970-01-01 05:30"])
+        cursor = connection.cursor()
+        with cursor.copy("COPY zoned FROM STDIN") as copy:
+            copy.write("1970-01-01 05:30\n")
+        rows = connection.execute("SELECT * FROM zoned").fetchall()
+        assert [row[0].isoformat() for row in rows] == ["1970-01-01T05:30:00+05:30"] * 2
+        with cursor.copy("COPY zoned TO STDOUT") as copy:
+            assert b"".join(copy) == b"1970-01-01 05:30:00+05:30\n" * 2
+
+
+def test_named_cursor_fetches_and_scrolls(connection):
+    with connection.cursor("numbers") as cursor:
+        cursor.execute("SELECT generate_series(1, %s) AS number", [250])
+        assert cursor.description[0].name == "number"
+        assert cursor.fetchmany(2) == [(1,), (2,)]
+        cursor.scroll(8)
+        assert [number for (number,) in cursor] == list(range(11, 251))
+
+
+@pytest.mark.parametrize("is_hashed", [False, True])
+@pytest.mark.parametrize("password", ["\u2168\u00a0süd", "bell\u0007é", "\u00ad"])
+def test_scram_agrees_with_libpq(dsn, connection, password, is_hashed):
+    """SASLprep maps the first password, rejects the second and removes the third."""
+    verifier = connection.pgconn.encrypt_password(password.encode(), b"scram").decode()
+    text = verifier if is_hashed else password
+    connection.execute(
+        f"DROP ROLE IF EXISTS scram; CREATE ROLE scram PASSWORD '{text}'"
+    )
+    connection.commit()
+    options = {"user": "scram", "sslmode": "require", "channel_binding": "require"}
+    with psycopg.connect(dsn, password=password, **options) as session:
+        assert session.execute("SELECT current_user").fetchone() == ("scram",)
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        psycopg.connect(dsn, password=verifier, **options)

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cutwise_transport::credentials::create_crypto_provider;
+use cutwise_transport::credentials::{TrustStore, create_crypto_provider};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -108,12 +107,9 @@ fn build_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig> {
             .with_custom_certificate_verifier(verifier)
             .with_no_client_auth());
     };
-    let mut roots = RootCertStore::empty();
-    roots.add(
-        CertificateDer::from_pem_file(path)
-            .with_context(|| format!("cannot read {}", path.display()))?,
-    )?;
-    Ok(builder.with_root_certificates(roots).with_no_client_auth())
+    Ok(builder
+        .with_webpki_verifier(TrustStore::load(path)?.build_server_verifier()?)
+        .with_no_client_auth())
 }
 
 /// Encrypts without verifying the certificate, as libpq does when it has no root certificate.

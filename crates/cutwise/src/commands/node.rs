@@ -150,8 +150,11 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
 
     let tls = credentials.build_client_facing_config()?;
     node.spawn_task(serve_http(http_listener, node.clone(), tls.clone()));
-    let postgres_config =
-        PostgresConfig { tls: Some(tls), max_connection_count: arguments.max_connections.into() };
+    let postgres_config = PostgresConfig {
+        tls,
+        certificate_pem: credentials.get_certificate_pem().to_owned(),
+        max_connection_count: arguments.max_connections.into(),
+    };
     let serve_clients = async {
         termination.run_until_cancelled(node.catalog.wait_until_synchronized()).await;
         serve_postgres(sql_listener, node.clone(), postgres_config, termination.clone()).await;

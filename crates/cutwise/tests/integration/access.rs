@@ -46,6 +46,27 @@ fn client_verifies_the_node_against_the_cluster_authority() {
     };
     connect("run/cluster-config/credentials/ca.pem").unwrap();
     assert_failure(connect("foreign/ca.pem"), "certificate");
+    workspace
+        .run_cutwise(&[
+            "credentials",
+            "--topology=bundle/topology.json",
+            "--output=run/cluster-config/credentials",
+            "--revoke=a",
+        ])
+        .unwrap();
+    assert_failure(connect("run/cluster-config/credentials/ca.pem"), "Revoked");
+}
+
+#[test]
+fn client_needs_the_authority_for_a_host_other_than_loopback() {
+    // With `hostaddr`, the name is not resolved and a client without the check stays on this machine.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let dsn =
+        format!("host=node.invalid hostaddr=127.0.0.1 port={port} user=operator password=secret");
+    assert_failure(run_sql(&dsn, "SELECT 1"), "pass --ca-file");
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
 
 #[test]

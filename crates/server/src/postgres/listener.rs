@@ -24,14 +24,17 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(1));
 
 pub struct PostgresConfig {
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub tls: Arc<rustls::ServerConfig>,
+    /// The certificate of `tls`, to which SCRAM binds an authentication.
+    pub certificate_pem: String,
     pub max_connection_count: usize,
 }
 
 /// What all connections share.
 pub struct Server {
     pub node: Node,
-    pub tls_acceptor: Option<TlsAcceptor>,
+    pub tls_acceptor: TlsAcceptor,
+    pub certificate_pem: String,
     pub max_connection_count: usize,
     pub session_permits: Arc<Semaphore>,
     pub cancel_registry: CancelRegistry,
@@ -45,9 +48,13 @@ pub async fn serve_postgres(
     config: PostgresConfig,
     drain: CancellationToken,
 ) {
+    let mut tls = Arc::unwrap_or_clone(config.tls);
+    // A client that starts with the TLS handshake, without an `SSLRequest`, requires it.
+    tls.alpn_protocols = vec![b"postgresql".into()];
     let server = Arc::new(Server {
         node,
-        tls_acceptor: config.tls.map(TlsAcceptor::from),
+        tls_acceptor: Arc::new(tls).into(),
+        certificate_pem: config.certificate_pem,
         max_connection_count: config.max_connection_count,
         session_permits: Arc::new(Semaphore::new(config.max_connection_count)),
         cancel_registry: CancelRegistry::default(),

@@ -5,9 +5,10 @@ use std::io;
 use std::net::IpAddr;
 
 use cutwise_engine::{DATABASE_NAME, Session};
+use cutwise_sql::truncate_name;
 use cutwise_types::{Error, Result, SqlState};
-use pgwire::api::auth::sasl::SCRAM_SHA_256_METHOD;
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey,
     Startup,
@@ -28,7 +29,7 @@ use super::wire::{
 /// Returns `None` for a cancel request and for a rejected client.
 pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<Option<Connection>> {
     let address = socket.peer_addr()?.ip();
-    let Some(socket) = negotiate_tls::<()>(socket, server.tls_acceptor.clone()).await? else {
+    let Some(socket) = negotiate_tls::<()>(socket, Some(server.tls_acceptor.clone())).await? else {
         return Ok(None);
     };
     let parts = socket.into_parts();
@@ -80,8 +81,10 @@ impl Handshake<'_> {
         self.reader.context.awaiting_frontend_startup = false;
         check_encryption(address, is_encrypted)?;
         let mut parameters = self.negotiate_version(startup)?;
-        let user = parameters.remove("user").unwrap_or_default();
-        self.authenticate_user(&user).await?;
+        let user = truncate_name(&parameters.remove("user").unwrap_or_default()).to_owned();
+        // A password that changes from here on invalidates the session.
+        let mut session = self.server.node.open_session(&user);
+        self.authenticate_user(&user, is_encrypted).await?;
         self.reader.context.authentication_in_progress = false;
 
         check_database(parameters.remove("database"), &user)?;
@@ -92,7 +95,6 @@ impl Handshake<'_> {
         })?;
         let mut settings = parse_options(&parameters.remove("options").unwrap_or_default())?;
         settings.extend(parameters);
-        let mut session = self.server.node.open_session(&user);
         session.apply_startup_settings(&settings)?;
         Ok(Some((session, permit)))
     }
@@ -111,16 +113,26 @@ impl Handshake<'_> {
         Ok(parameters)
     }
 
-    async fn authenticate_user(&mut self, user: &str) -> WireResult {
+    async fn authenticate_user(&mut self, user: &str, is_encrypted: bool) -> WireResult {
         let reject = |_| {
             Error::new(
                 SqlState::INVALID_PASSWORD,
                 format!("password authentication failed for user \"{user}\""),
             )
         };
-        let response =
-            self.send_challenge(Authentication::SASL(vec![SCRAM_SHA_256_METHOD.into()])).await?;
-        let client_first = response.into_sasl_initial_response()?.data.unwrap_or_default();
+        let (mut authenticator, mut mechanisms) =
+            (ScramServerAuth::new(), vec![SCRAM_SHA_256_METHOD.into()]);
+        if is_encrypted {
+            // Channel binding stops a relay between a node and a client that does not verify it.
+            authenticator.configure_certificate(self.server.certificate_pem.as_bytes())?;
+            mechanisms.insert(0, SCRAM_SHA_256_PLUS_METHOD.into());
+        }
+        let response = self
+            .send_challenge(Authentication::SASL(mechanisms))
+            .await?
+            .into_sasl_initial_response()?;
+        let client_first = response.data.unwrap_or_default();
+        check_mechanism(&response.auth_method, &client_first)?;
         let verifier = self.server.node.get_verifier(user);
         let secret = ScramSecret::Verifier {
             salt: verifier.salt,
@@ -128,7 +140,7 @@ impl Handshake<'_> {
             stored_key: verifier.stored_key,
             server_key: verifier.server_key,
         };
-        let (server_first, exchange) = ScramServerAuth::new()
+        let (server_first, exchange) = authenticator
             .on_client_first_message_with_secret(&client_first, secret)
             .map_err(reject)?;
         let response =
@@ -153,6 +165,21 @@ impl Handshake<'_> {
             _ => Err(create_protocol_error("expected a SASL response")),
         }
     }
+}
+
+/// RFC 5802 uses the `-PLUS` mechanism exactly when the client's first message binds the channel.
+fn check_mechanism(mechanism: &str, client_first: &[u8]) -> WireResult {
+    let expected = if client_first.starts_with(b"p=") {
+        SCRAM_SHA_256_PLUS_METHOD
+    } else {
+        SCRAM_SHA_256_METHOD
+    };
+    if mechanism == expected {
+        return Ok(());
+    }
+    Err(create_protocol_error(format!(
+        "expected the SASL mechanism {expected}, not \"{mechanism}\""
+    )))
 }
 
 fn check_encryption(address: IpAddr, is_encrypted: bool) -> Result<()> {

@@ -1,6 +1,8 @@
 use std::path::Path;
 
-use cutwise_transport::credentials::{create_cluster_credentials, get_node_directory};
+use cutwise_transport::credentials::{
+    create_cluster_credentials, get_node_directory, revoke_certificate,
+};
 use cutwise_transport::{Class, Connector, NodeCredentials, TcpConnector};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
@@ -105,4 +107,31 @@ fn missing_credentials_name_the_file() {
     let directory = tempfile::tempdir().unwrap();
     let error = NodeCredentials::load(directory.path()).err().unwrap();
     assert!(error.message.contains("ca.pem"), "{error}");
+}
+
+#[tokio::test]
+async fn a_revoked_key_is_rejected_in_both_directions_and_its_replacement_is_accepted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut topology = Topology::from_pairs(3, &[(0, 1), (1, 2)]).unwrap();
+    let mut connectors = Vec::new();
+    for is_revoked in [true, true, false] {
+        create_cluster_credentials(directory.path(), &topology).unwrap();
+        connectors.push((bind_connector(directory.path(), "s001", 1).await, is_revoked));
+        if is_revoked {
+            revoke_certificate(directory.path(), "s001").unwrap();
+        }
+    }
+    let dialer = bind_connector(directory.path(), "s000", 0).await;
+    let acceptor = bind_connector(directory.path(), "s002", 2).await;
+    topology.set_address(NodeId(2), acceptor.get_local_address().to_string());
+    let _server = start_mesh(2, &Arc::new(topology.clone()), acceptor);
+    for (connector, is_revoked) in connectors {
+        topology.set_address(NodeId(1), connector.get_local_address().to_string());
+        let topology = Arc::new(topology.clone());
+        dialer.set_topology(&topology);
+        assert_eq!(dialer.connect(NodeId(1)).await.is_err(), is_revoked);
+        connector.set_topology(&topology);
+        let mut connection = connector.connect(NodeId(2)).await.unwrap();
+        assert_eq!(connection.stream.read_u8().await.is_err(), is_revoked);
+    }
 }
