@@ -116,9 +116,12 @@ pub fn run_scenario(scenario: &Scenario, oracle: &mut Postgres) -> (Tally, Vec<D
 /// `0` and `-0` represents a group.
 fn run_step(database: &mut impl Database, step: &Step) -> Result<Answer> {
     if let Some(query) = &step.query {
-        database.run_statement(step.node, &query.planner_setting)?;
+        database.run_statement(step.node, &query.settings)?;
     }
-    let mut answer = database.run_statement(step.node, &step.sql)?;
+    let answer = database.run_statement(step.node, &step.sql);
+    // The oracle has one session for all nodes, so no zone may outlast the step.
+    database.run_statement(step.node, "RESET TIME ZONE")?;
+    let mut answer = answer?;
     for value in answer.rows.iter_mut().flatten().flatten().filter(|value| *value == "-0") {
         value.remove(0);
     }

@@ -113,9 +113,8 @@ pub fn format_logic_test(scenario: &Scenario, difference: &Difference) -> String
     for (index, step) in scenario.steps.iter().enumerate() {
         let format_record =
             |header: &str, sql: &str| format!("{header}\n/* node {} */ {sql}", step.node.0);
-        records.extend(
-            step.query.iter().map(|query| format_record("statement ok", &query.planner_setting)),
-        );
+        records
+            .extend(step.query.iter().map(|query| format_record("statement ok", &query.settings)));
         records.push(match &step.query {
             _ if index != difference.step_index => format_record("statement ok", &step.sql),
             None => format_record(

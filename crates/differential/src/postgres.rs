@@ -8,6 +8,11 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::database::{Answer, Database, format_node_name};
 
+/// Follows `ANY` or `ALL`. PostgreSQL 15.18 assumes that `NULL = ANY ('{}')` is NULL when it
+/// simplifies an outer join, and so loses rows. A true conjunct that it cannot fold keeps the value
+/// and prevents that rewrite. To the cluster, the marker is a comment.
+const OPAQUE_MARKER: &str = "/* opaque */";
+
 pub struct Postgres {
     runtime: Runtime,
     client: Client,
@@ -39,7 +44,9 @@ impl Postgres {
         sql: &str,
     ) -> Result<Answer, tokio_postgres::Error> {
         let node_name = format!("'{}'::text", format_node_name(node));
-        let mut sql = sql.replace("current_node()", &node_name);
+        let mut sql = sql
+            .replace("current_node()", &node_name)
+            .replace(OPAQUE_MARKER, "AND now() IS NOT NULL");
         let mut answer = Answer::default();
         if let Some((table, _)) =
             sql.strip_prefix("CREATE TABLE ").and_then(|rest| rest.split_once(' '))

@@ -42,8 +42,8 @@ pub struct Step {
 #[derive(Clone, Debug, Default)]
 pub struct QuerySource {
     pub is_ordered: bool,
-    /// The `SET` statement that precedes the query.
-    pub planner_setting: String,
+    /// The `SET` statements that precede the query.
+    pub settings: String,
     seed: u64,
     simplified_parts: BTreeSet<u64>,
     parts: Vec<u64>,
@@ -108,11 +108,8 @@ impl Scenario {
             let earlier =
                 choices.draw_item(&scenario.steps).query.filter(|_| choices.draw_boolean(10));
             let seed = earlier.map_or(choices.draw_index(usize::MAX) as u64, |query| query.seed);
-            let source = QuerySource {
-                seed,
-                planner_setting: draw_planner_setting(choices),
-                ..QuerySource::default()
-            };
+            let source =
+                QuerySource { seed, settings: draw_settings(choices), ..QuerySource::default() };
             scenario.steps.push(scenario.build_query(node, source));
         }
         scenario
@@ -205,7 +202,7 @@ impl Scenario {
 }
 
 /// With tables this small, gathering is always cheapest, so most queries get random exchange costs.
-fn draw_planner_setting(choices: &mut Choices) -> String {
+fn draw_settings(choices: &mut Choices) -> String {
     const SWITCHES: [&str; 6] = [
         "decomposition_search",
         "eager_aggregation",
@@ -220,6 +217,12 @@ fn draw_planner_setting(choices: &mut Choices) -> String {
     }
     if choices.draw_boolean(15) {
         sql += &format!("; SET cutwise.{} = off", choices.draw_item(&SWITCHES));
+    }
+    if choices.draw_boolean(30) {
+        sql += &format!(
+            "; SET TIME ZONE '{}'",
+            choices.draw_item(&["Europe/Oslo", "America/Havana", "Asia/Kolkata"])
+        );
     }
     sql
 }

@@ -94,14 +94,17 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "($t LIKE 'a%')",
             "($t NOT ILIKE '%b')",
             "($t ~ '^[am]')",
-            "($i = ANY ($a))",
-            "($i $o ALL ($a))",
+            "($i = ANY ($a) /* opaque */)",
+            "($i $o ALL ($a) /* opaque */)",
             "($a && $a)",
         ],
         Family::Date => &["($d + ($i)::integer)", "($s)::date"],
-        Family::Timestamp => {
-            &["($s + INTERVAL '13 hours')", "($d - INTERVAL '1 month')", "date_trunc('month', $s)"]
-        }
+        Family::Timestamp => &[
+            "($s + INTERVAL '13 hours')",
+            "($s + INTERVAL '2 months 9 days')",
+            "($d - INTERVAL '1 month')",
+            "date_trunc('month', $s)",
+        ],
         Family::Array => {
             &["($a || $a)", "ARRAY[$i, $i]::integer[]", "($a)[2:]", "array_remove($a, 1)"]
         }
