@@ -34,6 +34,9 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 const ENTRIES_PER_SNAPSHOT: u64 = 32;
 const MAX_ENTRIES_PER_REQUEST: u64 = 8;
 const MAX_CONCURRENT_REQUESTS: usize = 4096;
+/// The candidate of a vote that only raises the term. Voters pass votes on, and the library does not
+/// step down for a higher vote that names its own node.
+const ABSENT_NODE: u16 = u16::MAX;
 
 struct Voter {
     history: Arc<History>,
@@ -192,8 +195,7 @@ impl Voter {
     /// later than this therefore reads the request's effect.
     async fn find_refusing_vote(&self, vote: Vote) -> Option<Vote> {
         let min_term = self.min_terms.get_term(NodeId(vote.leader_id.node_id)).await;
-        (vote.leader_id.term < min_term)
-            .then(|| Vote::new(min_term, self.history.mesh.get_node().0))
+        (vote.leader_id.term < min_term).then(|| Vote::new(min_term, ABSENT_NODE))
     }
 
     /// Returns `None` to decline the request.
