@@ -2,16 +2,23 @@
 
 use std::cell::Cell;
 use std::panic::resume_unwind;
+use std::time::Duration;
 
 use tokio::task::JoinError;
 
 thread_local! {
-    pub(crate) static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
+    static RUNS_INLINE: Cell<bool> = const { Cell::new(false) };
+    static SIMULATED_DISK_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Makes this thread run blocking work itself, as a deterministic simulation requires.
 pub fn run_inline_on_this_thread() {
     RUNS_INLINE.set(true);
+}
+
+/// Makes each inline [`run_blocking`] on this thread take `latency` on Tokio's clock.
+pub fn set_simulated_disk_latency(latency: Duration) {
+    SIMULATED_DISK_LATENCY.set(latency);
 }
 
 pub(crate) fn runs_inline() -> bool {
@@ -21,9 +28,20 @@ pub(crate) fn runs_inline() -> bool {
 /// Runs disk I/O on another thread.
 pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     if runs_inline() {
-        return work();
+        // A simulated crash can come before the operation, or before its result is seen.
+        sleep_half_of_disk_latency().await;
+        let output = work();
+        sleep_half_of_disk_latency().await;
+        return output;
     }
     join_task(tokio::task::spawn_blocking(work)).await
+}
+
+async fn sleep_half_of_disk_latency() {
+    let latency = SIMULATED_DISK_LATENCY.get();
+    if !latency.is_zero() {
+        tokio::time::sleep(latency / 2).await;
+    }
 }
 
 pub(crate) async fn join_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {

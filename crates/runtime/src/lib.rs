@@ -12,7 +12,7 @@ mod planted_fault;
 mod stopwatch;
 mod task;
 
-pub use blocking::{run_blocking, run_inline_on_this_thread};
+pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{run_compute, run_compute_unless, run_without_preemption, yield_if_preempted};
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
-use crate::blocking::RUNS_INLINE;
+use crate::blocking::runs_inline;
 
 #[cfg(target_os = "linux")]
 const BOOT_CLOCK: ClockId = ClockId::Boottime;
@@ -25,7 +25,7 @@ pub struct Stopwatch {
 
 impl Stopwatch {
     pub fn start() -> Self {
-        Self { start_time: Instant::now(), start_uptime: (!RUNS_INLINE.get()).then(read_uptime) }
+        Self { start_time: Instant::now(), start_uptime: (!runs_inline()).then(read_uptime) }
     }
 
     pub fn get_elapsed_time(&self) -> Duration {

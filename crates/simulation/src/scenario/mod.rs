@@ -31,6 +31,7 @@ struct Scenario {
     random: ChaCha8Rng,
     topology: Topology,
     pinned_node: NodeId,
+    disk_latency: Duration,
     clients: Clients,
     statements: JoinSet<()>,
     backups: Backups,
@@ -66,6 +67,8 @@ impl Scenario {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let topology = generate_topology(&mut random).map_err(|error| error.message)?;
         let pinned_node = choose_node(&mut random, &topology.list_nodes());
+        let disk_latency = Duration::from_millis([0, 2, 8, 30][random.random_range(0..4)]);
+        cutwise_runtime::set_simulated_disk_latency(disk_latency);
         let schema = format_schema(topology.get_name(pinned_node));
         let cluster =
             timeout(PROGRESS_TIMEOUT, TestCluster::start(topology.clone(), &schema, seed))
@@ -77,11 +80,19 @@ impl Scenario {
             .iter()
             .map(|link| (link.source.0, link.target.0, link.latency))
             .collect();
-        tracing::info!(?links, candidates = ?cluster.genesis.candidates, voters = ?cluster.genesis.voters);
+        tracing::info!(?links, ?disk_latency, candidates = ?cluster.genesis.candidates, voters = ?cluster.genesis.voters);
         let clients = Clients::new(Arc::new(cluster));
         let (statements, backups, fault_count) = Default::default();
-        let mut scenario =
-            Self { random, topology, pinned_node, clients, statements, backups, fault_count };
+        let mut scenario = Self {
+            random,
+            topology,
+            pinned_node,
+            disk_latency,
+            clients,
+            statements,
+            backups,
+            fault_count,
+        };
         scenario.start_burst().await;
         sleep(Duration::from_secs(1)).await;
         Ok(scenario)

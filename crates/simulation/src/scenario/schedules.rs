@@ -77,6 +77,8 @@ impl Scenario {
                 })?;
             }
         }
+        // The catalog is written and then the log, each possibly after a write in progress.
+        sleep(4 * self.disk_latency).await;
         Ok(())
     }
 
