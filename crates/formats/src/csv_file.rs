@@ -116,10 +116,21 @@ impl CsvReader {
         if self.layout.has_padding && !field.is_literal {
             text = text.trim_matches(' ');
         }
-        if text.is_empty() && !field.is_literal {
+        if text.is_empty() && (!field.is_literal || self.is_quoted_empty_null(column)?) {
             return Ok(Value::Null);
         }
         parse_csv_value(text, &column.data_type, self.options)
+    }
+
+    fn is_quoted_empty_null(&self, column: &ColumnSchema) -> Result<bool> {
+        let is_ambiguous = column.data_type.is_text()
+            && column.is_nullable
+            && self.layout.is_header_quoted
+            && self.record.iter_fields().all(|field| field.is_literal);
+        self.options.is_quoted_empty_null.or((!is_ambiguous).then_some(false)).ok_or_else(|| {
+let message = "every field is quoted, so \"\" is ambiguous: pass --quoted-empty null or --quoted-empty text";
+Error::new(SqlState::BAD_COPY_FORMAT, message)
+})
     }
 }
 

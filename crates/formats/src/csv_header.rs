@@ -24,6 +24,7 @@ pub struct CsvLayout {
     pub field_uses: Vec<FieldUse>,
     /// Whether a space follows each delimiter of the header, and so is not part of a value.
     pub has_padding: bool,
+    pub is_header_quoted: bool,
     pub data_offset: usize,
     pub data_line_number: usize,
 }
@@ -31,6 +32,7 @@ pub struct CsvLayout {
 struct HeaderCandidate {
     dialect: CsvDialect,
     names: Vec<String>,
+    is_quoted: bool,
     end_offset: usize,
     line_number: usize,
 }
@@ -47,6 +49,7 @@ pub fn detect_layout(
             column_indexes: (0..columns.len()).collect(),
             field_uses: vec![FieldUse::Loaded; columns.len()],
             has_padding: false,
+            is_header_quoted: false,
             data_offset: 0,
             data_line_number: 1,
         });
@@ -74,11 +77,16 @@ pub fn detect_layout(
     let loaded_names = names.clone().filter(|name| classify_field(name) == FieldUse::Loaded);
     Ok(CsvLayout {
         dialect: header.dialect,
-        column_indexes: match_columns(loaded_names, columns)
-            .map_err(|error| error.add_context(format_args!("line {}", header.line_number)))?,
+        column_indexes: match_columns(loaded_names, columns).map_err(|mut error| {
+            if error.state == SqlState::UNDEFINED_COLUMN {
+                error.message += "; rename it, or pass --ignore-extra-columns";
+            }
+            error.add_context(format_args!("line {}", header.line_number))
+        })?,
         field_uses: names.map(classify_field).collect(),
         has_padding: header.names.len() > 1
             && header.names[1..].iter().all(|name| name.starts_with(' ')),
+        is_header_quoted: header.is_quoted,
         data_offset: header.end_offset,
         data_line_number: header.line_number + 1,
     })
@@ -99,7 +107,13 @@ fn list_candidates(prefix: &[u8], options: CsvOptions) -> Vec<HeaderCandidate> {
                 .iter_fields()
                 .map(|field| String::from_utf8_lossy(field.bytes).into())
                 .collect();
-            candidates.push(HeaderCandidate { dialect, names, end_offset, line_number });
+            candidates.push(HeaderCandidate {
+                dialect,
+                names,
+                is_quoted: record.iter_fields().all(|field| field.is_literal),
+                end_offset,
+                line_number,
+            });
         }
     }
     candidates

@@ -16,6 +16,9 @@ pub struct CsvOptions {
     /// Whether numbers are written as `1.234,5`.
     pub has_decimal_comma: bool,
     pub date_order: Option<DateOrder>,
+    /// Whether `""` in a text column is NULL. If `None`, it is the empty string, or an error if the
+    /// writer quotes every field.
+    pub is_quoted_empty_null: Option<bool>,
 }
 
 /// The meaning of a date that ends with its year.

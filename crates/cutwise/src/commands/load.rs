@@ -39,6 +39,9 @@ pub struct Arguments {
     /// How to read a CSV date such as 01/02/2024: dmy or mdy.
     #[arg(long, value_name = "ORDER", value_parser = parse_date_order)]
     date_order: Option<DateOrder>,
+    /// How to read "" in a text column of a CSV file [default: text, unless every field is quoted].
+    #[arg(long, value_name = "MEANING", value_parser = ["null", "text"])]
+    quoted_empty: Option<String>,
     /// CSV or .parquet files. Loading stops at the first one that fails.
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -51,6 +54,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ignores_extra_columns: arguments.ignore_extra_columns,
         has_decimal_comma: arguments.decimal_comma,
         date_order: arguments.date_order,
+        is_quoted_empty_null: arguments.quoted_empty.as_ref().map(|meaning| meaning == "null"),
     };
     run_async(async {
         let client = arguments.connection.connect().await?;

@@ -75,6 +75,13 @@ fn ambiguous_spellings_need_an_option() {
             CsvOptions { date_order: Some(DateOrder::DayFirst), ..defaults },
         ),
         (
+            CLEAN
+                .replace("meter_id,name,day,kwh", r#""meter_id","name","day","kwh""#)
+                .replace("2,,2024-01-31,", r#""2","","2024-01-31","""#),
+            "--quoted-empty",
+            CsvOptions { is_quoted_empty_null: Some(true), ..defaults },
+        ),
+        (
             CLEAN.split_once('\n').unwrap().1.to_owned(),
             "--no-header",
             CsvOptions { is_headerless: true, ..defaults },
