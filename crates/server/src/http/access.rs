@@ -29,6 +29,8 @@ pub async fn find_refusal(node: &Node, peer: Peer, request: &Request) -> Option<
         return Some(Response::from_status(StatusCode::FORBIDDEN, message));
     }
     if let Some((user, password)) = request.authorization.as_deref().and_then(parse_credentials) {
+        // After a restart from an old disk, the catalog may have a password that was changed since.
+        node.catalog.wait_until_synchronized().await;
         let verifier = node.get_verifier(&user);
         if run_blocking(move || verify_password(&verifier, &password)).await {
             return None;
