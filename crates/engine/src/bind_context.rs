@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
 use cutwise_sql::{BindContext, CatalogRelation, Description, OutputColumn, ParsedStatement};
-use cutwise_types::{Error, NodeId, NodeSet, Result, TimeZone};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TimeZone};
 
 use crate::Node;
 use crate::cursors::create_missing_cursor_error;
@@ -20,6 +20,8 @@ pub struct SessionContext {
     /// `None` while the initial schema is bound, before any node runs.
     pub node: Option<Node>,
     pub catalog: Arc<CatalogSnapshot>,
+    /// Whether the catalog's voters confirmed `catalog` during this statement.
+    pub is_catalog_current: bool,
     pub user: Arc<str>,
     pub settings: Settings,
     pub transaction_time: i64,
@@ -33,6 +35,7 @@ impl SessionContext {
         Self {
             node: None,
             catalog,
+            is_catalog_current: true,
             user: "".into(),
             settings: Settings::default(),
             transaction_time: 0,
@@ -68,6 +71,15 @@ impl BindContext for SessionContext {
 
     fn get_node_name(&self, node: NodeId) -> &str {
         self.catalog.topology.get_name(node)
+    }
+
+    fn confirm_node_is_absent(&self, name: &str) -> Result<()> {
+        if self.is_catalog_current {
+            return Ok(());
+        }
+        let message =
+            format!("node \"{name}\" is unknown, and the catalog's voters are unreachable");
+        Err(Error::new(SqlState::UNAVAILABLE, message))
     }
 
     fn get_current_node(&self) -> NodeId {

@@ -38,6 +38,10 @@ impl Command {
         &self.statement
     }
 
+    pub(crate) fn is_cheap_to_bind(&self) -> bool {
+        self.request.reservation.is_none() && self.statement.has_only_literals()
+    }
+
     /// Whether this is `COMMIT` or `ROLLBACK [TO]`.
     pub fn ends_transaction(&self) -> bool {
         self.statement.ends_transaction()

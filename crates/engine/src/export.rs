@@ -10,6 +10,7 @@ use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::{CopyOptions, OutputColumn, Query};
 use cutwise_types::{Batch, NodeSet, Result, TableId, TimeZone};
+use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 
 use crate::Session;
@@ -58,7 +59,10 @@ impl Session {
             let (plan, context) = (plan.clone(), LocalContext { tables, ..context.clone() });
             run_compute(move || Ok(execute_local(&plan, &context)?.batch))
         };
-        Ok(parts.then(evaluate_part).boxed())
+        let mut interruption = Box::pin(self.wait_for_interruption().fuse());
+        let check_interruption =
+            move |batch| interruption.as_mut().now_or_never().map_or(batch, Err);
+        Ok(parts.then(evaluate_part).map(check_interruption).boxed())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_runtime::run_compute;
+use cutwise_runtime::run_compute_unless;
 use cutwise_sql::{Parameter, ParsedStatement, Statement};
 use cutwise_types::{Error, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ use crate::{Node, Outcome, StatementResult};
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
 const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
+const UNKNOWN_NAME_STATES: [SqlState; 3] =
+    [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::UNAVAILABLE];
 
 /// Cancels a session's running statement from another task.
 #[derive(Clone, Default)]
@@ -105,11 +107,7 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         self.statement_text = command.get_summary();
-        self.statement_deadline = self
-            .get_settings()
-            .get_time_limit(STATEMENT_TIMEOUT)
-            .map(|limit| Instant::now() + limit);
-        *self.cancel_handle.0.lock() = self.node.shutdown.child_token();
+        self.reset_interruption();
 
         let transaction = &self.transaction;
         let is_retryable = is_last
@@ -131,6 +129,21 @@ impl Session {
                 outcome => return outcome.inspect_err(|_| self.fail_transaction()),
             }
         }
+    }
+
+    /// Commits the implicit transaction of commands of which none was known to be the last. The
+    /// timeout or a late cancellation of the previous command does not apply.
+    pub async fn finish_pipeline(&mut self) -> Result<()> {
+        self.reset_interruption();
+        self.commit_implicit_transaction().await
+    }
+
+    fn reset_interruption(&mut self) {
+        self.statement_deadline = self
+            .get_settings()
+            .get_time_limit(STATEMENT_TIMEOUT)
+            .map(|limit| Instant::now() + limit);
+        *self.cancel_handle.0.lock() = self.node.shutdown.child_token();
     }
 
     /// The first attempt of a write is optimistic. A retry holds the fragment's write lock.
@@ -194,6 +207,12 @@ impl Session {
                 return self.begin_export(query, options).await.map(Outcome::CopyOut);
             }
             Statement::Analyze => self.analyze_tables().await?,
+            Statement::Vacuum { is_analyze } => {
+                if is_analyze {
+                    self.analyze_tables().await?;
+                }
+                StatementResult::from_tag("VACUUM")
+            }
             Statement::Begin(modes) => self.begin_block(modes)?,
             Statement::Commit => self.end_block(true),
             Statement::Rollback => self.end_block(false),
@@ -255,6 +274,7 @@ impl Session {
                 self.notices.push(notice.into());
                 StatementResult::from_tag("CREATE INDEX")
             }
+            Statement::DropIndex => StatementResult::from_tag("DROP INDEX"),
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
             }
@@ -288,21 +308,27 @@ impl Session {
             self.check_transaction_status()?;
         }
         let bind = Arc::new(bind);
+        let mut is_catalog_current = false;
         loop {
-            let (bind, command, context) = (bind.clone(), command.clone(), self.create_context());
+            let context = SessionContext { is_catalog_current, ..self.create_context() };
             self.bound_catalog = context.catalog.clone();
-            let error = match run_compute(move || bind(command.get_statement(), &context)).await {
-                Err(error)
-                    if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN]
-                        .contains(&error.state) =>
+            let (bind, command, is_short) =
+                (bind.clone(), command.clone(), command.is_cheap_to_bind());
+            let error =
+                match run_compute_unless(is_short, move || bind(command.get_statement(), &context))
+                    .await
                 {
-                    error
-                }
-                result => return result,
-            };
-            let _ =
-                tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh()).await;
-            if self.get_catalog().version == self.bound_catalog.version {
+                    Err(error)
+                        if !is_catalog_current && UNKNOWN_NAME_STATES.contains(&error.state) =>
+                    {
+                        error
+                    }
+                    result => return result,
+                };
+            let refresh =
+                tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh());
+            is_catalog_current = matches!(refresh.await, Ok(Ok(_)));
+            if !is_catalog_current && self.get_catalog().version == self.bound_catalog.version {
                 return Err(error);
             }
         }
@@ -312,6 +338,7 @@ impl Session {
         SessionContext {
             node: Some(self.node.clone()),
             catalog: self.get_catalog(),
+            is_catalog_current: false,
             user: self.get_user(),
             prepared_statements: self.prepared_statements.clone(),
             cursor_columns: self

@@ -86,7 +86,7 @@ const DEFINITIONS: &[Definition] = &[
     define("integer_datetimes", "on", Domain::Fixed(&[]), "Timestamps are integers."),
     define("standard_conforming_strings", "on", Domain::Fixed(&["true"]), "A backslash in a string literal is an ordinary character."),
     define("max_identifier_length", "63", Domain::Fixed(&[]), "The longest identifier that clients should generate."),
-    define("search_path", "public", Domain::Fixed(&["$user, public", "\"$user\", public"]), "The only schema of user tables."),
+    define("search_path", "public", Domain::Fixed(&["public, pg_catalog", "$user, public", "\"$user\", public"]), "The only schema of user tables."),
     define("transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
     define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),
     define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),

@@ -3,9 +3,8 @@
 use cutwise_expression::Expr;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::OnConflict;
-use cutwise_types::{
-    Batch, Error, Result, SqlState, TableSchema, Value, compare_rows, format_value,
-};
+use cutwise_storage::create_duplicate_key_error;
+use cutwise_types::{Batch, Error, Result, SqlState, Value, compare_rows};
 
 use crate::dml::{check_not_null, project_rows};
 use crate::write_set::TableWrites;
@@ -18,13 +17,14 @@ pub fn upsert_rows(
     on_conflict: Option<&OnConflict>,
 ) -> Result<Batch> {
     let existing_ids = writes.find_conflicts(committed, &rows)?;
-    let is_repeated = find_repeated_keys(&rows.select_columns(&writes.schema.primary_key));
+    let keys = rows.select_columns(&writes.schema.primary_key);
+    let is_repeated = find_repeated_keys(&keys);
     let is_new: Vec<bool> =
         (0..rows.row_count).map(|row| existing_ids[row].is_none() && !is_repeated[row]).collect();
     let written = match (is_new.iter().position(|is_new| !is_new), on_conflict) {
         (None, _) => rows,
         (Some(row), None) => {
-            return Err(create_duplicate_key_error(&writes.schema, &rows.get_row(row)));
+            return Err(create_duplicate_key_error(&writes.schema, &keys, row));
         }
         (Some(_), Some(OnConflict::DoNothing)) => rows.filter(&is_new),
         (Some(_), Some(OnConflict::DoUpdate { .. })) if is_repeated.contains(&true) => {
@@ -86,24 +86,4 @@ fn update_existing_rows(
     let written = Batch::from_rows(new_row.len(), &written_rows);
     check_not_null(&writes.schema, &written)?;
     Ok(written)
-}
-
-fn create_duplicate_key_error(table: &TableSchema, row: &[Value]) -> Error {
-    let (names, values): (Vec<_>, Vec<_>) = table
-        .primary_key
-        .iter()
-        .map(|&index| {
-            (
-                table.columns[index].name.as_str(),
-                format_value(&row[index], &table.columns[index].data_type),
-            )
-        })
-        .unzip();
-    let message = format!(
-        "duplicate key value violates the primary key of \"{}\": ({})=({}) already exists",
-        table.name,
-        names.join(", "),
-        values.join(", ")
-    );
-    Error::new(SqlState::UNIQUE_VIOLATION, message)
 }

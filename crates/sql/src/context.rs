@@ -20,6 +20,11 @@ pub trait BindContext {
 
     fn get_node_name(&self, node: NodeId) -> &str;
 
+    /// Fails unless it is certain that no node `name` was added since the catalog was read.
+    fn confirm_node_is_absent(&self, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
     fn get_current_node(&self) -> NodeId;
 
     fn get_current_user(&self) -> &str;

@@ -117,8 +117,13 @@ pub enum Statement {
     DiscardAll,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
+    /// Compaction is automatic, so only the statistics are refreshed, if `is_analyze`.
+    Vacuum {
+        is_analyze: bool,
+    },
     /// An index without `UNIQUE`, on valid columns. It cannot change any result.
     CreateIndex,
+    DropIndex,
 }
 
 #[derive(Clone, Debug, PartialEq)]

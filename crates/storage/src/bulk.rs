@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::select_ok;
 
 use crate::context::{CALL_TIMEOUT, Context};
-use crate::fragment::keys::{KeySet, check_primary_key, create_violation};
+use crate::fragment::keys::{KeySet, check_primary_key, create_duplicate_key_error};
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::{Table, get_span};
 use crate::home::reader::read_latest_fragment;
@@ -195,7 +195,7 @@ impl StagedRows {
             let offsets = self.conflicting_row_ids.find_offsets(get_span(part));
             let mut rows = offsets.iter().map(|offset| offset as usize..offset as usize + 1);
             if let Some(row) = rows.find(|row| part.count_deleted_rows(row.clone()) == 0) {
-                return Err(create_violation(
+                return Err(create_duplicate_key_error(
                     &self.schema,
                     &part.read(&self.schema.primary_key, row)?,
                     0,

@@ -23,7 +23,7 @@ pub use bulk::{BulkLoad, StagedRows};
 pub use configuration::{SealState, StoreConfiguration};
 pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
 pub use cutwise_types::Position;
-pub use fragment::keys::find_rows_by_key;
+pub use fragment::keys::{create_duplicate_key_error, find_rows_by_key};
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use seeder::FragmentSeeder;
 pub use status::{CopyStatus, ReplicaStatus, TableStatus};

@@ -17,6 +17,7 @@ pub fn resolve_catalog_function(
     let catalog = &context.catalog;
     Some(match (name, arguments) {
         ("pg_table_is_visible" | "pg_type_is_visible", [_]) => Ok(Expr::boolean(true)),
+        ("pg_is_in_recovery", []) => Ok(Expr::boolean(false)),
         ("version", []) => context
             .settings
             .get_value("server_version")

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
-use cutwise_engine::{NodeConfig, TestCluster};
-use cutwise_types::NodeId;
+use cutwise_engine::{NodeConfig, Outcome, TestCluster};
+use cutwise_types::{NodeId, SqlState};
+use futures::TryStreamExt;
 use tokio::time::sleep;
 
 use crate::harness::{
@@ -54,6 +55,8 @@ async fn query_for_an_unreachable_table_ends_by_refusal_timeout_or_cancellation(
     cluster.network.isolate_node(NodeId(3));
     let script = "3: SELECT * FROM regions => 57P03 s001
         3: SELECT count(*) FROM counters WHERE cutwise_node = 's003' => [0]
+        3: SELECT count(*) FROM counters WHERE cutwise_node IN ('s003', 'added') => 57P03 added
+        0: SELECT count(*) FROM counters WHERE cutwise_node = 'added' => [0]
         3: SET statement_timeout = '1s' => SET
         3: SELECT * FROM regions => 57014 statement timeout";
     check_script(&cluster, script).await;
@@ -106,4 +109,22 @@ async fn new_password_locks_out_the_other_sessions_of_a_role() {
     )
     .await;
     assert!(run_statement(&mut owner, "SELECT 1").await.starts_with("42501"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellation_ends_an_export_but_not_the_commit_of_an_earlier_command() {
+    let cluster = start_cluster().await;
+    let mut session = cluster.open_session(NodeId(1));
+    let text = "INSERT INTO regions VALUES ('north'); COPY regions TO STDOUT";
+    let commands = session.parse_commands(text.into()).await.unwrap();
+    assert!(session.execute_command(&commands[0], &[], false).await.is_ok());
+    session.get_cancel_handle().cancel_statement();
+    assert_eq!(session.finish_pipeline().await, Ok(()));
+
+    let Ok(Outcome::CopyOut(mut copy)) = session.execute_command(&commands[1], &[], true).await
+    else {
+        panic!("the statement is not an export")
+    };
+    session.get_cancel_handle().cancel_statement();
+    assert_eq!(copy.batches.try_next().await.unwrap_err().state, SqlState::CANCELLED);
 }

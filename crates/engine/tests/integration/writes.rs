@@ -31,6 +31,7 @@ async fn update_and_delete_are_confined_to_the_connected_node() {
          1: SET cutwise.scope = 'local' => SET
          1: DELETE FROM counters WHERE id = 1 RETURNING total => [11]
          2: SELECT cutwise_node, id, total FROM counters ORDER BY 1, 2 => [s000|1|21, s000|2|21, s001|2|21]
+         1: TRUNCATE counters CASCADE => 0A000 CASCADE
          1: TRUNCATE counters => TRUNCATE TABLE
          2: SELECT count(*) FROM counters => [2]",
     )

@@ -89,7 +89,7 @@ impl Connection {
             Frontend::Execute(execute) => self.handle_execute(execute).await,
             Frontend::Close(close) => self.handle_close(close),
             Frontend::Flush(_) => Ok(self.writer.flush().await?),
-            Frontend::Sync(_) => Ok(self.session.commit_implicit_transaction().await?),
+            Frontend::Sync(_) => Ok(self.session.finish_pipeline().await?),
             // The remainder of a failed `COPY`.
             Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => Ok(()),
             _ => Err(create_protocol_error(format!(

@@ -86,3 +86,13 @@ pub fn get_catalog_name(data_type: &DataType) -> Option<&'static str> {
     let base_type = data_type.get_element_type().unwrap_or(data_type).strip_modifiers();
     POSTGRES_TYPES.iter().find(|entry| entry.data_type == base_type).map(|entry| entry.name)
 }
+
+/// Also accepts a timestamp with fewer than 6 fractional digits, and returns their number.
+pub fn bind_cast_type(syntax: &ast::DataType) -> Result<(DataType, Option<u32>)> {
+    match *syntax {
+        ast::DataType::Timestamp(Some(precision @ 0..6), zone) => {
+            Ok((bind_data_type(&ast::DataType::Timestamp(None, zone))?, Some(precision as u32)))
+        }
+        _ => Ok((bind_data_type(syntax)?, None)),
+    }
+}

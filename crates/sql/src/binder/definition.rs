@@ -30,7 +30,7 @@ impl Binder<'_> {
         reject_features(&[
             (create.temporary, "a temporary table"),
             (create.or_replace || create.external, "CREATE OR REPLACE or EXTERNAL TABLE"),
-            (create.query.is_some(), "CREATE TABLE AS"),
+            (create.query.is_some(), "CREATE TABLE AS (use CREATE TABLE and then INSERT)"),
             (create.like.is_some() || create.clone.is_some(), "CREATE TABLE LIKE"),
             (create.inherits.is_some(), "table inheritance"),
             (create.partition_by.is_some() || create.partition_of.is_some(), "table partitioning"),

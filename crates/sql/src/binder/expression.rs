@@ -1,11 +1,11 @@
 //! Scalar expressions. Overload resolution and coercion belong to `cutwise_expression`.
 
 use cutwise_expression::{Coercion, Expr, Function, Operand, evaluate_constant, resolve_signature};
-use cutwise_types::{DataType, Error, Result, Value};
+use cutwise_types::{DataType, Error, Interval, Result, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
-use super::data_type::bind_data_type;
+use super::data_type::{bind_cast_type, bind_data_type};
 use super::literal::{bind_number, build_integer};
 use super::naming::{get_trim_function, get_unqualified_name};
 use super::scope::Scope;
@@ -134,7 +134,14 @@ impl Binder<'_> {
                 expr,
                 data_type,
                 format: None,
-            } => self.bind_cast(expr, &bind_data_type(data_type)?),
+            } => {
+                let (data_type, precision) = bind_cast_type(data_type)?;
+                let cast = self.bind_cast(expr, &data_type)?;
+                match precision {
+                    Some(precision) => self.round_timestamp(cast, precision),
+                    None => Ok(cast),
+                }
+            }
             Syntax::TypedString(literal) => {
                 let data_type = bind_data_type(&literal.data_type)?;
                 let literal = self.bind_literal(&literal.value.value)?;
@@ -217,6 +224,32 @@ impl Binder<'_> {
             return Ok(Expr::call(constructor, elements, data_type.clone()));
         }
         self.bind_coerced(operand, data_type, Coercion::Explicit)
+    }
+
+    /// As in PostgreSQL, a tie is rounded away from the year 2000.
+    fn round_timestamp(&mut self, timestamp: Expr, precision: u32) -> Result<Expr> {
+        self.factory.record_copy(2 * count_nodes(&timestamp))?;
+        let (resolver, data_type) = (&self.resolver, timestamp.get_type().clone());
+        let origin =
+            resolver.coerce(Expr::text("2000-01-01 00:00+00"), &data_type, Coercion::Explicit)?;
+        let width = 10i64.pow(6 - precision);
+        let build_interval = |microseconds| {
+            Expr::literal(
+                Value::Interval(Interval { microseconds, ..Interval::default() }),
+                DataType::Interval,
+            )
+        };
+        let round = |bias| {
+            let biased =
+                resolver.resolve_call("+", vec![timestamp.clone(), build_interval(bias)])?;
+            resolver.resolve_call("date_bin", vec![build_interval(width), biased, origin.clone()])
+        };
+        let is_early = resolver.resolve_call("<", vec![timestamp.clone(), origin.clone()])?;
+        Ok(Expr::call(
+            Function::Case,
+            vec![is_early, round(width / 2 - 1)?, round(width / 2)?],
+            data_type,
+        ))
     }
 
     fn bind_case(

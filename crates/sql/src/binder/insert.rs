@@ -13,7 +13,9 @@ use super::query::count_values_columns;
 use super::scope::{Clause, Scope};
 use super::table::find_column_indexes;
 use super::{Binder, create_syntax_error, reject_features};
-use crate::parser::{Copy, CopySource, fold_identifier, parse_expression, parse_query};
+use crate::parser::{
+    Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
+};
 use crate::{CopyIn, Insert, OnConflict, Statement};
 
 fn is_default_keyword(syntax: &ast::Expr) -> bool {
@@ -27,17 +29,6 @@ fn list_target_columns(table: &TableSchema, names: &[String]) -> Result<Vec<usiz
         Ok((0..table.columns.len()).collect())
     } else {
         find_column_indexes(table, names)
-    }
-}
-
-/// Matches a `VALUES` list without other clauses, whose cells take their columns' types.
-fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
-    match (query, &*query.body) {
-        (
-            ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, .. },
-            ast::SetExpr::Values(values),
-        ) => Some(values),
-        _ => None,
     }
 }
 

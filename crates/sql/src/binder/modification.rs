@@ -89,7 +89,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_truncate(&mut self, truncate: &ast::Truncate) -> Result<Vec<Modification>> {
-        reject_features(&[(truncate.partitions.is_some(), "TRUNCATE PARTITION")])?;
+        reject_features(&[
+            (truncate.partitions.is_some(), "TRUNCATE PARTITION"),
+            (truncate.cascade == Some(ast::CascadeOption::Cascade), "TRUNCATE CASCADE"),
+        ])?;
         let targets = truncate.table_names.iter();
         let deletions: Vec<Modification> = targets
             .map(|target| self.bind_modification(Clauses::new("TRUNCATE", &target.name)))

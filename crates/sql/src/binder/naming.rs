@@ -4,7 +4,7 @@ use cutwise_types::Result;
 use sqlparser::ast;
 
 use super::create_syntax_error;
-use super::data_type::{bind_data_type, get_catalog_name};
+use super::data_type::{bind_cast_type, get_catalog_name};
 use crate::parser::fold_identifier;
 
 /// Returns the schema, if any, and the name.
@@ -64,7 +64,7 @@ fn find_fallback_name(expr: &ast::Expr) -> Option<&'static str> {
         }
         ast::Expr::Cast { data_type, .. }
         | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            get_catalog_name(&bind_data_type(data_type).ok()?)
+            get_catalog_name(&bind_cast_type(data_type).ok()?.0)
         }
         ast::Expr::Interval(_) => Some("interval"),
         ast::Expr::Case { .. } => Some("case"),

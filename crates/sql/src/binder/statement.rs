@@ -74,6 +74,7 @@ impl Binder<'_> {
                     ast::ObjectType::View => {
                         Ok(Statement::DropView { names, if_exists, is_cascade })
                     }
+                    ast::ObjectType::Index => Ok(Statement::DropIndex),
                     _ => Err(Error::unsupported(format_args!("DROP {object_type}"))),
                 }
             }

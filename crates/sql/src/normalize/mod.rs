@@ -39,7 +39,7 @@ pub fn normalize_plan(
         plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }
-    plan = plan.rewrite_bottom_up(&mut |operator| prune_homes::prune_homes(operator, context));
+    plan = prune_homes::prune_homes(plan, context)?;
     plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
     plan = prune_columns(inline_projections(plan), &columns);
     Ok(plan.rewrite_bottom_up(&mut exact_product::make_products_exact).select_fields(fields))

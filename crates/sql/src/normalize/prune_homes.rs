@@ -1,21 +1,26 @@
 //! Evaluates predicates on `cutwise_node` for each home, so that excluded fragments are not read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cutwise_algebra::{Plan, ScanColumn};
-use cutwise_expression::{Expr, Field, evaluate_predicate};
+use cutwise_expression::{Expr, Field, Function, evaluate_predicate};
 use cutwise_types::{Batch, NodeSet, Result, Value};
 
 use crate::BindContext;
 use crate::predicate::{ColumnSet, apply_filters, derive_implied_predicate, references_only};
 
-pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Plan {
-    let Plan::Filter { input, predicate } = &plan else { return plan };
-    let Plan::Scan(scan) = &**input else { return plan };
+pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
+    let plan = plan.try_map_children(|child| prune_homes(child, context))?;
+    let Plan::Filter { input, predicate } = &plan else { return Ok(plan) };
+    let Plan::Scan(scan) = &**input else { return Ok(plan) };
     let Some((_, field)) = scan.columns.iter().find(|column| column.0 == ScanColumn::HomeName)
     else {
-        return plan;
+        return Ok(plan);
     };
+    if scan.homes == context.get_nodes() {
+        check_node_names(predicate, field, context)?;
+    }
     let home_column = ColumnSet::from([field.id]);
     let mut scan = scan.clone();
     let mut conjuncts = predicate.clone().split_conjuncts();
@@ -31,7 +36,27 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Plan {
         scan.homes = homes;
         !is_exact
     });
-    apply_filters(Plan::Scan(scan), conjuncts)
+    Ok(apply_filters(Plan::Scan(scan), conjuncts))
+}
+
+/// A name that `predicate` selects and that the catalog lacks may be that of a new node.
+fn check_node_names(predicate: &Expr, field: &Field, context: &dyn BindContext) -> Result<()> {
+    match predicate.as_call() {
+        Some((Function::And | Function::Or, operands)) => {
+            operands.iter().try_for_each(|operand| check_node_names(operand, field, context))
+        }
+        Some((Function::Equal | Function::InList, operands))
+            if operands.contains(&field.to_expr()) =>
+        {
+            let known_names: BTreeSet<&str> =
+                context.get_nodes().iter().map(|node| context.get_node_name(node)).collect();
+            let names = operands.iter().filter_map(|operand| operand.as_literal()?.as_text());
+            names
+                .filter(|name| !known_names.contains(name))
+                .try_for_each(|name| context.confirm_node_is_absent(name))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn filter_homes(

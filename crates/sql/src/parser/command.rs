@@ -7,7 +7,7 @@ use sqlparser::tokenizer::Token;
 
 use super::{
     ParseResult, consume_any_words, consume_words, is_at_statement_end, parse_name,
-    parse_option_value,
+    parse_option_value, parse_optional_list,
 };
 use crate::{IsolationLevel, RoleOptions, Statement, TransactionModes};
 
@@ -47,10 +47,10 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
     } else if consume_words(parser, "discard all") {
         Statement::DiscardAll
     } else if consume_any_words(parser, &["analyze", "analyse"]) {
-        if !is_at_statement_end(parser) {
-            parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
-        }
+        parse_maintenance_clauses(parser)?;
         Statement::Analyze
+    } else if consume_words(parser, "vacuum") {
+        Statement::Vacuum { is_analyze: parse_maintenance_clauses(parser)? }
     } else if consume_any_words(parser, &["create role", "create user"]) {
         Statement::CreateRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
     } else if consume_any_words(parser, &["alter role", "alter user"]) {
@@ -61,6 +61,17 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
     } else {
         return Ok(None);
     }))
+}
+
+/// Skips the options and tables of `ANALYZE` or `VACUUM`. Returns whether `ANALYZE` is an option.
+fn parse_maintenance_clauses(parser: &mut Parser) -> ParseResult<bool> {
+    let options = parse_optional_list(parser, parse_name)?;
+    while consume_any_words(parser, &["full", "freeze", "verbose"]) {}
+    let is_analyze = consume_words(parser, "analyze") || options.contains(&"analyze".into());
+    if !is_at_statement_end(parser) {
+        parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+    }
+    Ok(is_analyze)
 }
 
 fn parse_transaction_modes(parser: &mut Parser) -> ParseResult<TransactionModes> {
@@ -102,6 +113,10 @@ fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
         return Ok(Statement::SetTransaction { modes, is_session });
     }
     let is_local = !consume_words(parser, "session") && consume_words(parser, "local");
+    if consume_words(parser, "names") {
+        let value = Some(parse_option_value(parser)?);
+        return Ok(Statement::Set { name: "client_encoding".into(), value, is_local });
+    }
     let name = parse_setting_name(parser)?;
     if !consume_words(parser, "to") && !parser.consume_token(&Token::Eq) && name != "timezone" {
         parser.expected("TO or =", parser.peek_token())?

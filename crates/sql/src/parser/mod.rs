@@ -61,6 +61,44 @@ impl ParsedStatement {
         matches!(&*self.syntax, Syntax::Command(command)
             if matches!(**command, Statement::Commit | Statement::Rollback | Statement::RollbackToSavepoint(_)))
     }
+
+    /// Whether this is a session command or a plain `INSERT` of literals and parameters, which bind
+    /// in time proportional to their length.
+    pub fn has_only_literals(&self) -> bool {
+        let Syntax::General(statement) = &*self.syntax else {
+            return matches!(*self.syntax, Syntax::Command(_));
+        };
+        let ast::Statement::Insert(ast::Insert {
+            source: Some(source),
+            on: None,
+            returning: None,
+            ..
+        }) = &**statement
+        else {
+            return false;
+        };
+        match_plain_values(source)
+            .is_some_and(|values| values.rows.iter().flat_map(|row| &row.content).all(is_literal))
+    }
+}
+
+fn is_literal(expr: &ast::Expr) -> bool {
+    use ast::Expr::{Cast, TypedString, UnaryOp, Value};
+    match expr {
+        Cast { expr, .. } | UnaryOp { expr, .. } => matches!(**expr, Value(_)),
+        _ => matches!(expr, Value(_) | TypedString(_)),
+    }
+}
+
+/// Matches a `VALUES` list without other clauses, whose cells take their columns' types.
+pub(crate) fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
+    match (query, &*query.body) {
+        (
+            ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, .. },
+            ast::SetExpr::Values(values),
+        ) => Some(values),
+        _ => None,
+    }
 }
 
 /// Splits `text` at semicolons and parses each statement.

@@ -90,7 +90,7 @@ impl KeySet {
     pub fn from_part(schema: &TableSchema, part: &Part) -> Result<Self> {
         let keys = Self::new(part.read_live(&schema.primary_key, 0..part.row_count())?);
         match keys.duplicates.first() {
-            Some(&(row, _)) => Err(create_violation(schema, &keys.keys, row)),
+            Some(&(row, _)) => Err(create_duplicate_key_error(schema, &keys.keys, row)),
             None => Ok(keys),
         }
     }
@@ -98,7 +98,7 @@ impl KeySet {
     /// Fails with 23505 if a live row of `parts` has one of the keys.
     pub fn check_absent(&self, schema: &TableSchema, parts: &[Part]) -> Result<()> {
         match self.find_rows(parts, &schema.primary_key)?.iter().position(Option::is_some) {
-            Some(row) => Err(create_violation(schema, &self.keys, row)),
+            Some(row) => Err(create_duplicate_key_error(schema, &self.keys, row)),
             None => Ok(()),
         }
     }
@@ -171,7 +171,7 @@ pub(crate) fn check_primary_key(
     })
 }
 
-pub(crate) fn create_violation(schema: &TableSchema, keys: &Batch, row: usize) -> Error {
+pub fn create_duplicate_key_error(schema: &TableSchema, keys: &Batch, row: usize) -> Error {
     let columns = schema.primary_key.iter().map(|&index| &schema.columns[index]);
     let (names, values): (Vec<&str>, Vec<String>) = columns
         .zip(keys.get_row(row))
