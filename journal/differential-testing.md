@@ -37,7 +37,7 @@ start-up time, but the stale owner fault below needs a query, a delete and a dif
 | Clusters | 3,380 | No fault, which was misleading. |
 | Clusters, a run that timed out | under 25,000 | Four wrong answers and an internal error with one cause: the composite owner. |
 | Clusters | 22,278 | One wrong answer: the stale owner. |
-| Clusters, after both fixes | 105,759 | Four differences, all a fault of PostgreSQL 15.18 with `= ANY` of an empty array above an outer join (docs/sql.md). We reproduced each form on PostgreSQL alone, where `OFFSET 0` changes its answer to ours. |
+| Clusters, after both fixes | 105,759 | Four differences, all a fault of PostgreSQL 15.18 with `= ANY` of an empty array above an outer join (docs/sql.md). We reproduced each form on PostgreSQL alone, where `OFFSET 0` changes its answer to ours. PostgreSQL 18.6 agrees with us. Ignoring such differences would have hidden our own faults in that rewrite, so the oracle now gets an equivalent form. |
 
 Both cluster faults came from one assumption: that after `ToOwner`, a row's node holds its key.
 
