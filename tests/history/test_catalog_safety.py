@@ -86,16 +86,19 @@ def test_accepts_either_version_during_change(kind):
         ),
         pytest.param("view_0", 2, {"status": "XX000"}, "errors", id="internal_error"),
         pytest.param(
+            "role_0", 7, {"login_version": 6}, "access", id="session_of_old_password"
+        ),
+        pytest.param(
             "role_0",
             2,
-            {"is_old_session": True},
+            {"login_version": 1},
             "access",
             id="session_of_read_only_role",
         ),
         pytest.param(
             "role_0",
             6,
-            {"is_old_session": True},
+            {"login_version": 4},
             "access",
             id="session_of_replaced_role",
         ),

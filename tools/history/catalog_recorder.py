@@ -11,6 +11,7 @@ import psycopg
 from catalog_workload import (
     CONCLUSIVE_STATUSES,
     ROLE_STATEMENT,
+    ROLE_STATUSES,
     STATEMENTS,
     get_object_kind,
 )
@@ -103,7 +104,7 @@ class CatalogRecorder:
         self, object_name: str, last_version: int, duration: int
     ) -> None:
         """Takes the object to `last_version`, unless a change fails or the load ends."""
-        sessions: list[tuple[str, Client]] = []
+        sessions: list[tuple[Client, CatalogRead]] = []
         with ExitStack() as stack:
             for version in range(1, last_version + 1):
                 if self.recorder.get_time() > duration or not self.change_object(
@@ -111,27 +112,26 @@ class CatalogRecorder:
                 ):
                     return
                 if sessions:
-                    node, client = sessions.pop()
-                    read = CatalogRead(
-                        node=node,
-                        sql=ROLE_STATEMENT,
-                        object_name=object_name,
-                        is_old_session=True,
-                    )
                     self.recorder.record_operation(
-                        client, read, self.recorder.get_time()
+                        *sessions.pop(), self.recorder.get_time()
                     )
-                elif version == 1 and get_object_kind(object_name) == "role":
-                    # One session is used after each later change.
-                    for node in self.random.choices(
-                        self.recorder.nodes, k=last_version - 1
-                    ):
-                        client = stack.enter_context(
-                            self.open_session(node, object_name, "first")
+                if get_object_kind(object_name) != "role":
+                    continue
+                # The second session is used if the next version drops the role.
+                for password in 2 * list(ROLE_STATUSES[version]):
+                    node = self.random.choice(self.recorder.nodes)
+                    client = stack.enter_context(
+                        self.open_session(node, object_name, password)
+                    )
+                    with suppress(psycopg.Error):
+                        client.open_connection()
+                        read = CatalogRead(
+                            node=node,
+                            sql=ROLE_STATEMENT,
+                            object_name=object_name,
+                            login_version=version,
                         )
-                        with suppress(psycopg.Error):
-                            client.open_connection()
-                            sessions.append((node, client))
+                        sessions.append((client, read))
 
     def run_changes(self, kind: str, duration: int) -> None:
         version_count = len(STATEMENTS[kind])

@@ -28,6 +28,7 @@ STATEMENTS = {
         "ALTER ROLE {} READWRITE",
         "DROP ROLE {}",
         "CREATE ROLE {} READWRITE PASSWORD 'second'",
+        "ALTER ROLE {} PASSWORD 'first'",
     ],
 }
 ROLE_STATEMENT = "INSERT INTO probes VALUES (1)"
@@ -56,9 +57,8 @@ ROLE_STATUSES = [
     {"second": SUCCESS},
     {},
     {"second": SUCCESS},
+    {"first": SUCCESS},
 ]
-# A new password leaves a session valid. A new role with the name of a dropped one does not restore it.
-OLD_SESSION_STATUSES = ["42501", SUCCESS, "42501", "42501", SUCCESS, "42501", "42501"]
 # A read with any other status was refused, and says nothing about the object.
 CONCLUSIVE_STATUSES = {SUCCESS, "42P01", "42501", "28P01", "401"}
 
@@ -71,8 +71,18 @@ def get_expected_reply(read: CatalogRead, version: int) -> Reply:
     kind = get_object_kind(read.object_name)
     if kind != "role":
         return RELATION_REPLIES[kind][version]
-    if read.is_old_session:
-        return OLD_SESSION_STATUSES[version], [], []
+    if read.login_version:
+        # A new password or DROP ROLE ends a session's rights permanently.
+        (password,) = ROLE_STATUSES[read.login_version]
+        is_valid = all(
+            password in statuses
+            for statuses in ROLE_STATUSES[read.login_version : version]
+        )
+        return (
+            ROLE_STATUSES[version].get(password, "42501") if is_valid else "42501",
+            [],
+            [],
+        )
     if read.is_http:
         return SUCCESS if read.password in ROLE_STATUSES[version] else "401", [], []
     return ROLE_STATUSES[version].get(read.password, "28P01"), [], []

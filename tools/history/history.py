@@ -104,15 +104,15 @@ class CatalogRead(Operation):
     object_name: str
     password: str = ""
     is_http: bool = False
-    # Whether the session logged in at version 1 of the role, before this read began.
-    is_old_session: bool = False
+    # For a session that was open before this read began, the version of the role at its login.
+    login_version: int = 0
     is_final: bool = False
 
     def __str__(self) -> str:
         protocol = "HTTP" if self.is_http else "SQL"
         login = f" with password {self.password!r}" if self.password else ""
-        if self.is_old_session:
-            login = " in an old session"
+        if self.login_version:
+            login = f" in a session of version {self.login_version}"
         return f"{protocol} use of {self.object_name}{login} {self.format_interval()}"
 
 
