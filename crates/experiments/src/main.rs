@@ -5,19 +5,38 @@
 //! is checked against an evaluator that shares no code with the engine.
 
 mod ablation;
+mod availability;
 mod cuts;
 mod dataset;
+mod outages;
 mod plot;
 mod query;
 mod rounds;
 mod testbed;
 
 use anyhow::{Result, bail};
+use tokio::time::Instant;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | cuts SEED";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | cuts SEED | availability SEED NODE_COUNT SECONDS";
+
+/// Stamps a log line with the simulated seconds since this instant.
+struct SimulatedTime(Instant);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, writer: &mut Writer) -> std::fmt::Result {
+        write!(writer, "{:8.3}", self.0.elapsed().as_secs_f64())
+    }
+}
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() -> Result<()> {
+    tracing_subscriber::fmt()
+        .with_env_filter(tracing_subscriber::EnvFilter::from_default_env())
+        .with_timer(SimulatedTime(Instant::now()))
+        .with_writer(std::io::stderr)
+        .init();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["rounds", seed, node_count, path] => {
@@ -27,6 +46,10 @@ async fn main() -> Result<()> {
             ablation::measure_techniques(seed.parse()?, node_count.parse()?).await
         }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
+        ["availability", seed, node_count, seconds] => {
+            availability::measure_availability(seed.parse()?, node_count.parse()?, seconds.parse()?)
+                .await
+        }
         _ => bail!(USAGE),
     }
 }
