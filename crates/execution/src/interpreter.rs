@@ -11,7 +11,7 @@ use cutwise_runtime::run_compute;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, Result};
 use futures::channel::mpsc;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -24,12 +24,20 @@ const INLINE_ROW_COUNT: usize = 256;
 
 type Service = BoxFuture<'static, Result<()>>;
 
-/// A rank's part of one holder index, valid for the job's snapshot.
+/// A rank's part of one holder index.
+#[derive(Clone)]
 pub(crate) struct HolderView {
     pub map: Arc<HolderMap>,
     /// Equal on all ranks.
     pub widespread_keys: WidespreadKeys,
+    /// Whether the view of any rank differs from the epoch's. Equal on all ranks.
+    pub is_patched: bool,
+    /// When the view became known.
+    pub logical_time: u32,
 }
+
+/// Only the operators that consult an index wait for it.
+pub(crate) type HolderViewFuture = Shared<oneshot::Receiver<HolderView>>;
 
 pub(crate) struct Interpreter<'a> {
     pub rank: &'a Rank,
@@ -38,7 +46,7 @@ pub(crate) struct Interpreter<'a> {
     pub checks_sizes: bool,
     pub root: &'a Plan,
     routes: &'a [Route],
-    holder_views: Vec<(&'a IndexDefinition, HolderView)>,
+    holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
     service_sender: mpsc::UnboundedSender<Service>,
     service_receiver: Mutex<Option<mpsc::UnboundedReceiver<Service>>>,
 }
@@ -129,7 +137,7 @@ impl<'a> Interpreter<'a> {
         root: &'a Plan,
         routes: &'a [Route],
         central_tree: &'a Tree,
-        holder_views: Vec<(&'a IndexDefinition, HolderView)>,
+        holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
         checks_sizes: bool,
     ) -> Self {
         let (service_sender, receiver) = mpsc::unbounded();
@@ -334,10 +342,17 @@ impl<'a> Interpreter<'a> {
         route.ok_or_else(|| Error::internal(format!("the plan has no route {index}")))
     }
 
-    pub fn get_holder_view(&self, definition: &IndexDefinition) -> Result<&HolderView> {
+    /// Advances the clock of `communicator` to the view's.
+    pub async fn wait_for_holders(
+        &self,
+        definition: &IndexDefinition,
+        communicator: &Communicator,
+    ) -> JobResult<HolderView> {
         let entry = self.holder_views.iter().find(|(candidate, _)| *candidate == definition);
-        entry
-            .map(|(_, view)| view)
-            .ok_or_else(|| Error::internal("the program names no epoch for an index"))
+        let (_, view) =
+            entry.ok_or_else(|| Error::internal("the program names no epoch for an index"))?;
+        let view = view.clone().await.map_err(|_| Error::internal("an index was not loaded"))?;
+        communicator.advance_clock(view.logical_time);
+        Ok(view)
     }
 }

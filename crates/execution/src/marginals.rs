@@ -6,9 +6,10 @@ use cutwise_algebra::{KeySource, Marginals, ScanColumn};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_inference::{RankInput, compute_marginals};
-use cutwise_types::{Batch, Error, Result};
+use cutwise_types::{Batch, Error};
 
 use crate::interpreter::Interpreter;
+use crate::job::JobResult;
 use crate::metadata::IndexDefinition;
 
 /// Returns the index of the model's variable names, or `None` if the model has a single home.
@@ -25,7 +26,7 @@ impl Interpreter<'_> {
         &self,
         marginals: &Marginals,
         communicator: &Communicator,
-    ) -> Result<Batch> {
+    ) -> JobResult<Batch> {
         let (rank, factors) = (self.rank, &marginals.factors);
         let mut input = RankInput {
             query: Arc::new(marginals.clone()),
@@ -40,9 +41,9 @@ impl Interpreter<'_> {
                 snapshot.ok_or_else(|| Error::internal("the factor table is not pinned"))?,
             );
             if let Some(definition) = define_variable_index(marginals) {
-                input.holders = self.get_holder_view(&definition)?.map.clone();
+                input.holders = self.wait_for_holders(&definition, communicator).await?.map;
             }
         }
-        compute_marginals(communicator, &rank.control_tree, input).await
+        Ok(compute_marginals(communicator, &rank.control_tree, input).await?)
     }
 }

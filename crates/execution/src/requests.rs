@@ -7,11 +7,15 @@ use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, Result, TableId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::executor::NodeState;
-use crate::job::{Failure, JobId};
+use crate::job::{Digest, Failure, JobId};
 use crate::metadata::{self, EpochCopy, Subject, SubjectId, Version};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -26,6 +30,10 @@ pub(crate) enum Request {
     StoreEpochCopy { subject: SubjectId, rank: NodeId, copy: EpochCopy },
     /// The reply is `Option<EpochCopy>`.
     FetchEpochCopy { subject: SubjectId, rank: NodeId, version: Version },
+    /// The reply is `Option<Publication>`: the receiver's version, which may be stale.
+    FetchPublication(SubjectId),
+    /// The reply is `Option<Bytes>`.
+    FetchDictionary(Digest),
 }
 
 impl NodeState {
@@ -37,13 +45,36 @@ impl NodeState {
     ) -> Result<T> {
         let class = match request {
             Request::StoreEpochCopy { .. } => Class::Background,
-            Request::FetchEpochCopy { .. } | Request::Refresh { .. } => Class::Write,
+            Request::FetchEpochCopy { .. }
+            | Request::FetchPublication(_)
+            | Request::FetchDictionary(_)
+            | Request::Refresh { .. } => Class::Write,
             Request::ReportFailure { .. } | Request::ProbeFragment { .. } => Class::Control,
         };
         let payload = encode_message(request);
         decode_message(
             &self.mesh.call(destination, Service::EXECUTION, class, payload, timeout).await?,
         )
+    }
+
+    /// Returns the first value with which one of `nodes` replies to `request`.
+    pub async fn ask_nodes<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        request: Request,
+    ) -> Option<T> {
+        let mut replies: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.call(node, &request, FETCH_TIMEOUT)).collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(Some(value)) = reply {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    pub async fn ask_neighbours<T: DeserializeOwned>(&self, request: Request) -> Option<T> {
+        self.ask_nodes(self.mesh.get_topology().get_neighbours(self.id), request).await
     }
 
     /// Sends `request` once, without waiting for a reply.
@@ -95,5 +126,9 @@ async fn handle_request(node: &Arc<NodeState>, request: Request) -> Bytes {
         Request::FetchEpochCopy { subject, rank, version } => {
             encode_message(&node.metadata.epochs.find_copy(subject, rank, version))
         }
+        Request::FetchPublication(subject) => {
+            encode_message(&node.metadata.find_publication(subject))
+        }
+        Request::FetchDictionary(digest) => encode_message(&node.programs.find_dictionary(digest)),
     }
 }

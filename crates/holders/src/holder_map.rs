@@ -1,6 +1,7 @@
 //! Keys with their holders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_encoding::{decode_batch, encode_batch};
@@ -166,6 +167,39 @@ impl HolderMap {
     }
 }
 
+/// The difference between two maps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HolderChanges {
+    changed_entries: HolderMap,
+    removed_codes: Vec<KeyCode>,
+}
+
+impl HolderChanges {
+    pub fn compute(base: &Arc<HolderMap>, current: &Arc<HolderMap>) -> Self {
+        if Arc::ptr_eq(base, current) {
+            return Self::default();
+        }
+        let codes = base.iter().map(|(code, _)| code);
+        Self {
+            changed_entries: current
+                .select_entries(|code, holders| base.get(code) != Some(holders)),
+            removed_codes: codes.filter(|&code| current.get(code).is_none()).collect(),
+        }
+    }
+
+    /// Shares `base` if nothing changed.
+    pub fn apply_to(self, base: &Arc<HolderMap>) -> Arc<HolderMap> {
+        let mut map = base.clone();
+        for code in &self.removed_codes {
+            Arc::make_mut(&mut map).0.remove(code);
+        }
+        if !self.changed_entries.is_empty() {
+            Arc::make_mut(&mut map).overwrite(self.changed_entries);
+        }
+        map
+    }
+}
+
 impl FromIterator<(KeyCode, Holders)> for HolderMap {
     fn from_iter<I: IntoIterator<Item = (KeyCode, Holders)>>(entries: I) -> Self {
         Self(entries.into_iter().collect())
@@ -225,5 +259,24 @@ impl TryFrom<Bytes> for HolderMap {
             map.merge_entry(read_integer(0)?, holders);
         }
         Ok(map)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_map(entries: &[(KeyCode, u16)]) -> Arc<HolderMap> {
+        let create_entry = |&(code, rank)| (code, Holders::single(NodeId(rank), Sides(1)));
+        Arc::new(entries.iter().map(create_entry).collect())
+    }
+
+    #[test]
+    fn changes_hold_only_the_difference_and_restore_the_map() {
+        let base = build_map(&[(1, 0), (2, 0), (3, 0)]);
+        let current = build_map(&[(1, 0), (2, 5), (4, 0)]);
+        let changes = HolderChanges::compute(&base, &current);
+        assert_eq!((changes.changed_entries.len(), &changes.removed_codes[..]), (2, &[3][..]));
+        assert_eq!(changes.apply_to(&base), current);
     }
 }

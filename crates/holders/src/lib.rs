@@ -16,7 +16,7 @@ mod summary;
 mod synchronize;
 
 pub use build::build_index;
-pub use holder_map::{HolderMap, Holders};
+pub use holder_map::{HolderChanges, HolderMap, Holders};
 pub use keys::{
     KeyCode, KeySet, KnownKeys, NULL_CODE, Side, Sides, compute_codes, compute_text_code,
 };

@@ -76,7 +76,7 @@ impl Stage<'_> {
         let rank = communicator.rank();
         let definition = IndexDefinition::for_pair(source, target);
         let (source_side, target_side) = (definition.get_side(source), definition.get_side(target));
-        let view = self.interpreter.get_holder_view(&definition)?;
+        let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
         let mut partners = Partners::default();
         if self.senders.contains(rank) {
             partners.receivers =
@@ -154,7 +154,7 @@ impl Stage<'_> {
         let rank = communicator.rank();
         let definition = IndexDefinition::for_pair(source, source);
         let side = definition.get_side(source);
-        let view = self.interpreter.get_holder_view(&definition)?;
+        let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
         let mut others = NodeSet::new();
         if self.senders.contains(rank) {
             others = view.map.find_partners(rank, side, side);

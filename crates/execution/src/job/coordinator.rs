@@ -94,7 +94,7 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let (mut is_pinned, mut is_answered, mut is_finished) =
         (false, false, !job.waits_for_completion);
     let mut end_time = 0;
-    let lease = header.lease_milliseconds.map(|lease| Duration::from_millis(lease.into()));
+    let lease = header.get_lease();
     while !(is_pinned && is_answered && is_finished) {
         if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !job.pins_first) {
             // If the root rank has ended, its failure is received below.
@@ -166,10 +166,7 @@ impl Job<'_> {
         if report.catalog_version > header.catalog_version {
             return Err(Failure::StaleCatalog(report.catalog_version));
         }
-        let lease = header
-            .lease_milliseconds
-            .map(|milliseconds| Duration::from_millis(milliseconds.into()));
-        if lease.is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
+        if header.get_lease().is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
             return Err(Failure::LeaseExpired);
         }
         let mut row_counts = self.tables.iter().zip(&report.row_counts);

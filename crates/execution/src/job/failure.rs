@@ -17,7 +17,7 @@ pub(crate) enum Failure {
     StaleCatalog(u64),
     /// The pins took so long that a fence may have expired before the last one.
     LeaseExpired,
-    /// A rank lacks the earlier program that this one was compressed against.
+    /// A rank and its neighbours lack the earlier program that this one was compressed against.
     UnknownDictionary,
     /// The table has far more rows than the planner assumed.
     StaleStatistics(TableId),
@@ -25,6 +25,10 @@ pub(crate) enum Failure {
     Oversize {
         exchange_index: usize,
         size: ExchangeSize,
+    },
+    /// A rank has replaced the epoch that the program names for the index with this position.
+    StaleEpoch {
+        index_position: usize,
     },
     /// The holder index with this position in the program needs a new epoch.
     TooManyPendingKeys {

@@ -116,6 +116,7 @@ impl RetryState {
             Failure::Disconnected => self.wait_before_retry().await,
             Failure::StaleStatistics(_)
             | Failure::Oversize { .. }
+            | Failure::StaleEpoch { .. }
             | Failure::TooManyPendingKeys { .. } => {}
         }
         Ok(())

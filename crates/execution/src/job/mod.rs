@@ -18,7 +18,7 @@ pub(crate) use coordinator::{Job, run_job};
 pub(crate) use dispatch::dispatch_messages;
 pub(crate) use failure::{ExchangeSize, Failure, JobResult};
 pub(crate) use hosts::RetryState;
-pub(crate) use program_cache::ProgramCache;
+pub(crate) use program_cache::{Digest, ProgramCache};
 pub(crate) use rank::Rank;
 pub(crate) use registry::Registry;
 pub(crate) use wire::{JobId, Program};

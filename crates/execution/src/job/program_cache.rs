@@ -24,7 +24,7 @@ const COMPRESSION_LEVEL: i32 = 9;
 /// A program could overtake a younger dictionary on its way to the other ranks.
 const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
 
-type Digest = [u8; 16];
+pub(crate) type Digest = [u8; 16];
 
 /// A program that came without a dictionary, and can be the dictionary of its shape.
 pub(super) struct NewDictionary {
@@ -76,7 +76,7 @@ impl ProgramCache {
                 && shared.receive_time.elapsed() >= MIN_DICTIONARY_AGE
         };
         let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|shared| shared.digest);
-        let dictionary = digest.and_then(|digest| self.dictionaries.lock().get(&digest).cloned());
+        let dictionary = digest.and_then(|digest| self.find_dictionary(digest));
         let program = encode_message(program);
         let bytes =
             Compressor::with_dictionary(COMPRESSION_LEVEL, dictionary.as_deref().unwrap_or(&[]))
@@ -90,16 +90,26 @@ impl ProgramCache {
         }))
     }
 
-    pub(super) fn decompress_program(
+    pub fn find_dictionary(&self, digest: Digest) -> Option<Bytes> {
+        self.dictionaries.lock().get(&digest).cloned()
+    }
+
+    /// Calls `fetch_dictionary` if this node lacks the program's dictionary, as after a restart.
+    pub(super) async fn decompress_program<F: Future<Output = Option<Bytes>>>(
         &self,
         payload: &[u8],
+        fetch_dictionary: impl FnOnce(Digest) -> F,
     ) -> JobResult<(Program, Option<NewDictionary>)> {
         let compressed: CompressedProgram = decode_message(payload)?;
-        let dictionary = match compressed.dictionary {
-            Some(digest) => {
-                self.dictionaries.lock().get(&digest).ok_or(Failure::UnknownDictionary)?.clone()
-            }
+        let dictionary = match compressed.dictionary.map(|id| (id, self.find_dictionary(id))) {
             None => Bytes::new(),
+            Some((_, Some(dictionary))) => dictionary,
+            Some((digest, None)) => {
+                let dictionary =
+                    fetch_dictionary(digest).await.ok_or(Failure::UnknownDictionary)?;
+                self.dictionaries.lock().put(digest, dictionary.clone());
+                dictionary
+            }
         };
         let mut bytes: Vec<u8> = Vec::with_capacity(compressed.byte_count.min(MAX_PROGRAM_BYTES));
         let result = self.decompressor.lock().decompress_using_dict(
@@ -132,7 +142,7 @@ impl ProgramCache {
         }
     }
 
-    /// Call this when a rank lacks a dictionary: it has restarted, and lacks the others too.
+    /// Call this when a rank and its neighbours lack a dictionary, and so probably the others too.
     pub(super) fn forget_shapes(&self) {
         self.shapes.lock().clear();
     }

@@ -23,6 +23,7 @@ use super::wire::Header;
 use super::{Failure, JobId, JobResult, Program};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
+use crate::requests::Request;
 
 const PROGRAM_CHANNEL: usize = 1;
 const COMPLETION_CHANNEL: usize = 2;
@@ -252,10 +253,8 @@ impl RankTask {
                 None,
             ));
         }
-        let lease = header
-            .lease_milliseconds
-            .map(|milliseconds| Duration::from_millis(milliseconds.into()));
-        let pin = node.store.pin(self.rank, &header.tables, lease).await.map_err(|error| {
+        let pin = node.store.pin(self.rank, &header.tables, header.get_lease()).await;
+        let pin = pin.map_err(|error| {
             if error.state == SqlState::UNAVAILABLE {
                 Failure::Unreadable(self.rank)
             } else {
@@ -329,7 +328,9 @@ async fn run_program(
         None => None,
     };
     let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
-    let (program, dictionary) = rank.node.programs.decompress_program(&payload)?;
+    let fetch_dictionary = |digest| rank.node.ask_neighbours(Request::FetchDictionary(digest));
+    let (program, dictionary) =
+        rank.node.programs.decompress_program(&payload, fetch_dictionary).await?;
     match program {
         Program::Query(program) => program.run(rank, &channel).await?,
         Program::Refresh(program) => program.run(rank, &channel).await?,

@@ -1,5 +1,7 @@
 //! The messages of a job. The link handshake carries their format version.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cutwise_collective::Message;
 use cutwise_types::{NodeId, NodeSet, TableId};
@@ -65,6 +67,10 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn get_lease(&self) -> Option<Duration> {
+        self.lease_milliseconds.map(|milliseconds| Duration::from_millis(milliseconds.into()))
+    }
+
     /// Returns the node on which `rank` runs.
     pub fn get_host(&self, rank: NodeId) -> NodeId {
         self.hosts.iter().find(|(home, _)| *home == rank).map_or(rank, |(_, host)| *host)

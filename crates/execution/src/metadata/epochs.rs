@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_holders::{HolderMap, KeySet, KnownKeys, RankKeys};
+use cutwise_holders::{HolderChanges, HolderMap, KeySet, KnownKeys, RankKeys};
 use cutwise_runtime::run_compute;
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
@@ -18,9 +18,9 @@ use super::{IndexDefinition, Subject, SubjectId, Version};
 use crate::job::Rank;
 use crate::requests::Request;
 
-/// A query names the epoch that was current when it was planned, so a few are enough.
+/// A query names the epoch that was current when it was planned, so a few are enough. The least
+/// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
 const RETAINED_EPOCH_COUNT: usize = 3;
-const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub(crate) struct EpochCopy {
 #[derive(Clone, Serialize, Deserialize)]
 enum CopiedHolders {
     Complete(Arc<HolderMap>),
-    SameAs(Version),
+    Changed { base: Version, changes: HolderChanges },
 }
 
 pub(super) struct Epoch {
@@ -68,12 +68,11 @@ impl EpochStore {
         rank: NodeId,
         version: Version,
     ) -> Option<Arc<Epoch>> {
-        self.histories
-            .lock()
-            .get(&(subject, rank))?
-            .iter()
-            .find(|epoch| epoch.version == version)
-            .cloned()
+        let mut histories = self.histories.lock();
+        let history = histories.get_mut(&(subject, rank))?;
+        let epoch = history.remove(history.iter().position(|epoch| epoch.version == version)?)?;
+        history.push_front(epoch.clone());
+        Some(epoch)
     }
 
     fn insert_epoch(&self, subject: SubjectId, rank: NodeId, epoch: Epoch) {
@@ -105,8 +104,8 @@ impl EpochStore {
     pub fn store_copy(&self, subject: SubjectId, rank: NodeId, copy: EpochCopy) -> bool {
         let holders = match copy.holders {
             CopiedHolders::Complete(holders) => Some(holders),
-            CopiedHolders::SameAs(version) => {
-                self.find_epoch(subject, rank, version).map(|epoch| epoch.holders.clone())
+            CopiedHolders::Changed { base, changes } => {
+                self.find_epoch(subject, rank, base).map(|epoch| changes.apply_to(&epoch.holders))
             }
         };
         let Some(holders) = holders else { return false };
@@ -171,22 +170,27 @@ impl Epoch {
     }
 }
 
-/// Returns the rank's keys at its snapshot, relative to the epoch `version`. Without that epoch,
-/// every key is pending.
+/// Returns the rank's keys at its snapshot, relative to the epoch `version`, or `None` if none of
+/// its hosts has that epoch.
 pub(crate) async fn load_rank_keys(
     rank: &Rank,
     definition: &IndexDefinition,
     version: Option<Version>,
-) -> Result<RankKeys> {
+) -> Result<Option<RankKeys>> {
     if !holds_fragment(rank, definition) {
-        return Ok(RankKeys::default());
+        return Ok(Some(RankKeys::default()));
     }
     if let Some(version) = version
         && let Some(epoch) =
             fetch_epoch(rank, Subject::Index(definition.clone()).compute_id(), version).await
     {
-        return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await;
+        return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await.map(Some);
     }
+    Ok(None)
+}
+
+/// Returns the keys of a rank that lacks the epoch: all of them are pending.
+pub(crate) async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -> Result<RankKeys> {
     let (definition, context) = (definition.clone(), rank.local.clone());
     let pending = run_compute(move || definition.read_all_keys(&context)).await?;
     Ok(RankKeys { pending: pending.into(), is_reset: true, ..RankKeys::default() })
@@ -209,8 +213,10 @@ pub(super) fn install_epoch(
     let subject = Subject::Index(definition.clone()).compute_id();
     let watermarks = definition.get_watermarks(&rank.local);
     let holders = keys.holders.clone();
-    let unchanged_base = base.filter(|&base| {
-        store.find_epoch(subject, home, base).is_some_and(|epoch| epoch.holders == holders)
+    let changed = base.and_then(|base| {
+        let changes =
+            HolderChanges::compute(&store.find_epoch(subject, home, base)?.holders, &holders);
+        Some(CopiedHolders::Changed { base, changes })
     });
     let scan = KeyScan {
         snapshot_sequence,
@@ -227,9 +233,7 @@ pub(super) fn install_epoch(
     let Some(keeper) = list_other_hosts(rank).first().copied() else { return };
     let node = rank.node.clone();
     rank.node.spawn_task(async move {
-        let forms =
-            [unchanged_base.map(CopiedHolders::SameAs), Some(CopiedHolders::Complete(holders))];
-        for holders in forms.into_iter().flatten() {
+        for holders in changed.into_iter().chain([CopiedHolders::Complete(holders)]) {
             let request = Request::StoreEpochCopy {
                 subject,
                 rank: home,
@@ -257,12 +261,8 @@ async fn fetch_epoch(rank: &Rank, subject: SubjectId, version: Version) -> Optio
         return Some(epoch);
     }
     let request = Request::FetchEpochCopy { subject, rank: rank.id(), version };
-    for host in list_other_hosts(rank) {
-        if let Ok(Some(copy)) = rank.node.call(host, &request, FETCH_TIMEOUT).await {
-            store.store_copy(subject, rank.id(), copy);
-            break;
-        }
-    }
+    let copy = rank.node.ask_nodes(&list_other_hosts(rank), request).await?;
+    store.store_copy(subject, rank.id(), copy);
     store.find_epoch(subject, rank.id(), version)
 }
 

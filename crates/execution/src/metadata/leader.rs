@@ -40,6 +40,14 @@ pub(crate) async fn request_publication(
 ) -> Result<()> {
     let get_version =
         || node.metadata.get_publication(subject).map(|publication| publication.version);
+    // After a restart of the leader, this avoids computing what every other node still has.
+    if get_version().is_none()
+        && let Some(publication) =
+            node.ask_neighbours(Request::FetchPublication(subject.compute_id())).await
+        && get_version().is_none()
+    {
+        node.metadata.store_publication(subject, publication, None);
+    }
     let request = Request::Refresh { subject: subject.clone(), stale };
     while get_version().is_none_or(|version| Some(version) == stale) {
         let leader = node.find_leader();

@@ -1,7 +1,8 @@
 //! Derived data about the whole cluster: table statistics and holder indexes.
 //!
 //! A refresh job computes a new version of one subject and publishes it on every reachable node.
-//! Metadata lives in memory only. A node that lacks it asks the leader, which costs time only.
+//! Metadata lives in memory only. A node that lacks it asks its neighbours and then the leader,
+//! which costs time only.
 
 mod epochs;
 mod index_definition;
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
-pub(crate) use self::epochs::{EpochCopy, load_rank_keys};
+pub(crate) use self::epochs::{EpochCopy, load_rank_keys, reset_rank_keys};
 pub(crate) use self::index_definition::IndexDefinition;
 pub(crate) use self::leader::{prepare_declared_subjects, refresh_as_leader, request_publication};
 pub(crate) use self::monitor::{monitor_changes, suggest_refresh};
@@ -93,7 +94,11 @@ pub(crate) struct Metadata {
 
 impl Metadata {
     pub fn get_publication(&self, subject: &Subject) -> Option<Publication> {
-        self.entries.lock().get(&subject.compute_id()).map(|entry| entry.publication.clone())
+        self.find_publication(subject.compute_id())
+    }
+
+    pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {
+        self.entries.lock().get(&subject).map(|entry| entry.publication.clone())
     }
 
     /// Keeps `subject` from being evicted.

@@ -12,7 +12,9 @@ use cutwise_types::{Batch, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::epochs::install_epoch;
-use super::{Content, IndexDefinition, Publication, Subject, Version, load_rank_keys};
+use super::{
+    Content, IndexDefinition, Publication, Subject, Version, load_rank_keys, reset_rank_keys,
+};
 use crate::job::{Failure, JobResult, Rank};
 
 /// Every pending key is broadcast, so above this many a new build moves fewer bytes.
@@ -64,7 +66,10 @@ impl RefreshProgram {
     ) -> JobResult<Content> {
         let tree = &rank.control_tree;
         let base = if let Method::Fold { base } = self.method { Some(base) } else { None };
-        let mut keys = load_rank_keys(rank, definition, base).await?;
+        let mut keys = match load_rank_keys(rank, definition, base).await? {
+            Some(keys) => keys,
+            None => reset_rank_keys(rank, definition).await?,
+        };
         match &self.method {
             Method::Fold { .. } => {
                 match synchronize_keys(communicator, tree, &keys, MAX_FOLDED_KEY_COUNT).await? {

@@ -217,10 +217,6 @@ impl<'a> QueryRun<'a> {
             central_tree: central_tree.map(encode_tree).transpose()?,
             epochs: attempt.epochs.clone(),
             max_pending_count: self.max_pending_count,
-            is_speculative: !attempt
-                .indexes
-                .iter()
-                .any(|index| self.node.metadata.expects_patch(index)),
             checks_sizes: self.replan_count < MAX_REPLAN_COUNT,
         };
         Ok(Job {
@@ -275,12 +271,15 @@ impl<'a> QueryRun<'a> {
                     .map(|publication| publication.version);
                 self.refresh_subject(&subject, stale).await?;
             }
-            Failure::TooManyPendingKeys { index_position } => {
-                self.max_pending_count =
-                    self.max_pending_count.saturating_mul(PENDING_LIMIT_GROWTH);
+            Failure::TooManyPendingKeys { index_position }
+            | Failure::StaleEpoch { index_position } => {
+                if matches!(failure, Failure::TooManyPendingKeys { .. }) {
+                    self.max_pending_count =
+                        self.max_pending_count.saturating_mul(PENDING_LIMIT_GROWTH);
+                }
                 self.refresh_subject(
                     &attempt.indexes[index_position],
-                    Some(attempt.epochs[index_position].0),
+                    Some(attempt.epochs[index_position].version),
                 )
                 .await?;
             }

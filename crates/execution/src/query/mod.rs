@@ -1,6 +1,7 @@
 //! A query, from its logical plan to its rows.
 
 mod attempts;
+mod index_use;
 mod log;
 mod messages;
 mod planning;

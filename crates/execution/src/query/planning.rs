@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_holders::WidespreadKeys;
 use cutwise_planner::{PlannedQuery, PlanningContext, plan_query};
 use cutwise_runtime::run_compute;
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
 
 use super::QueryRun;
+use super::index_use::NamedEpoch;
 use crate::job::{Failure, JobResult};
 use crate::mesh_view::{MeshView, ReplicaHosts};
 use crate::metadata::{Content, IndexDefinition, Subject, Version, request_publication};
@@ -24,7 +24,7 @@ pub(super) struct PlannedAttempt {
     pub planned: Arc<PlannedQuery>,
     /// The holder indexes of the plan, and the current epoch of each.
     pub indexes: Vec<Subject>,
-    pub epochs: Vec<(Version, WidespreadKeys)>,
+    pub epochs: Vec<NamedEpoch>,
 }
 
 impl QueryRun<'_> {
@@ -85,14 +85,18 @@ impl QueryRun<'_> {
         Ok(request_count > 0)
     }
 
-    fn find_epoch(&self, index: &Subject) -> Result<(Version, WidespreadKeys)> {
+    fn find_epoch(&self, index: &Subject) -> Result<NamedEpoch> {
         match self
             .node
             .metadata
             .get_publication(index)
             .map(|publication| (publication.version, publication.content))
         {
-            Some((version, Content::Index(summary))) => Ok((version, summary.widespread_keys)),
+            Some((version, Content::Index(summary))) => Ok(NamedEpoch {
+                version,
+                widespread_keys: summary.widespread_keys,
+                is_speculative: !self.node.metadata.expects_patch(index),
+            }),
             _ => Err(Error::new(
                 SqlState::LIMIT_EXCEEDED,
                 "the query's keys exceed the holder index's limit of 40 million distinct or 6 million shared values",
