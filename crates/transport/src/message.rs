@@ -29,7 +29,7 @@ pub enum Class {
     /// Small messages only: this class can starve writes and queries.
     Control,
     Write,
-    /// The flow that has sent the fewest bytes on a link goes first.
+    /// Flows that have sent few bytes on a link go first, and among those the lowest `flow`.
     Query {
         flow: u64,
     },

@@ -1,8 +1,9 @@
 //! The order in which one link sends its queued frames.
 //!
-//! Control frames go first, then writes, then the query flow that has sent the fewest bytes, so
-//! short queries overtake long ones without knowing their size. Background frames use idle
-//! capacity, and a tenth of a busy link.
+//! Control frames go first, then writes, then query flows by level. A flow's level rises with the
+//! bytes that it has sent, so short queries overtake long ones without knowing their size. Within a
+//! level the lowest flow goes first, so similar queries finish one by one and not all at the end.
+//! Background frames use idle capacity, and a tenth of a busy link.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,6 +26,10 @@ const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
 /// A flow that sent within this time before a link failure may have lost frames. It exceeds the
 /// longest detection time of a one-way partition, which is two maximal silence timeouts.
 const LOSS_WINDOW: Duration = Duration::from_secs(30);
+/// A flow enters its second level after this many bytes, and each later one after `LEVEL_GROWTH`
+/// times as many.
+const FIRST_LEVEL_BYTES: u64 = 4 << 10;
+const LEVEL_GROWTH: u64 = 16;
 /// How long the byte count of an idle flow is kept.
 const FLOW_RETENTION: Duration = Duration::from_secs(150);
 
@@ -78,12 +83,20 @@ struct Flow {
     is_cancelled: bool,
 }
 
+impl Flow {
+    fn get_level(&self) -> u64 {
+        (self.sent_bytes / FIRST_LEVEL_BYTES)
+            .checked_ilog(LEVEL_GROWTH)
+            .map_or(0, |exponent| u64::from(exponent) + 1)
+    }
+}
+
 pub(crate) struct Scheduler {
     control: Queue,
     write: Queue,
     background: Queue,
     flows: BTreeMap<u64, Flow>,
-    /// Invariant: holds `(sent_bytes, flow)` for exactly the flows that have queued frames.
+    /// Invariant: holds `(level, flow)` for exactly the flows that have queued frames.
     ready_flows: BTreeSet<(u64, u64)>,
     /// Invariant: covers the entries of all queues.
     memory: Reservation,
@@ -140,7 +153,7 @@ impl Scheduler {
                 state.is_routed |= entry.frame.route.is_some();
                 state.is_cancelled = false;
                 state.queue.push_entry(entry);
-                self.ready_flows.insert((state.sent_bytes, flow));
+                self.ready_flows.insert((state.get_level(), flow));
             }
         }
         Ok(())
@@ -183,7 +196,7 @@ impl Scheduler {
             // The record outlives the flow, so it must not keep a buffer.
             state.queue = Queue::default();
         } else {
-            self.ready_flows.insert((state.sent_bytes, flow));
+            self.ready_flows.insert((state.get_level(), flow));
         }
         Some(charged_bytes)
     }
@@ -191,7 +204,7 @@ impl Scheduler {
     pub fn cancel_flow(&mut self, flow: u64) {
         if let Some(state) = self.flows.get_mut(&flow) {
             self.memory.shrink(std::mem::take(&mut state.queue).get_memory_bytes());
-            self.ready_flows.remove(&(state.sent_bytes, flow));
+            self.ready_flows.remove(&(state.get_level(), flow));
             state.is_cancelled = true;
         }
     }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::outbox::TICK_SECONDS;
 use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
 use super::wire::Header;
-use super::{Failure, JobId, JobResult, Program};
+use super::{Failure, JobId, JobResult, Priority, Program};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
 use crate::mesh_view::ReplicaHosts;
@@ -36,6 +36,9 @@ pub(crate) struct Job<'a> {
     /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
     /// job's own work cannot delay its pins, and an expired lease discards no work.
     pub pins_first: bool,
+    pub priority: Priority,
+    /// Whether a fault aborted an earlier attempt.
+    pub is_retry: bool,
     pub program: Program,
     /// Equal for programs that differ little, so that one compresses the other.
     pub shape: u32,
@@ -70,7 +73,7 @@ impl Drop for AbortGuard<'_> {
 }
 
 pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<JobOutput> {
-    let id = JobId::new(node.id, node.draw_random());
+    let id = node.job_ids.generate_id(job.priority);
     let header = job.build_header(node.store.get_max_lease())?;
     let ranks = job.trees[0].list_members();
     if !job.homes.is_subset(&ranks) {
@@ -149,6 +152,7 @@ impl Job<'_> {
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
             lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
+            is_retry: self.is_retry,
         })
     }
 

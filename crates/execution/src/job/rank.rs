@@ -143,6 +143,8 @@ pub(super) fn start_rank(
     root: Option<RootInput>,
 ) {
     let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
+    node.job_ids.observe_job(job);
+    let retry_permit = (header.is_retry && rank == node.id).then(|| node.retries.record_retry());
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
     let load = node.admission.record_rank(header.is_new_query && root.is_none() && rank == node.id);
@@ -160,6 +162,7 @@ pub(super) fn start_rank(
         };
         task.node.registry.end_rank(job, rank);
         drop(load);
+        drop(retry_permit);
         if !is_complete {
             task.abort_subtree();
         }

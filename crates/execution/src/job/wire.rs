@@ -7,32 +7,10 @@ use cutwise_collective::Message;
 use cutwise_types::{NodeId, NodeSet, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::JobId;
 use crate::mesh_view::ReplicaHosts;
 use crate::metadata::RefreshProgram;
 use crate::query::QueryProgram;
-
-/// Identifies one attempt, and is its flow on the links: the coordinator in the top 16 bits, and 48
-/// random bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct JobId([u8; 8]);
-
-impl JobId {
-    pub fn new(coordinator: NodeId, random: u64) -> Self {
-        Self::from_flow(u64::from(coordinator.0) << 48 | random >> 16)
-    }
-
-    pub fn from_flow(flow: u64) -> Self {
-        Self(flow.to_le_bytes())
-    }
-
-    pub fn to_flow(self) -> u64 {
-        u64::from_le_bytes(self.0)
-    }
-
-    pub fn get_coordinator(self) -> NodeId {
-        NodeId((self.to_flow() >> 48) as u16)
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -64,6 +42,8 @@ pub(crate) struct Header {
     pub timeout_seconds: u32,
     /// Whether the job is the first attempt of a query, which admission control counts.
     pub is_new_query: bool,
+    /// Whether a fault aborted an earlier attempt.
+    pub is_retry: bool,
 }
 
 impl Header {

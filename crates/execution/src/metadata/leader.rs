@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::refresh::Method;
 use super::{Content, IndexDefinition, Publication, RefreshProgram, Subject, SubjectId, Version};
 use crate::executor::NodeState;
-use crate::job::{Failure, Job, JobResult, Program, RetryState, run_job};
+use crate::job::{Failure, Job, JobResult, Priority, Program, RetryState, run_job};
 use crate::requests::Request;
 
 /// The leader answers at least this often, so that a caller notices a new leader.
@@ -176,6 +176,8 @@ async fn run_refresh_job(
         is_fenced: false,
         is_new_query: false,
         pins_first: false,
+        priority: Priority::HIGHEST,
+        is_retry: false,
         program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),
         overlay: None,

@@ -18,7 +18,7 @@ use super::program::{compute_shape, needs_central_tree};
 use super::{Measurements, QueryOutput, QueryProgram, QueryRequest};
 use crate::executor::NodeState;
 use crate::interpreter::list_collectives;
-use crate::job::{ExchangeSize, Failure, Job, JobResult, Program, RetryState, run_job};
+use crate::job::{ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
 use crate::metadata::Subject;
 
 /// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
@@ -29,7 +29,6 @@ const PENDING_LIMIT_GROWTH: usize = 16;
 const MAX_REPLAN_COUNT: usize = 6;
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
-const MAX_STAGGER: Duration = Duration::from_secs(6);
 
 pub(crate) struct QueryRun<'a> {
     pub(super) node: &'a Arc<NodeState>,
@@ -43,7 +42,7 @@ pub(crate) struct QueryRun<'a> {
     replan_count: usize,
     attempt_count: u32,
     abort_count: u32,
-    aborted_duration: Duration,
+    priority: Priority,
     /// When the current sequence of attempts that found an unreachable fragment began.
     unavailable_since: Option<Instant>,
 }
@@ -72,7 +71,7 @@ impl<'a> QueryRun<'a> {
             replan_count: 0,
             attempt_count: 0,
             abort_count: 0,
-            aborted_duration: Duration::ZERO,
+            priority: node.job_ids.assign_priority(),
             unavailable_since: None,
         }
     }
@@ -139,6 +138,10 @@ impl<'a> QueryRun<'a> {
     }
 
     async fn run_attempt(&mut self, mode: Mode) -> JobResult<QueryOutput> {
+        // The first retry is never delayed, so that one fault costs the least time.
+        if self.abort_count > 1 {
+            self.node.retries.wait_for_capacity(|| self.node.draw_fraction()).await;
+        }
         let catalog = self.node.catalog.get_snapshot();
         check_binding(&self.request.catalog, &catalog, &self.tables)?;
         let start_time = Instant::now();
@@ -169,13 +172,12 @@ impl<'a> QueryRun<'a> {
             });
         }
         self.attempt_count += 1;
-        let job_start_time = Instant::now();
         let output = match run_job(self.node, self.build_job(&attempt, mode)?).await {
             Ok(output) => output,
             Err(failure) => {
                 self.learn_from_failure(&attempt, &failure).await?;
                 if matches!(failure, Failure::Disconnected | Failure::LeaseExpired) {
-                    self.stagger_retry(job_start_time.elapsed()).await;
+                    self.abort_count += 1;
                 }
                 return Err(failure);
             }
@@ -232,6 +234,8 @@ impl<'a> QueryRun<'a> {
             is_fenced: true,
             is_new_query: self.attempt_count == 1,
             pins_first: self.retry.has_lease_expired,
+            priority: self.priority,
+            is_retry: self.abort_count > 0,
             shape: compute_shape(&plan.root),
             program: Program::Query(program),
             overlay: self.request.overlay.clone(),
@@ -286,21 +290,6 @@ impl<'a> QueryRun<'a> {
             _ => {}
         }
         Ok(())
-    }
-
-    /// A fault aborts all queries at once. If they all retried at once they would share the links,
-    /// and under frequent faults none would finish. So from its third abort on, a query waits for
-    /// a random share of the time that its aborted attempts took.
-    async fn stagger_retry(&mut self, attempt_duration: Duration) {
-        self.abort_count += 1;
-        // The first attempt mostly waited for the failure detector.
-        if self.abort_count > 1 {
-            self.aborted_duration += attempt_duration;
-        }
-        if self.abort_count > 2 {
-            let share = self.node.draw_random() as f64 / u64::MAX as f64;
-            tokio::time::sleep(self.aborted_duration.min(MAX_STAGGER).mul_f64(share)).await;
-        }
     }
 
     fn record_size(&mut self, fingerprint: u32, size: ExchangeSize) {
