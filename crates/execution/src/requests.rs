@@ -19,8 +19,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Sent to a job's coordinator. The reply is `()`.
-    ReportFailure { job: JobId, failure: Failure },
+    /// Sent to the coordinator of `jobs`. The reply is `()`.
+    ReportFailure { jobs: Vec<JobId>, failure: Failure },
     /// The reply is whether the receiver can pin `tables` of `home`.
     ProbeFragment { home: NodeId, tables: Vec<TableId> },
     /// Sent to the leader. The reply is `Option<Result<Publication>>`: a version above `stale`, or
@@ -110,8 +110,8 @@ pub(crate) async fn serve_requests(node: Arc<NodeState>) {
 
 async fn handle_request(node: &Arc<NodeState>, request: Request) -> Bytes {
     match request {
-        Request::ReportFailure { job, failure } => {
-            node.registry.fail_coordinated_job(job, failure);
+        Request::ReportFailure { jobs, failure } => {
+            node.registry.fail_coordinated_jobs(&jobs, &failure);
             Bytes::new()
         }
         Request::ProbeFragment { home, tables } => {

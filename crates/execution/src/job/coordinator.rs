@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::outbox::TICK_SECONDS;
 use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
-use super::wire::Header;
+use super::wire::{AttemptKind, Header};
 use super::{Failure, JobId, JobResult, Priority, Program};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
@@ -31,14 +31,11 @@ pub(crate) struct Job<'a> {
     pub tables: Vec<(TableId, u64)>,
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
-    /// Whether the job is the first attempt of a query.
-    pub is_new_query: bool,
     /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
     /// job's own work cannot delay its pins, and an expired lease discards no work.
     pub pins_first: bool,
     pub priority: Priority,
-    /// Whether a fault aborted an earlier attempt.
-    pub is_retry: bool,
+    pub attempt_kind: AttemptKind,
     pub program: Program,
     /// Equal for programs that differ little, so that one compresses the other.
     pub shape: u32,
@@ -146,13 +143,12 @@ impl Job<'_> {
             catalog_version: self.catalog.version,
             topology_version: self.catalog.topology_version,
             control_tree: control_tree.encode(topology)?.into(),
-            is_new_query: self.is_new_query,
             hosts: self.hosts.clone(),
             homes: self.homes.clone(),
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
             lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
-            is_retry: self.is_retry,
+            attempt_kind: self.attempt_kind,
         })
     }
 

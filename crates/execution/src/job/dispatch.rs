@@ -1,10 +1,13 @@
 //! Passes messages and link events to the ranks on this node.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::decode_message;
 use cutwise_transport::{MeshEvent, Service};
+use cutwise_types::NodeId;
 
 use super::rank::start_rank;
 use super::wire::{Body, Envelope};
@@ -26,7 +29,9 @@ pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
                 Ok(envelope) => handle_envelope(&node, envelope),
                 Err(error) => tracing::warn!(%error, source = ?message.source, "malformed job message"),
             },
-            Some(event) = events.recv() => handle_event(&node, event),
+            Some(event) = events.recv() => {
+                handle_events(&node, successors(Some(event), |_| events.try_recv().ok()));
+            }
             else => return,
         }
     }
@@ -49,33 +54,43 @@ fn handle_envelope(node: &Arc<NodeState>, envelope: Envelope) {
     }
 }
 
-fn handle_event(node: &Arc<NodeState>, event: MeshEvent) {
-    match event {
-        MeshEvent::LinkUp { .. } => {}
-        MeshEvent::LinkDown { neighbour } => {
-            for (job, rank) in
-                node.registry.find_running_ranks(|_, hosts| hosts.contains(neighbour))
-            {
-                report_failure(node, job, Failure::Disconnected);
-                node.registry.end_rank(job, rank);
+/// A failed link reports every flow that it carried lately, so the reports are sent in batches.
+fn handle_events(node: &Arc<NodeState>, events: impl Iterator<Item = MeshEvent>) {
+    let mut lost_jobs: BTreeMap<NodeId, BTreeSet<JobId>> = BTreeMap::new();
+    let mut record_loss =
+        |job: JobId| lost_jobs.entry(job.get_coordinator()).or_default().extend([job]);
+    for event in events {
+        match event {
+            MeshEvent::LinkUp { .. } => {}
+            MeshEvent::LinkDown { neighbour } => {
+                for (job, rank) in
+                    node.registry.find_running_ranks(|_, hosts| hosts.contains(neighbour))
+                {
+                    record_loss(job);
+                    node.registry.end_rank(job, rank);
+                }
             }
+            MeshEvent::FlowLost { flow } => record_loss(JobId::from_flow(flow)),
         }
-        MeshEvent::FlowLost { flow } => {
-            report_failure(node, JobId::from_flow(flow), Failure::Disconnected)
-        }
+    }
+    for (coordinator, jobs) in lost_jobs {
+        send_report(node, coordinator, Vec::from_iter(jobs), Failure::Disconnected);
     }
 }
 
 /// Tells the coordinator of `job` that it cannot finish.
 pub(super) fn report_failure(node: &Arc<NodeState>, job: JobId, failure: Failure) {
-    tracing::debug!(?job, reporter = ?node.id, ?failure, "reporting a failure");
-    let coordinator = job.get_coordinator();
+    send_report(node, job.get_coordinator(), vec![job], failure);
+}
+
+fn send_report(node: &Arc<NodeState>, coordinator: NodeId, jobs: Vec<JobId>, failure: Failure) {
+    tracing::debug!(?jobs, reporter = ?node.id, ?failure, "reporting a failure");
     if coordinator == node.id {
-        return node.registry.fail_coordinated_job(job, failure);
+        return node.registry.fail_coordinated_jobs(&jobs, &failure);
     }
     let reporter = node.clone();
     node.spawn_task(async move {
-        let request = Request::ReportFailure { job, failure };
+        let request = Request::ReportFailure { jobs, failure };
         let mut interval = tokio::time::interval(REPORT_INTERVAL);
         for _ in 0..MAX_REPORT_COUNT {
             interval.tick().await;

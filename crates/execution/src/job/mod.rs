@@ -25,4 +25,4 @@ pub(crate) use program_cache::{Digest, ProgramCache};
 pub(crate) use rank::Rank;
 pub(crate) use registry::Registry;
 pub(crate) use retry_limiter::RetryLimiter;
-pub(crate) use wire::Program;
+pub(crate) use wire::{AttemptKind, Program};

@@ -127,10 +127,17 @@ impl Registry {
         receiver
     }
 
-    pub fn fail_coordinated_job(&self, job: JobId, failure: Failure) {
-        if let Some(sender) = self.coordinated_jobs.lock().remove(&job) {
-            // The receiver is gone if the job has already returned its result.
-            sender.send(failure).ok();
+    pub fn fail_coordinated_jobs(&self, jobs: &[JobId], failure: &Failure) {
+        for &job in jobs {
+            let sender = self.coordinated_jobs.lock().remove(&job);
+            let has_returned = sender.is_none_or(|sender| sender.send(failure.clone()).is_err());
+            // After the result, the remaining ranks would wait for the completion of the lost ones.
+            if has_returned
+                && let Some(Entry::Running { abort, .. }) =
+                    self.ranks.lock().get(&(job, job.get_coordinator()))
+            {
+                abort.cancel();
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::refresh::Method;
 use super::{Content, IndexDefinition, Publication, RefreshProgram, Subject, SubjectId, Version};
 use crate::executor::NodeState;
-use crate::job::{Failure, Job, JobResult, Priority, Program, RetryState, run_job};
+use crate::job::{AttemptKind, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
 use crate::requests::Request;
 
 /// The leader answers at least this often, so that a caller notices a new leader.
@@ -174,10 +174,9 @@ async fn run_refresh_job(
         homes: homes.difference(&unavailable_homes),
         tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
         is_fenced: false,
-        is_new_query: false,
         pins_first: false,
         priority: Priority::HIGHEST,
-        is_retry: false,
+        attempt_kind: AttemptKind::Other,
         program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),
         overlay: None,

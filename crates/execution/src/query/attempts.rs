@@ -18,7 +18,9 @@ use super::program::{compute_shape, needs_central_tree};
 use super::{Measurements, QueryOutput, QueryProgram, QueryRequest};
 use crate::executor::NodeState;
 use crate::interpreter::list_collectives;
-use crate::job::{ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
+use crate::job::{
+    AttemptKind, ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job,
+};
 use crate::metadata::Subject;
 
 /// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
@@ -232,10 +234,13 @@ impl<'a> QueryRun<'a> {
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
             is_fenced: true,
-            is_new_query: self.attempt_count == 1,
             pins_first: self.retry.has_lease_expired,
             priority: self.priority,
-            is_retry: self.abort_count > 0,
+            attempt_kind: match (self.attempt_count, self.abort_count) {
+                (1, _) => AttemptKind::NewQuery,
+                (_, 0) => AttemptKind::Other,
+                _ => AttemptKind::Retry,
+            },
             shape: compute_shape(&plan.root),
             program: Program::Query(program),
             overlay: self.request.overlay.clone(),
