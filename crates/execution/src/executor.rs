@@ -12,7 +12,7 @@ use cutwise_types::{NodeId, Result, mix_bits};
 use tokio_util::sync::CancellationToken;
 
 use crate::exchange::SliceCache;
-use crate::job::{self, JobIdGenerator, ProgramCache, Registry, RetryLimiter};
+use crate::job::{self, JobIdGenerator, ProgramCache, Registry, RetryQueue};
 use crate::mesh_view::MeshViewCache;
 use crate::metadata::{self, Metadata};
 use crate::query::{Mode, QueryLog, QueryRun, WarmedShapes};
@@ -44,7 +44,7 @@ pub(crate) struct NodeState {
     pub admission: Arc<Admission>,
     pub registry: Registry,
     pub job_ids: JobIdGenerator,
-    pub retries: RetryLimiter,
+    pub retries: RetryQueue,
     pub programs: ProgramCache,
     pub metadata: Metadata,
     pub slices: SliceCache,
@@ -59,11 +59,6 @@ pub(crate) struct NodeState {
 impl NodeState {
     pub fn draw_random(&self) -> u64 {
         mix_bits(self.random_state.fetch_add(1, Relaxed))
-    }
-
-    /// Returns a random number from 0 to 1.
-    pub fn draw_fraction(&self) -> f64 {
-        self.draw_random() as f64 / u64::MAX as f64
     }
 
     /// Runs `task` until it ends or the node shuts down.
@@ -85,7 +80,7 @@ impl Executor {
             admission: config.admission,
             registry: Registry::default(),
             job_ids: JobIdGenerator::new(id, mix_bits(config.seed) as u32),
-            retries: RetryLimiter::default(),
+            retries: RetryQueue::default(),
             programs: ProgramCache::default(),
             metadata: Metadata::default(),
             slices: SliceCache::default(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_runtime::Stopwatch;
 use cutwise_topology::Tree;
 use cutwise_transport::LinkState;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, SqlState, TableId};
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use super::outbox::TICK_SECONDS;
 use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
-use super::wire::{AttemptKind, Header};
+use super::wire::Header;
 use super::{Failure, JobId, JobResult, Priority, Program};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
@@ -35,7 +36,8 @@ pub(crate) struct Job<'a> {
     /// job's own work cannot delay its pins, and an expired lease discards no work.
     pub pins_first: bool,
     pub priority: Priority,
-    pub attempt_kind: AttemptKind,
+    /// Whether the job is the first attempt of a query, which admission control counts.
+    pub is_new_query: bool,
     pub program: Program,
     /// Equal for programs that differ little, so that one compresses the other.
     pub shape: u32,
@@ -85,7 +87,7 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let mut link_states = node.mesh.watch_link_state();
     link_states.mark_changed();
 
-    let start_time = Instant::now();
+    let (start_time, stopwatch) = (Instant::now(), Stopwatch::start());
     let mut guard = AbortGuard { node, id, has_succeeded: false };
     let root = RootInput { program, overlay: job.overlay.clone(), events };
     start_rank(node, id, node.id, header.clone(), 0, Some(root));
@@ -109,7 +111,8 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
             }
             event = root_events.recv() => match event.ok_or(Failure::Disconnected)? {
                 RootEvent::Pinned { report, logical_time } => {
-                    job.validate_pins(&header, &report, start_time.elapsed())?;
+                    job.validate_pins(&header, &report, stopwatch.get_elapsed_time())?;
+                    job.validate_catalog(node, report.catalog_version).await?;
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
                     end_time = end_time.max(logical_time);
                 }
@@ -133,6 +136,20 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     Ok(output)
 }
 
+/// Whether a plan over `tables` that was bound against `bound` has the same meaning in `current`.
+pub(crate) fn is_binding_valid(
+    bound: &CatalogSnapshot,
+    current: &CatalogSnapshot,
+    tables: &[TableId],
+) -> bool {
+    bound.version == current.version
+        || (tables
+            .iter()
+            .all(|&table| bound.get_table_by_id(table) == current.get_table_by_id(table))
+            && bound.views == current.views
+            && bound.topology.list_nodes() == current.topology.list_nodes())
+}
+
 impl Job<'_> {
     fn build_header(&self, max_lease: Duration) -> JobResult<Header> {
         let topology = &self.catalog.topology;
@@ -148,7 +165,7 @@ impl Job<'_> {
             tables: self.tables.iter().map(|(table, _)| *table).collect(),
             lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
-            attempt_kind: self.attempt_kind,
+            is_new_query: self.is_new_query,
         })
     }
 
@@ -163,9 +180,6 @@ impl Job<'_> {
                 format!("{} of {} fragments were pinned", report.pin_count, self.homes.len());
             return Err(Error::internal(message).into());
         }
-        if report.catalog_version > header.catalog_version {
-            return Err(Failure::StaleCatalog(report.catalog_version));
-        }
         if header.get_lease().is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
             return Err(Failure::LeaseExpired);
         }
@@ -173,6 +187,24 @@ impl Job<'_> {
         match row_counts.find(|((_, max_row_count), row_count)| *row_count > max_row_count) {
             Some(((table, _), _)) => Err(Failure::StaleStatistics(*table)),
             None => Ok(()),
+        }
+    }
+
+    /// Fails if the catalog of some rank, at most `version`, gives the job another meaning. Each
+    /// outage makes several versions that change only replica candidates and seals.
+    async fn validate_catalog(&self, node: &NodeState, version: u64) -> JobResult<()> {
+        if version <= self.catalog.version {
+            return Ok(());
+        }
+        let tables: Vec<TableId> = self.tables.iter().map(|(table, _)| *table).collect();
+        match node.catalog.wait_for_version(version).await {
+            Ok(current)
+                if current.topology_version == self.catalog.topology_version
+                    && is_binding_valid(self.catalog, &current, &tables) =>
+            {
+                Ok(())
+            }
+            _ => Err(Failure::StaleCatalog(version)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_transport::LinkState;
-use cutwise_types::{NodeId, NodeSet, Result, TableId};
+use cutwise_types::{NodeId, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
 
 use super::Failure;
@@ -15,6 +15,7 @@ use crate::requests::Request;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
+const MAX_CORRUPTION_COUNT: usize = 16;
 
 /// What a coordinator has learned from the failed attempts of one query or refresh.
 #[derive(Default)]
@@ -25,6 +26,9 @@ pub(crate) struct RetryState {
     probed_hosts: BTreeMap<NodeId, NodeId>,
     pub has_lease_expired: bool,
     backoff: Duration,
+    /// The version of the link state at the start of the last attempt.
+    link_state_version: u64,
+    corruption_count: usize,
 }
 
 impl RetryState {
@@ -38,6 +42,7 @@ impl RetryState {
         tables: &[TableId],
     ) -> (ReplicaHosts, NodeSet) {
         let link_state = node.mesh.get_link_state();
+        self.link_state_version = link_state.get_version();
         let healthy_homes =
             link_state.get_reachable_nodes().difference(link_state.get_unreadable_nodes());
         let affected_homes = homes.difference(&healthy_homes.difference(&self.suspect_homes));
@@ -95,7 +100,18 @@ impl RetryState {
     /// Prepares the next attempt, or returns the error that `failure` carries.
     pub async fn handle_failure(&mut self, node: &NodeState, failure: Failure) -> Result<()> {
         tracing::debug!(?failure, "a job failed");
+        // A failure that a new fault explains is no reason to wait longer.
+        if node.mesh.get_link_state().get_version() != self.link_state_version {
+            (self.backoff, self.has_lease_expired) = (Duration::ZERO, false);
+        }
         match failure {
+            // A node discards a segment that failed its checksum, so the next attempt reads a copy.
+            Failure::Error(error)
+                if error.state == SqlState::DATA_CORRUPTED
+                    && self.corruption_count < MAX_CORRUPTION_COUNT =>
+            {
+                self.corruption_count += 1;
+            }
             Failure::Error(error) => return Err(error),
             Failure::Unreadable(home) => {
                 self.probed_hosts.remove(&home);
@@ -123,7 +139,7 @@ impl RetryState {
     }
 
     /// Leaves time for the link state to converge.
-    pub async fn wait_before_retry(&mut self) {
+    async fn wait_before_retry(&mut self) {
         self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
         tokio::time::sleep(self.backoff).await;
     }

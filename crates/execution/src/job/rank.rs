@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::dispatch::report_failure;
 use super::outbox::{MeshOutbox, PIN_CHANNEL};
 use super::program_cache::NewDictionary;
-use super::wire::{AttemptKind, Header};
+use super::wire::Header;
 use super::{Failure, JobId, JobResult, Program};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
@@ -144,11 +144,13 @@ pub(super) fn start_rank(
 ) {
     let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
     node.job_ids.observe_job(job);
-    let attempt_kind = if rank == node.id { header.attempt_kind } else { AttemptKind::Other };
-    let retry = (attempt_kind == AttemptKind::Retry).then(|| node.retries.record_retry());
+    let is_own_rank = rank == node.id;
+    if is_own_rank {
+        node.retries.record_start(job);
+    }
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
-    let load = node.admission.record_rank(attempt_kind == AttemptKind::NewQuery && root.is_none());
+    let load = node.admission.record_rank(header.is_new_query && root.is_none() && is_own_rank);
     let task =
         RankTask { node: node.clone(), job, rank, header, started_children: Mutex::default() };
     node.spawn_task(async move {
@@ -162,7 +164,10 @@ pub(super) fn start_rank(
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
         };
         task.node.registry.end_rank(job, rank);
-        drop((load, retry));
+        drop(load);
+        if is_own_rank {
+            task.node.retries.record_end(job, is_complete);
+        }
         if !is_complete {
             task.abort_subtree();
         }

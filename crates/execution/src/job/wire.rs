@@ -40,17 +40,8 @@ pub(crate) struct Header {
     pub lease_milliseconds: Option<u32>,
     /// A rank that has not finished by then stops, which bounds the life of an orphan.
     pub timeout_seconds: u32,
-    pub attempt_kind: AttemptKind,
-}
-
-/// Which of a node's load limits counts a job.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum AttemptKind {
-    NewQuery,
-    /// A fault aborted an earlier attempt of the query.
-    Retry,
-    /// A refresh, or a query that was planned again.
-    Other,
+    /// Whether the job is the first attempt of a query, which admission control counts.
+    pub is_new_query: bool,
 }
 
 impl Header {

@@ -191,6 +191,7 @@ pub(crate) async fn load_rank_keys(
 
 /// Returns the keys of a rank that lacks the epoch: all of them are pending.
 pub(crate) async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -> Result<RankKeys> {
+    tracing::debug!(rank = ?rank.id(), host = ?rank.node.id, "all keys are pending");
     let (definition, context) = (definition.clone(), rank.local.clone());
     let pending = run_compute(move || definition.read_all_keys(&context)).await?;
     Ok(RankKeys { pending: pending.into(), is_reset: true, ..RankKeys::default() })

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::refresh::Method;
 use super::{Content, IndexDefinition, Publication, RefreshProgram, Subject, SubjectId, Version};
 use crate::executor::NodeState;
-use crate::job::{AttemptKind, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
+use crate::job::{Failure, Job, JobResult, Program, RetryState, run_job};
 use crate::requests::Request;
 
 /// The leader answers at least this often, so that a caller notices a new leader.
@@ -104,7 +104,7 @@ async fn refresh_subject(
     for _ in 0..MAX_ATTEMPT_COUNT {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
         match run_refresh_job(node, subject, version, base, &mut retry).await {
-            Ok(()) => {}
+            Ok(()) => tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished"),
             Err(Failure::TooManyPendingKeys { .. }) => {
                 base = None;
                 continue;
@@ -175,8 +175,8 @@ async fn run_refresh_job(
         tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
         is_fenced: false,
         pins_first: false,
-        priority: Priority::HIGHEST,
-        attempt_kind: AttemptKind::Other,
+        priority: node.job_ids.get_refresh_priority(),
+        is_new_query: false,
         program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),
         overlay: None,

@@ -36,7 +36,7 @@ pub(crate) fn suggest_refresh(node: &NodeState, subject: SubjectId) {
 
 pub(crate) async fn monitor_changes(node: Arc<NodeState>) {
     // A random phase keeps the nodes that share a machine from checking at the same instant.
-    let phase = CHECK_INTERVAL.mul_f64(node.draw_fraction());
+    let phase = CHECK_INTERVAL.mul_f64(node.draw_random() as f64 / u64::MAX as f64);
     let mut interval = tokio::time::interval_at(Instant::now() + phase, CHECK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {

@@ -18,9 +18,7 @@ use super::program::{compute_shape, needs_central_tree};
 use super::{Measurements, QueryOutput, QueryProgram, QueryRequest};
 use crate::executor::NodeState;
 use crate::interpreter::list_collectives;
-use crate::job::{
-    AttemptKind, ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job,
-};
+use crate::job::{ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
 use crate::metadata::Subject;
 
 /// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
@@ -142,7 +140,7 @@ impl<'a> QueryRun<'a> {
     async fn run_attempt(&mut self, mode: Mode) -> JobResult<QueryOutput> {
         // The first retry is never delayed, so that one fault costs the least time.
         if self.abort_count > 1 {
-            self.node.retries.wait_for_capacity(|| self.node.draw_fraction()).await;
+            self.node.retries.wait_for_slot(self.priority).await;
         }
         let catalog = self.node.catalog.get_snapshot();
         check_binding(&self.request.catalog, &catalog, &self.tables)?;
@@ -174,7 +172,11 @@ impl<'a> QueryRun<'a> {
             });
         }
         self.attempt_count += 1;
-        let output = match run_job(self.node, self.build_job(&attempt, mode)?).await {
+        let planning_time = start_time.elapsed();
+        let result = run_job(self.node, self.build_job(&attempt, mode)?).await;
+        let (priority, failure) = (self.priority, result.as_ref().err());
+        tracing::debug!(?priority, ?planning_time, total_time = ?start_time.elapsed(), ?failure, "an attempt ended");
+        let output = match result {
             Ok(output) => output,
             Err(failure) => {
                 self.learn_from_failure(&attempt, &failure).await?;
@@ -236,11 +238,7 @@ impl<'a> QueryRun<'a> {
             is_fenced: true,
             pins_first: self.retry.has_lease_expired,
             priority: self.priority,
-            attempt_kind: match (self.attempt_count, self.abort_count) {
-                (1, _) => AttemptKind::NewQuery,
-                (_, 0) => AttemptKind::Other,
-                _ => AttemptKind::Retry,
-            },
+            is_new_query: self.attempt_count == 1,
             shape: compute_shape(&plan.root),
             program: Program::Query(program),
             overlay: self.request.overlay.clone(),

@@ -9,6 +9,7 @@ use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 
 use super::QueryOutput;
+use crate::job::is_binding_valid;
 
 const MAX_NAMED_NODE_COUNT: usize = 50;
 
@@ -18,13 +19,7 @@ pub(super) fn check_binding(
     current: &CatalogSnapshot,
     tables: &[TableId],
 ) -> Result<()> {
-    let is_equivalent = bound.version == current.version
-        || (tables
-            .iter()
-            .all(|&table| bound.get_table_by_id(table) == current.get_table_by_id(table))
-            && bound.views == current.views
-            && bound.topology.list_nodes() == current.topology.list_nodes());
-    if is_equivalent {
+    if is_binding_valid(bound, current, tables) {
         return Ok(());
     }
     let message = format!(
