@@ -169,6 +169,7 @@ impl Session {
             plan,
             catalog: self.bound_catalog.clone(),
             sql: self.statement_text.to_string(),
+            submission_time: (self.node.config.wall_clock)(),
             options,
             overlay,
         })

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 /// The bucket holds the guaranteed queries of this many seconds.
 const BURST_SECONDS: f64 = 10.0;
 /// A query beyond the guaranteed rate waits while this many ranks run on the node.
-const MAX_RANK_COUNT: usize = 12;
+const MAX_RANK_COUNT: usize = 24;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]

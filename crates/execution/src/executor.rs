@@ -79,7 +79,7 @@ impl Executor {
             resources: config.resources,
             admission: config.admission,
             registry: Registry::default(),
-            job_ids: JobIdGenerator::new(id, mix_bits(config.seed) as u32),
+            job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
             retries: RetryQueue::default(),
             programs: ProgramCache::default(),
             metadata: Metadata::default(),

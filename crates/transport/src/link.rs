@@ -66,7 +66,7 @@ pub(crate) struct Link {
     pub unsent_advertisements: NodeSet,
     pub flood_limiter: FloodLimiter,
     pub load_level: u8,
-    silent_tick_count: u32,
+    pub silent_tick_count: u32,
     statistics: LinkStatistics,
     last_contact: Option<Instant>,
     last_send_time: Instant,

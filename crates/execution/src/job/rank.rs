@@ -143,7 +143,6 @@ pub(super) fn start_rank(
     root: Option<RootInput>,
 ) {
     let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
-    node.job_ids.observe_job(job);
     let is_own_rank = rank == node.id;
     if is_own_rank {
         node.retries.record_start(job);

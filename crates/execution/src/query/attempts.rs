@@ -61,6 +61,7 @@ impl<'a> QueryRun<'a> {
         let tables: BTreeSet<TableId> = scans.iter().map(|scan| scan.table).collect();
         Self {
             node,
+            priority: node.job_ids.assign_priority(request.submission_time),
             request,
             homes,
             tables: tables.into_iter().collect(),
@@ -71,7 +72,6 @@ impl<'a> QueryRun<'a> {
             replan_count: 0,
             attempt_count: 0,
             abort_count: 0,
-            priority: node.job_ids.assign_priority(),
             unavailable_since: None,
         }
     }

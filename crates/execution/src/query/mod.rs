@@ -35,6 +35,8 @@ pub struct QueryRequest {
     pub catalog: Arc<CatalogSnapshot>,
     /// The statement's text, for the query log.
     pub sql: String,
+    /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
+    pub submission_time: i64,
     pub options: QueryOptions,
     pub overlay: Option<SnapshotOverlay>,
 }

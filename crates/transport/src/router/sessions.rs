@@ -87,12 +87,8 @@ impl Router {
     /// Detects silent neighbours, and sends heartbeats and load reports.
     pub fn handle_tick(&mut self, now: Instant) {
         for neighbour in self.list_live_neighbours().iter() {
-            let link = self.get_link(neighbour);
-            link.update_load_level(now);
-            let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
-            if self.detector.is_link_down(tick_count, hop_time) {
-                self.close_session(neighbour, "the neighbour is silent", now);
-            }
+            self.get_link(neighbour).update_load_level(now);
+            self.count_silence(neighbour, now);
         }
         self.detector.decay_lateness();
         self.advertise_own_status(now);
@@ -122,10 +118,18 @@ impl Router {
         if payload.is_empty() {
             return Ok(());
         }
-        let mut max_urgency = None;
+        let (mut max_urgency, mut lost_nodes) = (None, NodeSet::new());
         for advertisement in decode_message::<Vec<Advertisement>>(payload)? {
+            let earlier_status = self.database.get_advertisement(advertisement.node).status;
             let urgency = self.database.merge_advertisement(&advertisement);
             if urgency.is_some() {
+                lost_nodes.extend(
+                    advertisement
+                        .status
+                        .down_neighbours
+                        .difference(&earlier_status.down_neighbours)
+                        .iter(),
+                );
                 let is_relayed = advertisement.node != self.node;
                 self.mark_unsent(advertisement.node, is_relayed.then_some(neighbour));
             } else if advertisement == self.database.get_advertisement(advertisement.node) {
@@ -136,7 +140,23 @@ impl Router {
         if let Some(urgency) = max_urgency {
             self.finish_update(urgency, now);
         }
+        // Another node's loss of a silent neighbour counts as a tick. So all links of a dead node go
+        // down together, and a query restarts once and not for each of them.
+        for node in lost_nodes.iter() {
+            if self.links.get(&node).is_some_and(|link| link.is_up() && link.silent_tick_count >= 2)
+            {
+                self.count_silence(node, now);
+            }
+        }
         Ok(())
+    }
+
+    fn count_silence(&mut self, neighbour: NodeId, now: Instant) {
+        let link = self.get_link(neighbour);
+        let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
+        if self.detector.is_link_down(tick_count, hop_time) {
+            self.close_session(neighbour, "the neighbour is silent", now);
+        }
     }
 
     fn list_live_neighbours(&self) -> NodeSet {
