@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::executor::NodeState;
 use crate::job::{Digest, Failure, JobId};
-use crate::metadata::{self, EpochCopy, Subject, SubjectId, Version};
+use crate::metadata::{self, EpochCopy, RefreshRequest, SubjectId, Version};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -23,9 +23,9 @@ pub(crate) enum Request {
     ReportFailure { jobs: Vec<JobId>, failure: Failure },
     /// The reply is whether the receiver can pin `tables` of `home`.
     ProbeFragment { home: NodeId, tables: Vec<TableId> },
-    /// Sent to the leader. The reply is `Option<Result<Publication>>`: a version above `stale`, or
+    /// Sent to the leader. The reply is `Option<Result<Publication>>`: a newer version, or
     /// `None` if the refresh is still running.
-    Refresh { subject: Subject, stale: Option<Version> },
+    Refresh(RefreshRequest),
     /// The reply is whether the copy was complete.
     StoreEpochCopy { subject: SubjectId, rank: NodeId, copy: EpochCopy },
     /// The reply is `Option<EpochCopy>`.
@@ -48,7 +48,7 @@ impl NodeState {
             Request::FetchEpochCopy { .. }
             | Request::FetchPublication(_)
             | Request::FetchDictionary(_)
-            | Request::Refresh { .. } => Class::Write,
+            | Request::Refresh(_) => Class::Write,
             Request::ReportFailure { .. } | Request::ProbeFragment { .. } => Class::Control,
         };
         let payload = encode_message(request);
@@ -117,8 +117,8 @@ async fn handle_request(node: &Arc<NodeState>, request: Request) -> Bytes {
         Request::ProbeFragment { home, tables } => {
             encode_message(&node.store.pin(home, &tables, None).await.is_ok())
         }
-        Request::Refresh { subject, stale } => {
-            encode_message(&metadata::refresh_as_leader(node, subject, stale).await)
+        Request::Refresh(request) => {
+            encode_message(&metadata::refresh_as_leader(node, request).await)
         }
         Request::StoreEpochCopy { subject, rank, copy } => {
             encode_message(&node.metadata.epochs.store_copy(subject, rank, copy))

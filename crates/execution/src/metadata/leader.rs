@@ -10,6 +10,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_topology::{Graph, Tree};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableSchema};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::refresh::Method;
@@ -26,6 +27,16 @@ const EXTRA_TREE_COUNT: usize = 7;
 /// A filter's two round trips take as long as sending this many keys for each hop of depth.
 const DIRECT_KEYS_PER_HOP: u64 = 600;
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RefreshRequest {
+    pub subject: Subject,
+    /// The result must be newer than this version.
+    pub stale: Option<Version>,
+    /// Whether a query waits for the result. Otherwise the refresh is skipped while a home is
+    /// unavailable: if both sides of a partition moved to new epochs, its end would need a build.
+    pub is_awaited: bool,
+}
+
 type RefreshOutcome = watch::Receiver<Option<Result<Publication>>>;
 
 #[derive(Default)]
@@ -38,17 +49,12 @@ pub(crate) async fn request_publication(
     subject: &Subject,
     stale: Option<Version>,
 ) -> Result<()> {
-    let get_version =
-        || node.metadata.get_publication(subject).map(|publication| publication.version);
-    // After a restart of the leader, this avoids computing what every other node still has.
-    if get_version().is_none()
-        && let Some(publication) =
-            node.ask_neighbours(Request::FetchPublication(subject.compute_id())).await
-        && get_version().is_none()
-    {
-        node.metadata.store_publication(subject, publication, None);
+    let get_version = || node.metadata.get_version(subject);
+    if get_version().is_none() {
+        adopt_publication(node, subject, None).await;
     }
-    let request = Request::Refresh { subject: subject.clone(), stale };
+    let request =
+        Request::Refresh(RefreshRequest { subject: subject.clone(), stale, is_awaited: true });
     while get_version().is_none_or(|version| Some(version) == stale) {
         let leader = node.find_leader();
         let mut link_states = node.mesh.watch_link_state();
@@ -66,22 +72,36 @@ pub(crate) async fn request_publication(
     Ok(())
 }
 
-/// Returns a version of `subject` that is newer than `stale`, or `None` while one is being computed.
+/// Takes a neighbour's version of `subject` if it is newer than `stale` and than this node's. A node
+/// misses versions while it is down or cut off.
+async fn adopt_publication(
+    node: &NodeState,
+    subject: &Subject,
+    stale: Option<Version>,
+) -> Option<Publication> {
+    let publication: Publication =
+        node.ask_neighbours(Request::FetchPublication(subject.compute_id())).await?;
+    (Some(publication.version) > stale.max(node.metadata.get_version(subject))).then(|| {
+        node.metadata.store_publication(subject, publication.clone(), None);
+        publication
+    })
+}
+
+/// Returns the requested version, or `None` while it is being computed.
 pub(crate) async fn refresh_as_leader(
     node: &Arc<NodeState>,
-    subject: Subject,
-    stale: Option<Version>,
+    request: RefreshRequest,
 ) -> Option<Result<Publication>> {
-    let current = node.metadata.get_publication(&subject);
-    if let Some(current) = current.filter(|current| Some(current.version) > stale) {
+    let current = node.metadata.get_publication(&request.subject);
+    if let Some(current) = current.filter(|current| Some(current.version) > request.stale) {
         return Some(Ok(current));
     }
-    let id = subject.compute_id();
+    let id = request.subject.compute_id();
     let start_refresh = || {
         let (sender, receiver) = watch::channel(None);
         let leader = node.clone();
         node.spawn_task(async move {
-            let result = refresh_subject(&leader, &subject, stale).await;
+            let result = refresh_subject(&leader, &request).await;
             leader.metadata.refreshes.0.lock().remove(&id);
             sender.send_replace(Some(result));
         });
@@ -93,20 +113,22 @@ pub(crate) async fn refresh_as_leader(
     finished.ok()?.ok()?.clone()
 }
 
-async fn refresh_subject(
-    node: &Arc<NodeState>,
-    subject: &Subject,
-    stale: Option<Version>,
-) -> Result<Publication> {
+async fn refresh_subject(node: &Arc<NodeState>, request: &RefreshRequest) -> Result<Publication> {
+    let (subject, stale) = (&request.subject, request.stale);
+    if let Some(publication) = adopt_publication(node, subject, stale).await {
+        return Ok(publication);
+    }
     let generation = stale.map_or(0, |stale| stale.generation + 1);
+    // The requester's epoch can come from the small side of a partition.
+    let mut next_base = node.metadata.get_version(subject).filter(|&own| Some(own) != stale);
     let mut base = stale;
     let mut retry = RetryState::default();
     for _ in 0..MAX_ATTEMPT_COUNT {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
-        match run_refresh_job(node, subject, version, base, &mut retry).await {
+        match run_refresh_job(node, request, version, base, &mut retry).await {
             Ok(()) => tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished"),
             Err(Failure::TooManyPendingKeys { .. }) => {
-                base = None;
+                base = next_base.take();
                 continue;
             }
             Err(Failure::Error(error))
@@ -136,15 +158,19 @@ async fn refresh_subject(
 /// Runs on every reachable node. A home that cannot be read is left out, and so lacks the version.
 async fn run_refresh_job(
     node: &Arc<NodeState>,
-    subject: &Subject,
+    request: &RefreshRequest,
     version: Version,
     base: Option<Version>,
     retry: &mut RetryState,
 ) -> JobResult<()> {
-    let catalog = node.catalog.get_snapshot();
+    let (subject, catalog) = (&request.subject, node.catalog.get_snapshot());
     let tables = subject.list_tables();
     let homes = list_homes(&catalog, subject)?;
     let (hosts, unavailable_homes) = retry.choose_hosts(node, &catalog, &homes, &tables).await;
+    if !request.is_awaited && !unavailable_homes.is_empty() {
+        let message = format!("{} homes are unavailable for a refresh", unavailable_homes.len());
+        return Err(Error::new(SqlState::UNAVAILABLE, message).into());
+    }
     let link_state = node.mesh.get_link_state();
     let graph =
         node.mesh_views.get_view(&catalog, &link_state, &hosts).build_loaded_graph(&link_state);
@@ -217,7 +243,7 @@ pub(crate) async fn prepare_declared_subjects(node: &Arc<NodeState>) -> Result<(
     let mut subjects = Vec::new();
     for schema in catalog.tables.values() {
         let subject = Subject::Table(schema.id);
-        let stale = node.metadata.get_publication(&subject).map(|publication| publication.version);
+        let stale = node.metadata.get_version(&subject);
         subjects.push((subject, stale));
         subjects.extend(schema.foreign_keys.iter().filter_map(|key| {
             let source = define_key_source(schema, &key.columns)?;

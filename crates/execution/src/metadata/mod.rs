@@ -24,7 +24,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::epochs::{EpochCopy, load_rank_keys, reset_rank_keys};
 pub(crate) use self::index_definition::IndexDefinition;
-pub(crate) use self::leader::{prepare_declared_subjects, refresh_as_leader, request_publication};
+pub(crate) use self::leader::{
+    RefreshRequest, prepare_declared_subjects, refresh_as_leader, request_publication,
+};
 pub(crate) use self::monitor::{monitor_changes, suggest_refresh};
 pub(crate) use self::refresh::RefreshProgram;
 
@@ -95,6 +97,10 @@ pub(crate) struct Metadata {
 impl Metadata {
     pub fn get_publication(&self, subject: &Subject) -> Option<Publication> {
         self.find_publication(subject.compute_id())
+    }
+
+    pub fn get_version(&self, subject: &Subject) -> Option<Version> {
+        self.get_publication(subject).map(|publication| publication.version)
     }
 
     pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {

@@ -7,7 +7,7 @@ use cutwise_operators::LocalContext;
 use cutwise_types::Result;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::{Content, Entry, Subject, SubjectId};
+use super::{Content, Entry, RefreshRequest, Subject, SubjectId};
 use crate::executor::NodeState;
 use crate::requests::Request;
 
@@ -24,10 +24,11 @@ pub(crate) fn suggest_refresh(node: &NodeState, subject: SubjectId) {
     let request = match node.metadata.entries.lock().get_mut(&subject) {
         Some(entry) if entry.last_refresh_time.elapsed() >= MIN_REFRESH_INTERVAL => {
             entry.last_refresh_time = Instant::now();
-            Request::Refresh {
+            Request::Refresh(RefreshRequest {
                 subject: (*entry.subject).clone(),
                 stale: Some(entry.publication.version),
-            }
+                is_awaited: false,
+            })
         }
         _ => return,
     };

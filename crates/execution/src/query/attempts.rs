@@ -271,11 +271,7 @@ impl<'a> QueryRun<'a> {
             Failure::StaleStatistics(table) => {
                 self.refreshed_tables.insert(table);
                 let subject = Subject::Table(table);
-                let stale = self
-                    .node
-                    .metadata
-                    .get_publication(&subject)
-                    .map(|publication| publication.version);
+                let stale = self.node.metadata.get_version(&subject);
                 self.refresh_subject(&subject, stale).await?;
             }
             Failure::TooManyPendingKeys { index_position }
