@@ -15,6 +15,8 @@ use tokio::time::{Instant, timeout};
 
 /// The bucket holds the guaranteed queries of this many seconds.
 const BURST_SECONDS: f64 = 10.0;
+/// Several coordinators can take the same token at once. They repay it, up to this many seconds' worth.
+const MAX_DEBT_SECONDS: f64 = 0.5;
 /// A query beyond the guaranteed rate waits while this many ranks run on the node.
 const MAX_RANK_COUNT: usize = 24;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -103,7 +105,8 @@ impl Admission {
         let load = &mut self.load.lock();
         if takes_token {
             self.refill_tokens(load);
-            load.token_count = (load.token_count - 1.0).max(0.0);
+            load.token_count =
+                (load.token_count - 1.0).max(-MAX_DEBT_SECONDS * self.limits.get_token_rate());
         }
         self.add_load(load, |load| &mut load.rank_count)
     }
@@ -119,7 +122,7 @@ impl Admission {
                     return None;
                 }
                 if load.rank_count.max(load.excess_query_count) < MAX_RANK_COUNT {
-                    load.token_count = 0.0;
+                    load.token_count = load.token_count.min(0.0);
                     return Some(self.add_load(load, |load| &mut load.excess_query_count));
                 }
                 1.0 - load.token_count
