@@ -118,6 +118,12 @@ impl Context {
         self.mesh.is_reachable(peer)
     }
 
+    /// Returns the time since the direct link last received anything from `neighbour`.
+    pub fn get_link_silence(&self, neighbour: NodeId) -> Option<Duration> {
+        let links = self.mesh.list_link_statistics();
+        links.iter().find(|link| link.neighbour == neighbour)?.time_since_contact
+    }
+
     pub async fn wait_until_reachable(&self, peer: NodeId) {
         let mut link_state = self.mesh.watch_link_state();
         while !self.is_reachable(peer) {

@@ -28,6 +28,8 @@ pub(crate) enum Request {
     },
     /// From the home. Returns an [`AppendReply`] once the entries are durable and unfenced.
     Append { session: SessionId, previous: Position, transfer: Transfer },
+    /// From the home. Returns at once.
+    Ping,
     /// From the home: download a segment that an entry will name. Returns whether it is complete.
     Stage { id: SegmentId },
     /// From the home or another candidate, with its fence number and the lease if it fences.

@@ -295,6 +295,7 @@ impl Store {
             Request::Append { session, previous, transfer } if is_from_home => encode_reply(
                 handlers::append_entries(context, copy, session, previous, transfer).await?,
             ),
+            Request::Ping => encode_reply(()),
             Request::Stage { id } if is_from_home => {
                 encode_reply(handlers::stage_segment(context, copy, id).await?)
             }

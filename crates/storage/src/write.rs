@@ -300,10 +300,12 @@ impl PendingWrite {
         (state.fragment.position >= self.position).then_some(Ok(()))
     }
 
-    fn check_fences(&self, state: &CopyState) -> Readiness<()> {
-        let expiry = state
-            .fences
-            .find_blocking_expiry(self.position, Some(&self.tables))
+    fn check_fences(&self, state: &mut CopyState) -> Readiness<()> {
+        let fence_expiry = state.fences.find_blocking_expiry(self.position, Some(&self.tables));
+        if fence_expiry.is_some() {
+            state.home.fence_wait_time = Some(Instant::now());
+        }
+        let expiry = fence_expiry
             .max(Some(state.fences.forgotten_expiry))
             .max(state.home.find_forgotten_expiry(self.position));
         let expiry = expiry.filter(|&expiry| expiry > Instant::now());

@@ -133,6 +133,8 @@ async fn two_of_three_nodes_restart_after_the_third_is_sealed() {
 #[tokio::test(start_paused = true)]
 async fn isolated_home_refuses_the_table_of_a_write_that_the_other_side_has_read() {
     let cluster = start_clique(3).await;
+    // A write that directly follows another is sent without a ping.
+    check_script(&cluster, "0: INSERT INTO small VALUES (-1), (1) => INSERT 0 2").await;
     for node in [1, 2].map(NodeId) {
         cluster.network.set_blocked(node, NodeId(0), true);
     }

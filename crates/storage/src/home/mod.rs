@@ -32,6 +32,8 @@ const MAX_PENDING_BYTES: usize = 256 << 10;
 pub(crate) struct HomeState {
     /// The candidates whose acknowledgements count, in the order of preference.
     pub peers: Vec<Peer>,
+    /// When a fence last delayed the acknowledgement of a write.
+    pub fence_wait_time: Option<Instant>,
     session_count: u64,
     /// Set while every copy is behind a position that the log once reached.
     data_loss: Option<Error>,

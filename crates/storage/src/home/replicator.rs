@@ -3,6 +3,9 @@
 //! One request is in flight at a time and carries every entry appended meanwhile. The preferred
 //! candidate gets each entry at once. The other gets a batch every few seconds, which saves its
 //! syncs, and at once when the preferred one is late, which hides a crash before it is detected.
+//!
+//! An entry that is sent over a silently failed link makes its tables unreadable on this home for
+//! the rest of a partition. So an idle session exchanges a ping first, during the home's sync.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -25,6 +28,12 @@ use crate::protocol::{AppendReply, CandidateReport, Request, SessionId};
 const HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_LAG_TIME: Duration = Duration::from_secs(4);
 const MAX_LAG_BYTES: usize = 8 << 10;
+/// A session needs no ping for this long after a reply.
+const MAX_IDLE_TIME: Duration = Duration::from_millis(20);
+/// Writes that wait for fences cannot spare a round trip. For this long after such a wait, a ping is
+/// sent only if the link has been silent for [`MAX_LINK_SILENCE`].
+const FENCED_PERIOD: Duration = Duration::from_secs(5);
+const MAX_LINK_SILENCE: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Replicator<'a> {
@@ -40,11 +49,15 @@ struct Session {
     /// The last entry that the candidate has.
     position: Position,
     staged_ids: BTreeSet<SegmentId>,
+    reply_time: Instant,
+    /// The entries up to this one need no ping.
+    ping_position: Position,
     /// Since when the candidate has lacked entries or rows.
     lag_start_time: Option<Instant>,
 }
 
 enum Step {
+    Ping,
     Stage(SegmentId),
     Append { transfer: Transfer, last_position: Position },
 }
@@ -78,6 +91,7 @@ impl Replicator<'_> {
         let mut session = self.open_session().await?;
         loop {
             match self.copy.wait_until(|state| self.plan_step(state, &mut session)).await {
+                Step::Ping => self.exchange_ping(&mut session).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
                 Step::Append { transfer, last_position } => {
                     self.append_entries(&mut session, transfer, last_position).await?;
@@ -110,6 +124,8 @@ impl Replicator<'_> {
             id,
             position: report.position,
             staged_ids: BTreeSet::new(),
+            reply_time: Instant::now(),
+            ping_position: Position::default(),
             lag_start_time: None,
         })
     }
@@ -120,7 +136,19 @@ impl Replicator<'_> {
     }
 
     fn plan_step(&self, state: &mut CopyState, session: &mut Session) -> Readiness<Step> {
-        match self.choose_send_time(state, session) {
+        let send_time = self.choose_send_time(state, session);
+        let is_due = send_time.is_some_and(|time| time <= Instant::now());
+        if let Some(last) = state.pending.back()
+            && last.send_stopwatch.is_none()
+            && last.position > session.ping_position
+            && (is_due || self.is_urgent(state, session))
+        {
+            session.ping_position = last.position;
+            if self.needs_ping(state, session) {
+                return Readiness::Ready(Step::Ping);
+            }
+        }
+        match send_time {
             None => return Readiness::Pending,
             Some(time) if time > Instant::now() => return Readiness::PendingUntil(time),
             Some(_) => {}
@@ -135,6 +163,23 @@ impl Replicator<'_> {
         state.mark_sent_entries();
         let transfer = state.create_transfer(session.position);
         Readiness::Ready(Step::Append { transfer, last_position: state.get_sendable_position() })
+    }
+
+    fn needs_ping(&self, state: &CopyState, session: &Session) -> bool {
+        let is_fenced =
+            state.home.fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
+        let is_link_silent =
+            || self.context.get_link_silence(self.node).is_none_or(|time| time > MAX_LINK_SILENCE);
+        session.reply_time.elapsed() > MAX_IDLE_TIME && (!is_fenced || is_link_silent())
+    }
+
+    async fn exchange_ping(&self, session: &mut Session) -> Result<()> {
+        let home = self.copy.home;
+        self.context
+            .call_peer::<()>(self.node, home, Request::Ping, Class::Control, CALL_TIMEOUT)
+            .await?;
+        session.reply_time = Instant::now();
+        Ok(())
     }
 
     fn choose_send_time(&self, state: &CopyState, session: &mut Session) -> Option<Instant> {
@@ -197,6 +242,7 @@ impl Replicator<'_> {
             .await?;
         self.backoff.reset_delay();
         (session.position, session.lag_start_time) = (last_position, None);
+        session.reply_time = Instant::now();
         session.staged_ids.clear();
 
         let expiry =

@@ -171,10 +171,8 @@ async fn inspect_candidates(
 }
 
 fn get_time_since_contact(context: &Context, copy: &LocalCopy) -> Option<Duration> {
-    let links = context.mesh.list_link_statistics();
-    let link = links.iter().find(|link| link.neighbour == copy.home);
     let since_append = copy.lock_state().replica.contact_time.map(|time| time.elapsed());
-    link.and_then(|link| link.time_since_contact).into_iter().chain(since_append).min()
+    context.get_link_silence(copy.home).into_iter().chain(since_append).min()
 }
 
 fn describe_refusal(context: &Context, copy: &LocalCopy, cause: &str) -> Error {

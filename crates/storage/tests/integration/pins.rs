@@ -12,6 +12,12 @@ async fn spawn_insert(cluster: &Cluster, table: TableId, key: i64) -> JoinHandle
     acknowledgement
 }
 
+/// The next entry is then sent without a ping.
+async fn activate_session(cluster: &Cluster) {
+    let write = cluster.append_keys(TableId(3), 0..1).await.unwrap();
+    write.wait_for_acknowledgement().await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn fence_delays_only_the_writes_that_its_pin_leaves_out() {
     let cluster = Cluster::start(3).await;
@@ -91,6 +97,7 @@ async fn candidates_refuse_unless_all_have_reconciled_since_they_started() {
 #[tokio::test(start_paused = true)]
 async fn home_sees_an_unconfirmed_write_that_was_read_on_a_candidate() {
     let cluster = Cluster::start(2).await;
+    activate_session(&cluster).await;
     cluster.network.set_blocked(FIRST, HOME, true);
     cluster.append_keys(TABLE, 0..1).await.unwrap();
     sleep_milliseconds(20).await;
@@ -105,9 +112,10 @@ async fn home_sees_an_unconfirmed_write_that_was_read_on_a_candidate() {
 #[tokio::test(start_paused = true)]
 async fn write_that_was_read_on_a_candidate_survives_its_loss_on_the_home() {
     let mut cluster = Cluster::start(3).await;
+    activate_session(&cluster).await;
     cluster.append_keys(TABLE, 0..1).await.unwrap();
     sleep_milliseconds(8).await;
-    assert!(cluster.get_status(HOME).tables.is_empty());
+    assert!(cluster.get_status(HOME).tables.iter().all(|status| status.table != TABLE));
     cluster.crash_node(HOME).await;
     cluster.assert_keys(FIRST, [0]).await;
     cluster.get_disk(HOME).restore_image(Default::default());
@@ -128,6 +136,7 @@ async fn write_is_not_readable_before_it_is_on_two_disks() {
 #[tokio::test(start_paused = true)]
 async fn isolated_home_refuses_only_the_tables_of_a_write_that_may_have_been_read() {
     let cluster = Cluster::start(2).await;
+    activate_session(&cluster).await;
     cluster.network.set_blocked(FIRST, HOME, true);
     cluster.append_keys(TABLE, 0..1).await.unwrap();
     sleep_milliseconds(20).await;

@@ -71,7 +71,7 @@ async fn write_without_a_replica_is_unknown_if_sent_and_refused_otherwise() {
     cluster.network.isolate_node(FIRST);
     assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
     assert_state(cluster.insert_keys(1..2).await, SqlState::UNAVAILABLE);
-    assert_state(cluster.read_home(HOME).await, SqlState::UNAVAILABLE);
+    cluster.assert_keys(HOME, []).await;
     cluster.network.heal_all();
     sleep_milliseconds(10_000).await;
     cluster.assert_keys(HOME, [0]).await;
