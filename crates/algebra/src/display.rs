@@ -175,7 +175,10 @@ impl Display for Combine {
 impl Display for ExchangeKind {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         match self {
-            Self::Reduce { route, combine } => write!(formatter, "Reduce route={route} {combine}"),
+            Self::Reduce { route, combine, is_streamed } => {
+                let mode = if *is_streamed { " streamed" } else { "" };
+                write!(formatter, "Reduce route={route}{mode} {combine}")
+            }
             Self::Broadcast { route } => write!(formatter, "Broadcast route={route}"),
             Self::ToHolders { keys, target, .. } => {
                 write!(formatter, "ToHolders {} of t{}", format_list(keys), target.table.0)

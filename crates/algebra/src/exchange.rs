@@ -40,7 +40,12 @@ pub struct Exchange {
 pub enum ExchangeKind {
     /// Moves all rows to the root of `route`, combining them at every hop. With one sender, this is
     /// a transfer over the paths of a cut.
-    Reduce { route: RouteIndex, combine: Combine },
+    Reduce {
+        route: RouteIndex,
+        combine: Combine,
+        /// Whether a relay forwards the rows of a `Merge` without waiting for other rows with their key.
+        is_streamed: bool,
+    },
     /// Copies the rows of the only sender, the root of `route`, to every member of the route.
     Broadcast { route: RouteIndex },
     /// Copies each row to every node of `receivers` on which `target` has the row's `keys`. A

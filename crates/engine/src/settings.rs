@@ -107,6 +107,7 @@ const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
     ("cutwise.in_network_merging", "on", |options| &mut options.in_network_merging),
     ("cutwise.semijoin_reduction", "on", |options| &mut options.semijoin_reduction),
     ("cutwise.lookup", "on", |options| &mut options.lookup),
+    ("cutwise.duplex_join", "on", |options| &mut options.duplex_join),
     ("cutwise.threshold_top_k", "on", |options| &mut options.threshold_top_k),
     ("cutwise.tree_packing", "on", |options| &mut options.tree_packing),
     ("cutwise.exhaustive_search", "off", |options| &mut options.exhaustive_search),

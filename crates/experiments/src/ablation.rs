@@ -61,7 +61,7 @@ const CASES: [Case; 9] = [
         atoms: "items0:a items1:a",
         group_variable: None,
         limit: None,
-        switches: &["tree_packing"],
+        switches: &["tree_packing", "duplex_join"],
     },
     Case {
         description: "Anti join with a larger pinned table",

@@ -108,9 +108,10 @@ impl Testbed {
         self.graph.compute_lower_bound(coordinator, &homes, 0.0).hop_rounds
     }
 
-    /// Returns the rounds in which the minimum cut between two nodes carries `bytes`.
+    /// Returns the rounds in which the minimum cut between two nodes carries `bytes`, half of
+    /// them in each direction.
     pub fn compute_cut_bound(&self, [source, target]: [NodeId; 2], bytes: f64) -> f64 {
-        self.graph.compute_lower_bound(target, &NodeSet::single(source), bytes).cut_rounds
+        self.graph.compute_lower_bound(target, &NodeSet::single(source), bytes / 2.0).cut_rounds
     }
 
     /// Measures the second run, for which the statistics, indexes and slices exist.

@@ -67,6 +67,8 @@ pub struct PlannerOptions {
     pub semijoin_reduction: bool,
     /// Allows `Lookup`, whose slices are cached between queries.
     pub lookup: bool,
+    /// Divides a join of two inputs with one home each between both homes.
+    pub duplex_join: bool,
     /// Finds the top groups by threshold rounds.
     pub threshold_top_k: bool,
     /// Stripes large messages over packed trees. Otherwise each takes one shallow tree.
@@ -90,6 +92,7 @@ impl Default for PlannerOptions {
             in_network_merging: true,
             semijoin_reduction: true,
             lookup: true,
+            duplex_join: true,
             threshold_top_k: true,
             tree_packing: true,
             exhaustive_search: false,

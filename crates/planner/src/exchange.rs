@@ -118,7 +118,11 @@ impl Planner<'_> {
             (size.sent_bytes * input.profile.largest_share).min(size.combined_bytes);
         let transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
-        let kind = ExchangeKind::Reduce { route: 0, combine: input.combine.clone() };
+        let kind = ExchangeKind::Reduce {
+            route: 0,
+            combine: input.combine.clone(),
+            is_streamed: self.has_local_merge_key(input),
+        };
         let profile = profile_combined_rows(input, 1.0);
         let exchange =
             self.create_exchange(input, kind, Rc::new(NodeSet::single(sink)), profile, transfer);
@@ -193,6 +197,7 @@ impl Planner<'_> {
             known_share: size.known_share,
             latency_seconds: span.latency_seconds,
             busy_seconds: total_bytes * busiest_share / self.network.link_rate,
+            is_duplex: false,
         };
         let mut profile = input.profile.clone();
         profile.redistribute(receiver_count);

@@ -19,6 +19,8 @@ const MIN_SHARED_FRACTION: f64 = 0.03;
 const WIDESPREAD_HOLDER_COUNT: f64 = 16.0;
 /// Keys with at most this many holders on average are assumed to be shared between neighbours.
 const LOCAL_HOLDER_COUNT: f64 = 2.0;
+/// Rows whose key has at most this many holders on average gain less from merging than from streaming.
+const MAX_STREAMED_HOLDER_COUNT: f64 = 1.2;
 /// The bytes that building an index sends for each key, and in addition for each shared key.
 const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
 
@@ -83,6 +85,20 @@ impl Planner<'_> {
         list_key_subsets(keys).filter_map(build_exchange).collect()
     }
 
+    /// Whether the statistics of a stored key column show that few rows of `input` can merge. The
+    /// estimated group count is no evidence for that, because correlated keys inflate it.
+    pub fn has_local_merge_key(&self, input: &Candidate) -> bool {
+        let is_local = |key: &Expr| {
+            let source = input.profile.find_key_source(std::iter::once(key));
+            source.is_some_and(|source| {
+                source.keys[0].as_column().is_some()
+                    && self.context.statistics.get_table(source.table).is_some()
+                    && self.count_stored_keys(&source).1 <= MAX_STREAMED_HOLDER_COUNT
+            })
+        };
+        input.nodes.len() > 1 && input.list_merge_keys().iter().any(is_local)
+    }
+
     /// Returns `None` if the index is disabled, or cannot be built within the time budget.
     fn price_holder_exchange(
         &self,
@@ -127,6 +143,7 @@ impl Planner<'_> {
             known_share: size.known_share,
             latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
             busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
+            is_duplex: false,
         };
         let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
         Some(HolderCost {

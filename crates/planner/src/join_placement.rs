@@ -65,6 +65,9 @@ impl Planner<'_> {
             |sink| self.apply_join(join, &self.gather(left, sink), &self.gather(right, sink));
         let mut candidates: Candidates =
             self.list_sinks(&wider.nodes).into_iter().map(join_at).collect();
+        if self.options.placement_search && self.options.duplex_join {
+            candidates.extend(self.join_at_both_homes(join, left, right));
+        }
         let can_shuffle =
             self.options.placement_search && !join.keys.is_empty() && wider.nodes.len() > 1;
         if can_shuffle && self.is_worth_reducing(left) && self.is_worth_reducing(right) {

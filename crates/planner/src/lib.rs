@@ -11,6 +11,7 @@ mod cardinality;
 mod context;
 mod cost;
 mod distribute;
+mod duplex_join;
 mod exchange;
 mod explain;
 mod factoring;
@@ -48,7 +49,11 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     let routed = planner.route_plan(&root, &homes)?;
     planner.check_time_budget(&routed.stages)?;
     let decompositions = list_decompositions(&root);
-    let busy_seconds: f64 = routed.stages.iter().map(|stage| stage.busy_seconds).sum();
+    let busy_seconds: f64 = routed
+        .stages
+        .iter()
+        .map(|stage| stage.busy_seconds * stage.transfer.get_time_share())
+        .sum();
     let network_seconds = root.cost.latency_seconds + busy_seconds;
     let prediction = Prediction {
         seconds: network_seconds + root.cost.compute_seconds,

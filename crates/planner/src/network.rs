@@ -40,6 +40,15 @@ pub struct Transfer {
     pub latency_seconds: f64,
     /// The busy time of the busiest link.
     pub busy_seconds: f64,
+    /// Whether an equally long transfer crosses the same cut in the other direction meanwhile.
+    pub is_duplex: bool,
+}
+
+impl Transfer {
+    /// Returns the share of its busy time that the transfer adds to the query.
+    pub fn get_time_share(&self) -> f64 {
+        if self.is_duplex { 0.5 } else { 1.0 }
+    }
 }
 
 /// A pass over a route.
@@ -142,6 +151,7 @@ impl<'a> Network<'a> {
             known_share,
             latency_seconds: span.latency_seconds + span.hop_count * frame_seconds,
             busy_seconds: (total_bytes / total_rate).max(largest_bytes / terminal_rate),
+            is_duplex: false,
         }
     }
 

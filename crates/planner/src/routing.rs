@@ -71,8 +71,9 @@ impl Planner<'_> {
 
     /// Refuses a plan whose known bytes cannot cross their cuts within the budget.
     pub fn check_time_budget(&self, stages: &[Stage]) -> Result<()> {
-        let get_known_seconds =
-            |stage: &Stage| stage.transfer.busy_seconds * stage.transfer.known_share;
+        let get_known_seconds = |Stage { transfer, .. }: &Stage| {
+            transfer.busy_seconds * transfer.known_share * transfer.get_time_share()
+        };
         let known_seconds: f64 = stages.iter().map(get_known_seconds).sum();
         let budget_seconds = self.context.time_budget.as_secs_f64();
         let slowest = stages
@@ -147,13 +148,24 @@ impl Router<'_> {
     fn choose_estimated_bytes(&self, transfer: &Transfer, input: &Candidate) -> u64 {
         let affordable_share =
             self.planner.context.time_budget.as_secs_f64() / transfer.busy_seconds;
+        // A single sender checks its size before it sends, so it can go ahead if the guess was too
+        // high. Rounding may double the estimate.
+        let unmeasured_share = match input.nodes.len() {
+            1 => {
+                (MAX_GUESSED_SECONDS / transfer.busy_seconds).min(affordable_share)
+                    / (2 * SIZE_TOLERANCE) as f64
+            }
+            _ => 0.0,
+        };
         let share = match transfer.collective {
-            Some(_) if affordable_share < 1.0 => transfer.known_share,
+            Some(_) if affordable_share < 1.0 => transfer.known_share.max(unmeasured_share),
             // Each sender of routed messages checks only its own bytes.
             None if affordable_share < 1.0 => {
                 affordable_share / (SIZE_TOLERANCE * input.nodes.len() as u64) as f64
             }
-            _ if transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS => 0.0,
+            _ if transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS => {
+                unmeasured_share
+            }
             _ => 1.0,
         };
         (transfer.total_bytes * share) as u64

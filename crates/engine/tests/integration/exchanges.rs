@@ -229,6 +229,10 @@ async fn results_of_many_chunks_merge_and_concatenate() {
     pair.check_query("SELECT amount % 3000, count(*), min(part) FROM uses GROUP BY 1").await;
     pair.check_query("SELECT part, amount FROM uses").await;
     pair.check_query("SELECT part FROM registry").await;
+    let record = pair.check_query("SELECT part, sum(amount) FROM uses GROUP BY part").await;
+    let is_streamed =
+        |kind: &ExchangeKind| matches!(kind, ExchangeKind::Reduce { is_streamed: true, .. });
+    assert!(has_exchange(&record, is_streamed));
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,12 +8,16 @@ use cutwise_encoding::{decode_batch, encode_batch, encode_unordered_batch};
 use cutwise_expression::Field;
 use cutwise_operators::{LocalContext, Relation, apply_operator};
 use cutwise_topology::Route;
+use cutwise_transport::MAX_FRAME_PAYLOAD_BYTES;
 use cutwise_types::{Batch, Error, Result};
 
 const SAMPLE_ROW_COUNT: usize = 1024;
-/// A chunk adds its transmission time at every hop, and about 60 bytes of headers.
-const CHUNK_BYTES: Range<usize> = 1_000..8_000;
-const TARGET_CHUNK_COUNT: usize = 64;
+/// The headers of a chunk, its message, its frame, TLS and TCP.
+const CHUNK_OVERHEAD_BYTES: usize = 120;
+const MIN_CHUNK_BYTES: usize = 800;
+const MAX_CHUNK_FRAME_COUNT: usize = 6;
+/// Leaves room in a chunk's last frame for the message header and an error of the size estimate.
+const FRAME_MARGIN_BYTES: usize = 100;
 
 /// No rows take no bytes.
 pub(super) fn encode_rows(rows: &Batch) -> Bytes {
@@ -40,18 +44,26 @@ pub(super) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
 }
 
+/// Minimizes the chunks' headers plus the transmission time that one chunk adds at each hop. Every
+/// frame has most of those headers, so a chunk of one frame or more fills whole frames.
+fn choose_chunk_bytes(total_bytes: usize, hop_count: usize) -> usize {
+    let best_bytes = (total_bytes * CHUNK_OVERHEAD_BYTES / hop_count.max(1)).isqrt();
+    let frame_count = (best_bytes / MAX_FRAME_PAYLOAD_BYTES).clamp(1, MAX_CHUNK_FRAME_COUNT);
+    best_bytes.clamp(MIN_CHUNK_BYTES, frame_count * MAX_FRAME_PAYLOAD_BYTES - FRAME_MARGIN_BYTES)
+}
+
 /// Encodes `rows`, in their order, as chunks that a relay can forward one at a time.
-pub(super) fn encode_chunks(rows: &Batch) -> Vec<Bytes> {
+pub(super) fn encode_chunks(rows: &Batch, hop_count: usize) -> Vec<Bytes> {
     if rows.is_empty() {
         return Vec::new();
     }
     let sample_row_count = rows.row_count.min(SAMPLE_ROW_COUNT);
     let sample = encode_batch(&rows.slice(0..sample_row_count));
-    if sample_row_count == rows.row_count && sample.len() <= 2 * CHUNK_BYTES.start {
+    if sample_row_count == rows.row_count && sample.len() <= 2 * MIN_CHUNK_BYTES {
         return vec![sample.into()];
     }
     let total_bytes = sample.len() * rows.row_count / sample_row_count;
-    let chunk_bytes = (total_bytes / TARGET_CHUNK_COUNT).clamp(CHUNK_BYTES.start, CHUNK_BYTES.end);
+    let chunk_bytes = choose_chunk_bytes(total_bytes, hop_count);
     let chunk_row_count = (chunk_bytes * sample_row_count).div_ceil(sample.len());
     (0..rows.row_count)
         .step_by(chunk_row_count)
@@ -119,7 +131,7 @@ mod tests {
     fn chunks_keep_every_row_in_order() {
         let rows: Vec<_> =
             (0..5000).map(|index| vec![Value::Integer(mix_bits(index) as i64)]).collect();
-        let chunks = encode_chunks(&Batch::from_rows(1, &rows));
+        let chunks = encode_chunks(&Batch::from_rows(1, &rows), 3);
         assert!(chunks.len() > 1);
         let decoded: Vec<_> =
             chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows()).collect();

@@ -31,6 +31,8 @@ struct Stage<'a> {
     exchange_index: usize,
     /// The most bytes that a rank may send.
     byte_limit: u64,
+    /// Whether relays forward the rows of a `Merge` without waiting for equal keys.
+    is_streamed: bool,
 }
 
 impl Interpreter<'_> {
@@ -52,9 +54,11 @@ impl Interpreter<'_> {
             senders: &exchange.senders,
             exchange_index,
             byte_limit,
+            is_streamed: false,
         };
         match &exchange.kind {
-            ExchangeKind::Reduce { route, combine } => {
+            ExchangeKind::Reduce { route, combine, is_streamed } => {
+                let stage = Stage { is_streamed: *is_streamed, ..stage };
                 stage.reduce(rows, self.get_route(*route)?, combine, communicator).await
             }
             ExchangeKind::Broadcast { route } => {

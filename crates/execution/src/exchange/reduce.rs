@@ -2,6 +2,9 @@
 //!
 //! Rows travel in chunks, and a relay forwards a key as soon as all its inputs have passed it, so a
 //! hop adds one chunk of delay. The last chunk on a link accounts for the senders behind it.
+//!
+//! Rows that need not meet are streamed: the near senders' rows then cross the root's links while
+//! the far senders are still receiving the plan.
 
 use bytes::Bytes;
 use cutwise_algebra::Combine;
@@ -21,8 +24,8 @@ use super::merge_buffer::MergeBuffer;
 use crate::job::{ExchangeSize, JobResult};
 
 const HASH_RANGE: usize = 1 << 16;
-/// Fewer rows than this wait for the children's rows and share a message with them.
-const COALESCED_ROW_COUNT: usize = 100;
+/// A streaming relay holds rows until they have this many bytes, so that they share a message.
+const COALESCED_BYTES: usize = 700;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -75,13 +78,16 @@ impl Stage<'_> {
             is_truncated: !is_root && byte_count > self.byte_limit,
         };
         // Rows from a single sender meet no others on the way.
-        let relay_combine = if self.senders.len() == 1 { &Combine::Concatenate } else { combine };
+        let is_streamed =
+            self.is_streamed || self.senders.len() == 1 || *combine == Combine::Concatenate;
         let limits = split_by_weight(route, self.byte_limit.min(1 << 48) as usize, 0);
         let stripes =
             route.trees.iter().zip(limits).enumerate().map(|(index, ((tree, _), limit))| Stripe {
                 stage: self,
                 tree,
-                combine: relay_combine,
+                tree_count: route.trees.len(),
+                combine,
+                is_streamed,
                 channel: communicator.open_channel(index),
                 pending_children: tree.list_children(rank).into_iter().collect(),
                 contribution,
@@ -104,7 +110,7 @@ impl Stage<'_> {
             return Ok(self.combine_batches(combine, batches).await?);
         }
         let rows = if contribution.is_truncated { Batch::empty(self.fields.len()) } else { rows };
-        let shares = self.split_rows(rows, route, relay_combine, rank).await?;
+        let shares = self.split_rows(rows, route, combine, is_streamed, rank).await?;
         let (leaves, relays): (Vec<_>, Vec<_>) = stripes
             .into_iter()
             .zip(shares)
@@ -120,24 +126,25 @@ impl Stage<'_> {
         rows: Batch,
         route: &Route,
         combine: &Combine,
+        is_streamed: bool,
         rank: NodeId,
     ) -> Result<Vec<Batch>> {
-        let merge_key_count =
-            if let Combine::Merge { key_count, .. } = combine { Some(*key_count) } else { None };
-        let ranges = match merge_key_count {
-            Some(_) => split_by_weight(route, HASH_RANGE, 0),
-            None => split_by_weight(route, rows.row_count, mix_bits(rank.0.into())),
+        let key_count = count_sort_keys(combine);
+        let is_hashed = !is_streamed && matches!(combine, Combine::Merge { .. });
+        let ranges = match is_hashed {
+            true => split_by_weight(route, HASH_RANGE, 0),
+            false => split_by_weight(route, rows.row_count, mix_bits(rank.0.into())),
         };
         let fields = self.fields.to_vec();
         self.interpreter
             .compute_rows(rows.row_count, move |context| {
-                let rows = sort_rows(rows, &fields, merge_key_count.unwrap_or(1), context)?;
+                let rows = sort_rows(rows, &fields, key_count, context)?;
                 if ranges.len() == 1 {
                     return Ok(vec![rows]);
                 }
-                let Some(key_count) = merge_key_count else {
+                if !is_hashed {
                     return Ok(ranges.into_iter().map(|range| rows.slice(range)).collect());
-                };
+                }
                 let hashes = hash_rows(&rows.columns[..key_count], rows.row_count);
                 let select_share = |range: std::ops::Range<usize>| {
                     rows.filter(&Vec::from_iter(
@@ -148,6 +155,11 @@ impl Stage<'_> {
             })
             .await
     }
+}
+
+/// Rows without keys are sorted by their first column, which then encodes in fewer bits.
+fn count_sort_keys(combine: &Combine) -> usize {
+    if let Combine::Merge { key_count, .. } = combine { *key_count } else { 1 }
 }
 
 /// Sends the last chunks of `stripes` interleaved. If one stripe waited for another on a shared
@@ -175,7 +187,9 @@ async fn relay_stripes(mut stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
 struct Stripe<'a> {
     stage: &'a Stage<'a>,
     tree: &'a Tree,
+    tree_count: usize,
     combine: &'a Combine,
+    is_streamed: bool,
     channel: Communicator,
     /// Invariant: `contribution` includes a child exactly once if and only if it has left this set.
     pending_children: NodeSet,
@@ -225,11 +239,10 @@ impl Stripe<'_> {
     /// Returns the chunks that remain to be sent when all children have finished: at least one.
     async fn relay_rows(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Bytes>> {
         let last_batches = match self.combine {
-            Combine::Merge { key_count, .. } => {
+            Combine::Merge { key_count, .. } if !self.is_streamed => {
                 self.merge_runs(parent, own_rows, *key_count).await?
             }
-            Combine::Concatenate => self.forward_chunks(parent, own_rows, true).await?,
-            Combine::Top { .. } => self.forward_chunks(parent, own_rows, false).await?,
+            _ => self.forward_chunks(parent, own_rows).await?,
         };
         let mut chunks = self.encode_batches(last_batches).await?;
         chunks.resize(chunks.len().max(1), Bytes::new());
@@ -262,24 +275,23 @@ impl Stripe<'_> {
         Ok(complete_rows)
     }
 
-    /// Returns the rows that were not forwarded: all of them, unless `is_streaming`.
-    async fn forward_chunks(
-        &mut self,
-        parent: NodeId,
-        own_rows: Batch,
-        is_streaming: bool,
-    ) -> Result<Vec<Batch>> {
+    /// Returns the rows that were not forwarded: all of them, unless `is_streamed`.
+    async fn forward_chunks(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Batch>> {
+        let may_forward = self.is_streamed && !self.pending_children.is_empty();
+        let mut held_bytes =
+            if may_forward { estimate_encoded_bytes(&own_rows) as usize } else { 0 };
         let mut held_rows = vec![own_rows];
-        if is_streaming
-            && held_rows[0].row_count > COALESCED_ROW_COUNT
-            && !self.pending_children.is_empty()
-        {
-            self.send_batches(parent, std::mem::take(&mut held_rows)).await?;
-        }
         while !self.pending_children.is_empty() {
+            if may_forward && held_bytes >= COALESCED_BYTES {
+                self.send_batches(parent, std::mem::take(&mut held_rows)).await?;
+                held_bytes = 0;
+            }
             match self.receive_chunk().await? {
-                (_, rows, false) if is_streaming => self.send_chunk(parent, rows, false),
-                (_, rows, _) => held_rows.push(decode_rows(&rows, self.stage.fields.len())?),
+                (_, rows, false) if may_forward => self.send_chunk(parent, rows, false),
+                (_, rows, _) => {
+                    held_bytes += rows.len();
+                    held_rows.push(decode_rows(&rows, self.stage.fields.len())?);
+                }
             }
         }
         Ok(held_rows)
@@ -300,17 +312,21 @@ impl Stripe<'_> {
             return Ok(Vec::new());
         }
         let (combine, fields) = (self.combine.clone(), self.stage.fields.to_vec());
+        let ancestors = std::iter::successors(self.tree.get_parent(self.channel.rank()), |&node| {
+            self.tree.get_parent(node)
+        });
+        // The trees may share their busiest link, which then carries the headers of all of them.
+        let hop_count = ancestors.count().div_ceil(self.tree_count);
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
         self.stage
             .interpreter
             .compute_rows(row_count, move |context| {
                 if let [rows] = batches.as_slice() {
-                    return Ok(encode_chunks(rows));
+                    return Ok(encode_chunks(rows, hop_count));
                 }
-                let key_count =
-                    if let Combine::Merge { key_count, .. } = combine { key_count } else { 1 };
+                let key_count = count_sort_keys(&combine);
                 let rows = combine_batches(&combine, &fields, &batches, context)?;
-                Ok(encode_chunks(&sort_rows(rows, &fields, key_count, context)?))
+                Ok(encode_chunks(&sort_rows(rows, &fields, key_count, context)?, hop_count))
             })
             .await
     }

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use cutwise_algebra::{Exchange, Plan};
-use cutwise_planner::{ObservedSize, PlannerOptions};
-use cutwise_topology::TopologyKind;
+use cutwise_planner::{ObservedSize, PlannerOptions, SIZE_TOLERANCE};
+use cutwise_topology::{Graph, Outages, TopologyKind};
 use cutwise_types::{NodeId, SqlState};
 use itertools::Itertools;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::Fixture;
-use crate::grid::{EVERYWHERE, LOCAL};
+use crate::grid::{EVERYWHERE, LOCAL, create_grid};
 
 /// Replaces the tables of `fixture` by random ones, and returns a random join of them.
 fn generate_case(fixture: &mut Fixture, table_count: usize, seed: u64) -> Plan {
@@ -98,7 +98,7 @@ fn measure_planning_time() {
             let plan = generate_case(&mut fixture, 10, seed);
             let measure_run = |_| {
                 if clears_caches {
-                    fixture.graph = cutwise_topology::Graph::new(&fixture.topology);
+                    fixture.graph = Graph::new(&fixture.topology);
                 }
                 let start_time = read_thread_cpu_time();
                 fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
@@ -154,7 +154,8 @@ fn guessed_size_is_measured_before_it_is_refused() {
     let [exchange] = exchanges[..] else {
         panic!("expected one exchange in\n{}", planned.plan.root)
     };
-    assert_eq!(exchange.estimated_bytes, 1);
+    // The cut carries 750 kB a second.
+    assert!((750_000..=1_500_000).contains(&(exchange.estimated_bytes * SIZE_TOLERANCE)));
 
     let mut plan_after_measuring = |byte_count| {
         let size =
@@ -164,4 +165,19 @@ fn guessed_size_is_measured_before_it_is_refused() {
     };
     assert_eq!(plan_after_measuring(1_000_000), Ok(()));
     assert_eq!(plan_after_measuring(1_000_000_000), Err(SqlState::LIMIT_EXCEEDED));
+}
+
+#[test]
+fn failover_does_not_make_filling_slices_look_free() {
+    let mut grid = create_grid();
+    let plan = grid.bind_query(
+        "SELECT sum(energy) FROM readings JOIN registry USING (meter) WHERE customer < 2000",
+    );
+    let home = NodeId(300);
+    for replica_hosts in [vec![], vec![(home, grid.topology.get_neighbours(home)[0])]] {
+        let outages = Outages { replica_hosts, ..Outages::default() };
+        grid.graph = Graph::with_outages(&grid.topology, &outages);
+        let root = grid.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
+        assert!(!root.contains_operator(&|plan| matches!(plan, Plan::Lookup(_))), "{root}");
+    }
 }
