@@ -20,5 +20,5 @@ pub use plan::{
     Aggregate, Join, JoinKey, JoinKind, Marginals, Plan, Recursive, RelationId, Scan, ScanColumn,
     SortKey,
 };
-pub use statistics::{ColumnStatistics, HolderStatistics, Statistics, TableStatistics};
+pub use statistics::{ColumnStatistics, HolderStatistics, Majority, Statistics, TableStatistics};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

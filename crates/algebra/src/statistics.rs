@@ -34,6 +34,15 @@ pub struct ColumnStatistics {
     pub range: Option<(Value, Value)>,
     /// The mean size of an encoded value.
     pub encoded_bytes: f32,
+    pub majority: Option<Majority>,
+}
+
+/// The value that over half of a column's non-NULL rows have, by a sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Majority {
+    /// From `hash_rows`.
+    pub value_hash: u64,
+    pub row_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

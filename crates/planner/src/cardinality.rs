@@ -15,6 +15,8 @@ use crate::selectivity::convert_to_float;
 
 /// The assumed size of a fragment of a table without statistics.
 const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
+/// A sample misses rare values, and statistics lag behind writes.
+const MAX_MAJORITY_SHARE: f64 = 0.995;
 
 pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
     let home_count = scan.homes.len() as f64;
@@ -96,6 +98,10 @@ fn estimate_stored_column(
         null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
         value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
         range: numeric_range,
+        majority: column.majority.map(|majority| {
+            let value_count = (table_row_count - column.null_count as f64).max(1.0);
+            (majority.value_hash, (majority.row_count as f64 / value_count).min(MAX_MAJORITY_SHARE))
+        }),
         is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
     }
 }

@@ -56,6 +56,8 @@ pub struct ColumnEstimate {
     /// The encoded size of a value without a dictionary.
     pub value_bytes: f64,
     pub range: Option<(f64, f64)>,
+    /// The hash of the majority value, and its share of the non-NULL rows.
+    pub majority: Option<(u64, f64)>,
     /// Whether grouping by this column would remove few rows, whatever the filters select.
     pub is_nearly_unique: bool,
 }
@@ -85,6 +87,7 @@ impl ColumnEstimate {
             null_fraction: 0.0,
             value_bytes,
             range: None,
+            majority: None,
             is_nearly_unique: false,
         }
     }

@@ -1,7 +1,8 @@
-//! Estimates for scalar expressions and predicates, assuming uniform and independent columns.
+//! Estimates for scalar expressions and predicates, assuming independent columns that are uniform
+//! apart from a majority value.
 
 use cutwise_expression::{DatetimeFunction, Expr, Function};
-use cutwise_types::{DataType, Value};
+use cutwise_types::{Column, DataType, Value, hash_rows};
 
 use crate::profile::{ColumnEstimate, Profile};
 
@@ -88,7 +89,10 @@ impl Profile {
     /// literals, so that the two bounds of a range are not taken as independent.
     fn narrow_columns(&mut self, predicate: &Expr) -> f64 {
         let Some((function, arguments)) = predicate.as_call() else {
-            return predicate.as_literal().map_or(0.5, |_| f64::from(predicate.is_true()));
+            return match predicate.as_literal() {
+                Some(_) => f64::from(predicate.is_true()),
+                None => self.narrow_to_values(predicate, &[Expr::boolean(true)]),
+            };
         };
         match (function, arguments) {
             (Function::And, _) => {
@@ -99,13 +103,17 @@ impl Profile {
                     arguments.iter().map(|argument| 1.0 - self.estimate_selectivity(argument));
                 1.0 - misses.product::<f64>()
             }
+            (Function::Not, [column @ Expr::Column(_)]) => {
+                self.narrow_to_values(column, &[Expr::boolean(false)])
+            }
             (Function::Not, [argument]) => (1.0 - self.estimate_selectivity(argument)).max(0.01),
             (Function::IsNull, [argument]) => self.estimate_expr(argument).null_fraction.max(0.001),
             (Function::IsNotNull, [argument]) => 1.0 - self.estimate_expr(argument).null_fraction,
-            (Function::InList, [value, list @ ..]) => self.narrow_to_values(value, list.len()),
-            (Function::Equal, [value, Expr::Literal { .. }] | [Expr::Literal { .. }, value]) => {
-                self.narrow_to_values(value, 1)
-            }
+            (Function::InList, [value, list @ ..]) => self.narrow_to_values(value, list),
+            (
+                Function::Equal,
+                [value, literal @ Expr::Literal { .. }] | [literal @ Expr::Literal { .. }, value],
+            ) => self.narrow_to_values(value, std::slice::from_ref(literal)),
             (Function::Equal | Function::IsNotDistinctFrom | Function::NotEqual, [left, right]) => {
                 let domain_size =
                     self.estimate_expr(left).domain_size.max(self.estimate_expr(right).domain_size);
@@ -126,11 +134,19 @@ impl Profile {
         }
     }
 
-    fn narrow_to_values(&mut self, value: &Expr, value_count: usize) -> f64 {
-        let estimate = self.estimate_expr(value);
-        let fraction = (value_count as f64 / estimate.domain_size).min(1.0);
-        self.narrow_domain(value, fraction, estimate.range);
-        fraction * (1.0 - estimate.null_fraction)
+    fn narrow_to_values(&mut self, value: &Expr, list: &[Expr]) -> f64 {
+        let (estimate, value_count) = (self.estimate_expr(value), list.len() as f64);
+        let domain_fraction = (value_count / estimate.domain_size).min(1.0);
+        self.narrow_domain(value, domain_fraction, estimate.range);
+        let row_fraction = estimate.majority.map_or(domain_fraction, |(value_hash, share)| {
+            let literals: Column = list.iter().filter_map(Expr::as_literal).cloned().collect();
+            let literal_count = literals.len();
+            let majority_count =
+                f64::from(hash_rows(&[literals], literal_count).contains(&value_hash));
+            let minority_share = (1.0 - share) / (estimate.domain_size - 1.0).max(1.0);
+            (majority_count * share + (value_count - majority_count) * minority_share).min(1.0)
+        });
+        row_fraction * (1.0 - estimate.null_fraction)
     }
 
     fn narrow_range(&mut self, value: &Expr, comparison: Function, bound: &Value) -> Option<f64> {
@@ -153,6 +169,7 @@ impl Profile {
             estimate.local_distinct_count *= fraction;
             estimate.null_fraction = 0.0;
             estimate.range = range;
+            estimate.majority = None;
         }
     }
 }

@@ -33,6 +33,7 @@ impl Fixture {
             null_count: 0,
             range: Some((Value::Integer(0), Value::Integer(value_count as i64 - 1))),
             encoded_bytes: (value_count as f32).log2() / 8.0,
+            majority: None,
         };
         let statistics = TableStatistics {
             row_count,
