@@ -15,6 +15,7 @@ use crate::rank_integers;
 
 /// A transform cannot repay its header on a shorter sequence.
 const MIN_TRANSFORMED_LENGTH: usize = 6;
+const MIN_OUTLIERS_LENGTH: usize = 64;
 /// The tests of a transform look at about this many values.
 const SAMPLE_LENGTH: usize = 256;
 const DOUBLE_FRACTION_BITS: u32 = 52;
@@ -34,12 +35,14 @@ enum Transform {
     Distances,
     /// The sign and exponent of doubles, and their fractions.
     FloatFields,
+    /// The gaps between the few values that are far above the rest, those values, and the rest.
+    Outliers,
 }
 
-use Transform::{Dictionary, Differences, Distances, Exceptions, FloatFields, Runs};
+use Transform::{Dictionary, Differences, Distances, Exceptions, FloatFields, Outliers, Runs};
 
-const TRANSFORMS: [Transform; 6] =
-    [Differences, Exceptions, Runs, Dictionary, Distances, FloatFields];
+const TRANSFORMS: [Transform; 7] =
+    [Differences, Exceptions, Runs, Dictionary, Distances, FloatFields, Outliers];
 /// Exceeds every chain of transforms that the encoder writes: nested exceptions halve each time.
 const MAX_DEPTH: usize = 40;
 
@@ -67,7 +70,12 @@ fn write_sequence(writer: &mut BitWriter, values: &[i64], transforms: &[Transfor
             let best_bits = best.as_ref().map_or(plain.bit_count, BitWriter::bit_count);
             let mut candidate = BitWriter::default();
             candidate.write_gamma(transform as u64);
-            let trial = Trial { values, step: plain.get_frame().step, best_bits };
+            let trial = Trial {
+                values,
+                step: plain.get_frame().step,
+                best_bits,
+                has_heavy_tail: plain.has_heavy_tail(),
+            };
             if trial.write_transformed(&mut candidate, transform).is_some()
                 && candidate.bit_count() < best_bits
             {
@@ -90,6 +98,7 @@ struct Trial<'a> {
     /// A common divisor of the differences between values.
     step: u64,
     best_bits: usize,
+    has_heavy_tail: bool,
 }
 
 impl Trial<'_> {
@@ -102,7 +111,11 @@ impl Trial<'_> {
                 self.are_small(differences.clone().step_by(self.get_sample_stride()), 0)
                     .then_some(())?;
                 writer.write_signed(values[0]);
-                write_sequence(writer, &differences.collect::<Vec<_>>(), &[Exceptions, Distances]);
+                write_sequence(
+                    writer,
+                    &differences.collect::<Vec<_>>(),
+                    &[Exceptions, Distances, Outliers],
+                );
             }
             Exceptions => self.write_exceptions(writer)?,
             Runs => {
@@ -125,8 +138,7 @@ impl Trial<'_> {
                 write_sequence(writer, &indexes, &[Differences]);
             }
             Distances => {
-                let mut sample: Vec<i64> =
-                    values.iter().copied().step_by(self.get_sample_stride()).collect();
+                let mut sample = self.take_sample();
                 let middle = sample.len() / 2;
                 let median = *sample.select_nth_unstable(middle).1;
                 let get_distance = |value: &i64| value.wrapping_sub(median);
@@ -135,6 +147,7 @@ impl Trial<'_> {
                 let codes = values.iter().map(|value| encode_zigzag(get_distance(value)) as i64);
                 write_sequence(writer, &codes.collect::<Vec<_>>(), &[]);
             }
+            Outliers => self.write_outliers(writer)?,
             FloatFields => {
                 (self.best_bits > DOUBLE_FRACTION_BITS as usize * values.len()).then_some(())?;
                 let split = |bits: &i64| {
@@ -153,14 +166,36 @@ impl Trial<'_> {
             find_majority_candidate(self.values.iter().copied().step_by(self.get_sample_stride()));
         let exception_count = self.values.iter().filter(|&&value| value != majority).count();
         (2 * exception_count < self.values.len()).then_some(())?;
-        let (mut gaps, exceptions): (Vec<i64>, Vec<i64>) =
-            (1..).zip(self.values.iter().copied()).filter(|(_, value)| *value != majority).unzip();
-        (1..gaps.len()).rev().for_each(|index| gaps[index] -= gaps[index - 1]);
         writer.write_signed(majority);
-        writer.write_length(exception_count);
-        write_sequence(writer, &gaps, &[]);
-        write_sequence(writer, &exceptions, &[Exceptions]);
+        self.write_selected(writer, |value| value != majority);
         Some(())
+    }
+
+    fn write_outliers(&self, writer: &mut BitWriter) -> Option<()> {
+        (self.values.len() >= MIN_OUTLIERS_LENGTH && self.has_heavy_tail).then_some(())?;
+        let mut sample = self.take_sample();
+        let index = sample.len() * 15 / 16;
+        let limit = sample.select_nth_unstable(index).1.saturating_mul(4);
+        let others: Vec<i64> =
+            self.values.iter().copied().filter(|&value| value <= limit).collect();
+        (self.values.len() / 2..self.values.len()).contains(&others.len()).then_some(())?;
+        self.write_selected(writer, |value| value > limit);
+        write_sequence(writer, &others, &[]);
+        Some(())
+    }
+
+    /// Writes the count of the selected values, the gaps between their positions, and the values.
+    fn write_selected(&self, writer: &mut BitWriter, is_selected: impl Fn(i64) -> bool) {
+        let (mut gaps, values): (Vec<i64>, Vec<i64>) =
+            (1..).zip(self.values.iter().copied()).filter(|(_, value)| is_selected(*value)).unzip();
+        (1..gaps.len()).rev().for_each(|index| gaps[index] -= gaps[index - 1]);
+        writer.write_length(values.len());
+        write_sequence(writer, &gaps, &[]);
+        write_sequence(writer, &values, &[Exceptions]);
+    }
+
+    fn take_sample(&self) -> Vec<i64> {
+        self.values.iter().copied().step_by(self.get_sample_stride()).collect()
     }
 
     /// The stride is odd, so that it rarely matches a period of the data.
@@ -218,13 +253,21 @@ fn read_transformed(
         }
         Exceptions => {
             let mut values = vec![reader.read_signed(); count];
-            let exception_count = reader.read_length();
-            let positions = accumulate_differences(read_sequence(reader, exception_count, depth)?);
-            (positions.into_iter().zip(read_sequence(reader, exception_count, depth)?))
-                .try_for_each(|(position, value)| {
-                    values.get_mut(position.wrapping_sub(1) as usize).map(|slot| *slot = value)
-                })
+            read_selected(reader, depth)?
+                .into_iter()
+                .try_for_each(|(index, value)| values.get_mut(index).map(|slot| *slot = value))
                 .map(|()| values)
+        }
+        Outliers => {
+            let outliers = read_selected(reader, depth)?;
+            let mut others =
+                read_sequence(reader, count.saturating_sub(outliers.len()), depth)?.into_iter();
+            let mut outliers = outliers.into_iter().peekable();
+            let take_value = |index| {
+                let outlier = outliers.next_if(|outlier| outlier.0 == index);
+                outlier.map(|(_, value)| value).or_else(|| others.next())
+            };
+            (0..count).map(take_value).collect()
         }
         Runs => {
             let run_count = reader.read_length();
@@ -258,6 +301,14 @@ fn read_transformed(
             )
         }
     })
+}
+
+/// Returns the indexes and values of `Trial::write_selected`.
+fn read_selected(reader: &mut BitReader<'_>, depth: usize) -> Result<Vec<(usize, i64)>> {
+    let count = reader.read_length();
+    let positions = accumulate_differences(read_sequence(reader, count, depth)?);
+    let indexes = positions.into_iter().map(|position| position.wrapping_sub(1) as usize);
+    Ok(indexes.zip(read_sequence(reader, count, depth)?).collect())
 }
 
 fn accumulate_differences(differences: impl IntoIterator<Item = i64>) -> Vec<i64> {

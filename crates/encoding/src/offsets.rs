@@ -38,6 +38,10 @@ impl OffsetCoding {
         self.frame
     }
 
+    pub fn has_heavy_tail(&self) -> bool {
+        matches!(self.code, Code::Exponential { .. })
+    }
+
     pub fn write(&self, writer: &mut BitWriter) {
         writer.write_signed(self.frame.base);
         writer.write_unsigned(self.frame.step - 1);

@@ -133,6 +133,20 @@ fn random_key_sets_are_within_a_tenth_of_their_entropy() {
 }
 
 #[test]
+fn jumps_between_clusters_do_not_widen_the_gaps_inside_them() {
+    let (mut rng, mut key) = (ChaCha8Rng::seed_from_u64(3), 0);
+    let generate_key = |index| {
+        key += rng.random_range(1..=if index % 100 == 0 { 1 << 30 } else { 16 });
+        key
+    };
+    let keys: Vec<i64> = (0..10_000).map(generate_key).collect();
+    let bytes = encode_integer_set(&keys);
+    assert_eq!(decode_integer_set(&bytes).unwrap(), keys);
+    let entropy_bytes = (9900 * 4 + 100 * 30) / 8;
+    assert!(bytes.len() < entropy_bytes + 50, "{} bytes", bytes.len());
+}
+
+#[test]
 fn shuffled_integer_and_text_keys_are_within_a_tenth_of_their_entropy() {
     let (mut keys, entropy_bytes) = generate_random_keys(0.001, 10_000);
     keys.shuffle(&mut ChaCha8Rng::seed_from_u64(2));
