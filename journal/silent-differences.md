@@ -45,6 +45,19 @@ records its creator's zone, and a default is stored with an offset.
 Drawing a zone for each call also changed the other draws of the expression test, which found that
 `power(10000, 3.5)` had one decimal place too few: PostgreSQL estimates the scale to 8 digits.
 
+That test draws from lists of plausible arguments. Strings assembled at random from tokens, 4,000 to
+12,000 for each of 15 kinds of input, found what those lists could not:
+
+| Input | Fault |
+| --- | --- |
+| `a ~ b \|\| c` | Grouped to the right; now refused |
+| `'_' ~* '[A-z]'` | Case folding moved the ends of the range |
+| `to_date('024', 'YY')`, and the sign of `TZH` after a separator | Year 24; the opposite offset |
+| The suffixes `SP` and `TH`, a lone `FM`, and `,.` in `to_char` | Other text |
+| A vertical tab in an array literal | Kept in the element |
+| `ln` just above e^10 | One decimal place too few |
+| `'1:30 0.5 days'::interval` | PostgreSQL drops the half day; now refused |
+
 ## Protocol and formats
 
 `tests/clients/test_protocol.py` sends the same raw messages to PostgreSQL and to a node. The worst

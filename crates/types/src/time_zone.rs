@@ -42,7 +42,9 @@ impl TimeZone {
 
     /// `text` is an IANA name, or a POSIX rule such as `GMT-2`, whose offset is west of UTC.
     pub fn from_specification(text: &str) -> Result<Self> {
-        if let Ok(rules) = TimeZoneDatabase::bundled().get(text) {
+        if let Ok(rules) = TimeZoneDatabase::bundled().get(text)
+            && !rules.is_unknown()
+        {
             return Ok(Self { name: rules.iana_name().unwrap_or(text).to_owned().into(), rules });
         }
         let name = text.to_ascii_uppercase();

@@ -64,16 +64,19 @@ fn tokenize_template(mut template: &str) -> Vec<Token<'_>> {
 fn read_field(template: &str) -> Option<(TemplateField<'_>, &str)> {
     let unprefixed = template.strip_prefix("FM").or_else(|| template.strip_prefix("fm"));
     PATTERNS.iter().find_map(|&pattern| {
+        let unprefixed = unprefixed.filter(|_| pattern != "FM");
         let (spelling, remainder) =
             unprefixed.unwrap_or(template).split_at_checked(pattern.len())?;
         let is_match = spelling.eq_ignore_ascii_case(pattern)
             && (spelling == pattern
                 || !spelling.contains(char::is_uppercase)
                 || matches!(spelling, "Day" | "Dy" | "Month" | "Mon"));
-        let ordinal_suffix = remainder.get(..2).filter(|suffix| matches!(*suffix, "th" | "TH"));
+        // PostgreSQL accepts the suffix `SP` and does not implement it.
+        let suffix = remainder.get(..2).filter(|suffix| matches!(*suffix, "th" | "TH" | "SP"));
+        let ordinal_suffix = suffix.filter(|&suffix| suffix != "SP");
         let field =
             TemplateField { pattern, spelling, is_padded: unprefixed.is_none(), ordinal_suffix };
-        is_match.then(|| (field, &remainder[ordinal_suffix.map_or(0, str::len)..]))
+        is_match.then(|| (field, &remainder[suffix.map_or(0, str::len)..]))
     })
 }
 
@@ -187,7 +190,8 @@ fn format_time_field(field: TemplateField<'_>, time: i64) -> Option<String> {
         "SSSS" | "SSSSS" => (seconds, 0),
         _ => {
             let width = get_fraction_width(field.pattern)?;
-            return Some(format!("{:0width$}", microseconds / 10i64.pow(6 - width as u32)));
+            let digits = format!("{:0width$}", microseconds / 10i64.pow(6 - width as u32));
+            return field.ordinal_suffix.is_none().then_some(digits);
         }
     };
     Some(field.format_number(number, width))
@@ -244,10 +248,13 @@ pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64, Opti
         match *token {
             _ if parser.remainder.is_empty() => break,
             Token::Field(field) => {
-                parser.read_field(field, next_field.and_then(get_input_width).is_some())?
+                let next_unsigned_field = next_field.filter(|&pattern| pattern != "TZH");
+                parser.read_field(field, next_unsigned_field.and_then(get_input_width).is_some())?
             }
-            Token::Literal(_)
-                if next_field == Some("TZH") && parser.remainder.starts_with(['+', '-']) => {}
+            Token::Literal(_) if next_field == Some("TZH") && parser.remainder.starts_with('-') => {
+                let message = format!("the minus in \"{text}\" may be a sign or a separator");
+                return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
+            }
             Token::Literal(literal) => {
                 let is_skipped =
                     |character: char| literal.is_alphanumeric() || !character.is_alphanumeric();
@@ -328,7 +335,8 @@ impl TemplateParser<'_> {
         self.remainder = &self.remainder[width..];
         Some(match get_fraction_width(pattern) {
             Some(full_width) => number * 10i64.pow(full_width.checked_sub(width)? as u32),
-            None if pattern == "YY" && width <= 2 => 1970 + (number + 30) % 100,
+            None if pattern == "YY" && width < 4 && number < 100 => 1970 + (number + 30) % 100,
+            None if pattern == "YY" && width < 4 => 1520 + (number + 480) % 1000,
             None => number,
         })
     }

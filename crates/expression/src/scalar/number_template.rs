@@ -11,6 +11,7 @@ pub fn format_number(value: &Value, data_type: &DataType, template: &str) -> Res
     let (body, suffix) = body.split_at(body.trim_end_matches(['%', ' ']).len());
     let (integer_template, fraction_template) = body.split_once('.').unwrap_or((body, ""));
     let is_supported = integer_template.starts_with(['9', '0'])
+        && !integer_template.ends_with(',')
         && body.ends_with(['9', '0'])
         && integer_template.trim_matches(['9', '0', ',']).is_empty()
         && fraction_template.trim_matches(['9', '0']).is_empty();

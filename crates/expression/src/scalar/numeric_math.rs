@@ -5,7 +5,9 @@
 
 use std::f64::consts::{LN_10, LOG10_E};
 
-use cutwise_types::{Error, MAX_RESULT_SCALE, Numeric, Result, SqlState, compute_power_of_ten};
+use cutwise_types::{
+    Error, MAX_RESULT_SCALE, Numeric, Result, Rounding, SqlState, compute_power_of_ten,
+};
 use dashu_base::{BitTest, SquareRoot, UnsignedAbs};
 use dashu_float::DBig;
 
@@ -130,9 +132,7 @@ fn compute_exact_power(base: &Numeric, exponent: i32, scale: u16) -> Result<Nume
     if exponent < 0 {
         terms.reverse();
     }
-    terms[0]
-        .divide_to_scale(&terms[1], scale, cutwise_types::Rounding::HalfAwayFromZero)?
-        .check_limits()
+    terms[0].divide_to_scale(&terms[1], scale, Rounding::HalfAwayFromZero)?.check_limits()
 }
 
 /// `weight` estimates the decimal exponent of the result.
@@ -176,7 +176,9 @@ fn estimate_logarithm(value: &Numeric) -> f64 {
 fn estimate_logarithm_weight(value: &Numeric) -> i32 {
     let distance = (value - &1.into()).abs();
     if distance.compare(&Numeric::new(1, 1)).is_gt() {
-        return estimate_logarithm(value).abs().log10() as i32;
+        // PostgreSQL reads only the first two groups of four digits.
+        let prefix = value.rescale(4 * (1 - value.get_leading_group().0), Rounding::TowardZero);
+        return estimate_logarithm(&prefix).abs().log10() as i32;
     }
     if distance.is_zero() { 0 } else { distance.get_magnitude() - 1 }
 }

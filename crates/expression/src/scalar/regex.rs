@@ -147,7 +147,7 @@ impl Translator<'_> {
                     self.has_lazy_quantifier |= remainder.starts_with('?');
                     self.output.push(character);
                 }
-                _ if character.is_ascii_alphabetic() => self.push_literal(character),
+                _ if self.ignores_case => self.output.push(character.to_ascii_lowercase()),
                 _ => self.output.push(character),
             }
         }
@@ -210,13 +210,19 @@ impl Translator<'_> {
                 _ => self.push_literal(character),
             }
         }
+        if self.ignores_case {
+            // The text is in lower case. Folding the ends of a range would change its other members.
+            let class =
+                build_matcher(&format!("[{}]", &self.output[start_length..]), MatchKind::All)?;
+            let letters = (b'A'..=b'Z').filter(|&letter| class.is_match(&[letter]));
+            letters.for_each(|letter| self.push_literal(letter.to_ascii_lowercase().into()));
+        }
         self.output.push(']');
         Ok(())
     }
 
     fn push_class(&mut self, class: &str) -> Result<()> {
         let class = match class {
-            ":upper:" if self.ignores_case => ":lower:",
             ":alnum:" | ":alpha:" | ":ascii:" | ":blank:" | ":digit:" | ":graph:" | ":lower:"
             | ":print:" | ":punct:" | ":space:" | ":upper:" | ":word:" | ":xdigit:" => class,
             _ => return Err(Error::unsupported(format_args!("the character class [{class}]"))),
@@ -226,7 +232,6 @@ impl Translator<'_> {
     }
 
     fn push_literal(&mut self, character: char) {
-        let character = if self.ignores_case { character.to_ascii_lowercase() } else { character };
         self.output.extend(character.escape_unicode());
     }
 }

@@ -5,6 +5,7 @@ use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::expression::{get_operator_name, strip_parentheses};
+use super::precedence::check_precedence;
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::predicate::{build_is_null, build_is_true, build_not, negate_if};
@@ -66,11 +67,8 @@ impl Binder<'_> {
         operator: &BinaryOperator,
         right: &ast::Expr,
     ) -> Result<Expr> {
-        let is_misparsed = has_misparsed_prefix(left, operator, right);
-        reject_features(&[
-            (*operator == BinaryOperator::Overlaps, "OVERLAPS"),
-            (is_misparsed, "a prefix operator in arithmetic without parentheses"),
-        ])?;
+        reject_features(&[(*operator == BinaryOperator::Overlaps, "OVERLAPS")])?;
+        check_precedence(left, operator, right)?;
         self.bind_operator(left, &get_operator_name(operator), right)
     }
 
@@ -232,24 +230,6 @@ impl Binder<'_> {
         self.infer_parameter_type(right, &signature.parameter_types[1]);
         self.resolver.resolve_quantified(operator, is_all, value, array)
     }
-}
-
-/// Whether sqlparser grouped a prefix operator differently than PostgreSQL does, for which
-/// `@ a - b` is `@ (a - b)` and `a ^ -b ^ c` is `(a ^ -b) ^ c`.
-fn has_misparsed_prefix(
-    mut left: &ast::Expr,
-    operator: &BinaryOperator,
-    right: &ast::Expr,
-) -> bool {
-    use BinaryOperator::{Divide, Minus, Modulo, Multiply, PGExp, Plus};
-    use ast::Expr::{BinaryOp, UnaryOp};
-    while let BinaryOp { right: last, .. }
-    | UnaryOp { op: ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, expr: last } = left
-    {
-        left = last;
-    }
-    matches!((left, operator), (UnaryOp { .. }, Plus | Minus | Multiply | Divide | Modulo | PGExp))
-        || matches!((operator, right), (PGExp, UnaryOp { expr, .. }) if matches!(**expr, BinaryOp { .. }))
 }
 
 fn is_negated(predicate: &ast::Expr) -> bool {

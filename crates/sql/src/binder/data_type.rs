@@ -59,7 +59,6 @@ pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
         },
         Syntax::Custom(name, modifiers) if modifiers.is_empty() => {
             let name = get_unqualified_name(name)?;
-            let name = if name == "name" { "text" } else { &name };
             let entry = POSTGRES_TYPES.iter().find(|entry| entry.name == name);
             entry.ok_or_else(create_error)?.data_type.clone()
         }

@@ -8,6 +8,7 @@ use super::Binder;
 use super::data_type::{bind_cast_type, bind_data_type};
 use super::literal::{bind_number, build_integer};
 use super::naming::{get_trim_function, get_unqualified_name};
+use super::precedence::check_precedence;
 use super::scope::Scope;
 use crate::predicate::{build_not, count_nodes};
 
@@ -197,6 +198,7 @@ impl Binder<'_> {
             ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right },
         ) = (operator, operand)
         {
+            check_precedence(left, &BinaryOperator::PGExp, right)?;
             let base = self.descend(|binder| binder.bind_unary(operator, left))?;
             let operands = vec![base.into(), self.bind_operand(right)?];
             return self.resolve_bound_call("^", &[left, right], operands);

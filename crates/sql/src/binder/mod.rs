@@ -13,6 +13,7 @@ mod insert;
 mod literal;
 mod modification;
 mod naming;
+mod precedence;
 mod prepared;
 mod query;
 mod scope;

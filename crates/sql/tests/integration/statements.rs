@@ -52,6 +52,8 @@ fn errors_name_their_cause() {
         ("CREATE SEQUENCE counter", SqlState::UNSUPPORTED, "CREATE SEQUENCE"),
         ("SELECT 'a'\n'b'", SqlState::UNSUPPORTED, "continues"),
         ("SELECT random()", SqlState::UNSUPPORTED, "random"),
+        ("SELECT 'a' ~ 'a' || 'b'", SqlState::UNSUPPORTED, "parentheses"),
+        ("SELECT -3 ^ +3 ^ 2", SqlState::UNSUPPORTED, "parentheses"),
         ("SELECT @ 2 - 5", SqlState::UNSUPPORTED, "parentheses"),
         ("SELECT 2 ^ -1 ^ 2", SqlState::UNSUPPORTED, "parentheses"),
         ("SELECT 2 BETWEEN SYMMETRIC 3 AND 1", SqlState::UNSUPPORTED, "SYMMETRIC"),

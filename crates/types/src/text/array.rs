@@ -5,14 +5,16 @@ use std::str::Chars;
 use super::{format_value_in_zone, parse_value_in_zone};
 use crate::{DataType, Error, Result, SqlState, TimeZone, Value};
 
+const SPACES: [char; 6] = [' ', '\t', '\n', '\r', '\x0b', '\x0c'];
+
 pub fn parse_array(text: &str, element_type: &DataType, zone: &TimeZone) -> Result<Value> {
     let create_error =
         || Error::new(SqlState::INVALID_TEXT, format!("malformed array literal: \"{text}\""));
-    let trimmed = text.trim_ascii();
+    let trimmed = text.trim_matches(SPACES);
     if trimmed.starts_with('[') && trimmed.contains("]=") {
         return Err(Error::unsupported("an array with explicit bounds"));
     }
-    let body = trimmed.strip_prefix('{').ok_or_else(create_error)?.trim_ascii_start();
+    let body = trimmed.strip_prefix('{').ok_or_else(create_error)?.trim_start_matches(SPACES);
     if body.starts_with('{') {
         return Err(Error::unsupported("a multidimensional array"));
     }
@@ -35,11 +37,11 @@ pub fn parse_array(text: &str, element_type: &DataType, zone: &TimeZone) -> Resu
 
 /// Returns the element's text (`None` for NULL) and the delimiter after it.
 fn read_element(characters: &mut Chars<'_>) -> Option<(Option<String>, char)> {
-    let remainder = characters.as_str().trim_ascii_start();
+    let remainder = characters.as_str().trim_start_matches(SPACES);
     if let Some(quoted) = remainder.strip_prefix('"') {
         *characters = quoted.chars();
         let element = read_quoted_element(characters)?;
-        let delimiter = characters.find(|character| !character.is_ascii_whitespace())?;
+        let delimiter = characters.find(|character| !SPACES.contains(character))?;
         return matches!(delimiter, ',' | '}').then_some((Some(element), delimiter));
     }
     *characters = remainder.chars();
@@ -56,7 +58,7 @@ fn read_element(characters: &mut Chars<'_>) -> Option<(Option<String>, char)> {
             character => element.push(character),
         }
     };
-    element.truncate(element.trim_ascii_end().len().max(escaped_length));
+    element.truncate(element.trim_end_matches(SPACES).len().max(escaped_length));
     let is_null = escaped_length == 0 && element.eq_ignore_ascii_case("null");
     (!element.is_empty()).then_some(((!is_null).then_some(element), delimiter))
 }
@@ -77,7 +79,8 @@ pub fn format_array(elements: &[Value], element_type: &DataType, zone: &TimeZone
         let text = format_value_in_zone(element, element_type, zone);
         let needs_quotes = text.is_empty()
             || text.eq_ignore_ascii_case("null") && !element.is_null()
-            || text.contains(|character| "{},\"\\ \t\n\r\x0b\x0c".contains(character));
+            || text.contains(SPACES)
+            || text.contains(['{', '}', ',', '"', '\\']);
         if needs_quotes {
             format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
         } else {

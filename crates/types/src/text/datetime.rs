@@ -113,6 +113,14 @@ impl<'a> Fields<'a> {
             }
             _ if starts_with_digit || find_month(first_part).is_some() => self.read_date(word),
             _ if find_name(&WEEKDAY_NAMES, word).is_some() => Ok(()),
+            // In `mon+1`, `mon` is not the abbreviation of a POSIX time zone.
+            _ if !word.contains('/')
+                && word.ends_with(|last: char| last.is_ascii_digit())
+                && TimeZone::from_name(split_prefix(word, char::is_ascii_alphabetic).0)
+                    .is_err() =>
+            {
+                Err(FieldError::Syntax)
+            }
             _ => match TimeZone::from_name(word) {
                 Ok(zone) => set_once(&mut self.zone, Zone::Named(zone)),
                 Err(error) if word.contains('/') => Err(FieldError::Other(error)),

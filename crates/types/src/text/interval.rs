@@ -70,6 +70,11 @@ impl IntervalSum {
                     TimeUnit::from_name(unit_name).ok_or(FieldError::Syntax)?,
                 )?;
             } else if number.contains(':') {
+                if remainder.contains('.') {
+                    // PostgreSQL discards the part of such a fraction that is less than a day.
+                    let feature = "a fraction after the time in an interval";
+                    return Err(FieldError::Other(Error::unsupported(feature)));
+                }
                 self.microseconds += sign * i128::from(parse_time(number)?);
                 [TimeUnit::Hour, TimeUnit::Minute, TimeUnit::Second]
                     .into_iter()
