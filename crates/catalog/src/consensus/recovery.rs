@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep};
 
 use super::min_terms::{MinTerms, TermsByVoter, merge_terms};
 use super::network::{Request, VOTER_CALL_TIMEOUT, call_voter};
-use super::state_machine::AppliedState;
 use super::store::{LogId, RaftLog, Vote, VoterState};
 use crate::file::CatalogFile;
 use crate::history::History;
@@ -142,6 +141,6 @@ pub(super) async fn recover_state(
         sleep((start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
     }
     min_terms.raise_terms(&state.min_terms).await?;
-    let log = state.log.unwrap_or_else(|| RaftLog::new(AppliedState::new(history.get_snapshot())));
+    let log = state.log.unwrap_or_else(|| RaftLog::new(history.get_snapshot()));
     Ok(VoterState { vote: state.vote, log })
 }

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use cutwise_types::{NodeId, NodeSet};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
-use openraft::{EntryPayload, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, Membership, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::RaftTypes;
 use super::state_machine::AppliedState;
+use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
 
 pub(super) type LogId = LogIdOf<RaftTypes>;
@@ -30,8 +31,19 @@ pub(super) struct RaftLog {
 }
 
 impl RaftLog {
-    pub fn new(snapshot: AppliedState) -> Self {
-        Self { snapshot, last_purged: None, entries: BTreeMap::new() }
+    /// Returns the log of a new cluster, whose only entry names the voters of `catalog`.
+    ///
+    /// `Raft::initialize` would give that entry a different identifier on each voter. The first
+    /// leader would truncate it, and if it then failed, no other voter would know that it is one.
+    pub fn new(catalog: Arc<CatalogSnapshot>) -> Self {
+        let voters = catalog.voters.iter().map(|voter| voter.0).collect();
+        let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
+        let entry = Entry { log_id: LogId::new(Vote::new(0, 0).leader_id, 0), payload };
+        Self {
+            snapshot: AppliedState::new(catalog),
+            last_purged: None,
+            entries: [(0, entry)].into(),
+        }
     }
 
     fn get_last_entry_id(&self) -> Option<LogId> {

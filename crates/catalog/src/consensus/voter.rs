@@ -119,7 +119,7 @@ impl Voter {
     async fn run_raft(&self) -> Result<()> {
         let (history, mesh) = (&self.history, &self.history.mesh);
         let state = recover_state(history, &self.file, &self.min_terms).await?;
-        let is_new_cluster = state.vote.is_none() && state.log.get_last_id().is_none();
+        let is_new_cluster = state.vote.is_none();
         self.file.write_value(|| &state).await?;
         let store = VoterStore::new(state, self.file.clone());
         let state_machine = StateMachine::new(store.clone(), history.clone());
@@ -127,8 +127,8 @@ impl Voter {
         let raft =
             Raft::new(mesh.get_node().0, config, VoterNetwork(mesh.clone()), store, state_machine);
         let raft = raft.await.map_err(convert_error)?;
-        if is_new_cluster {
-            raft.initialize(self.list_voters()).await.map_err(convert_error)?;
+        if is_new_cluster && history.get_snapshot().voters.first() == Some(mesh.get_node()) {
+            raft.trigger().elect(true).await.map_err(convert_error)?;
         }
         *self.raft.lock() = Some(raft.clone());
         let _guard = RaftGuard(self);

@@ -236,6 +236,19 @@ async fn a_forgotten_acknowledgement_completes_no_majority() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_cluster_survives_the_crash_of_a_voter_at_any_time_during_its_first_election() {
+    cutwise_runtime::set_simulated_disk_latency(Duration::from_millis(30));
+    for crash_time in (0..1500).step_by(20).map(Duration::from_millis) {
+        for node in [0, 3].map(NodeId) {
+            let mut cluster = Cluster::start(TopologyKind::Clique, 4).await;
+            sleep(crash_time).await;
+            cluster.running.remove(&node);
+            assert!(cluster.propose(create_table("t")).await.is_ok(), "{node:?} at {crash_time:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_initial_voter_can_be_retired_in_turn() {
     let mut cluster = Cluster::start(TopologyKind::Clique, 10).await;
     for node in cluster.genesis.voters.clone().iter() {
