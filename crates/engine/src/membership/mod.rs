@@ -9,7 +9,7 @@ use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_runtime::{decode_message, encode_message, run_compute};
 use cutwise_topology::{Graph, Outages, Topology};
 use cutwise_transport::{Class, Service};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
 
 use self::service::Request;
@@ -66,7 +66,32 @@ impl Session {
         let next = node.catalog.propose(change).await?;
         // Afterwards no reachable node leaves a new node out of its queries.
         run_catalog_barrier(node, next.version).await;
+        if is_forced {
+            self.admit_joining_nodes(&next).await?;
+        }
         Ok(StatementResult::from_tag("ALTER CLUSTER"))
+    }
+
+    /// Lets the joining nodes take writes although an unreachable node does not know of them.
+    async fn admit_joining_nodes(&mut self, catalog: &CatalogSnapshot) -> Result<()> {
+        let (joining_nodes, others): (Vec<_>, Vec<_>) =
+            catalog.topology.list_nodes().iter().partition(|&node| catalog.is_joining(node));
+        let Some(&unreachable) = others.iter().find(|&&node| !self.node.mesh.is_reachable(node))
+        else {
+            return Ok(());
+        };
+        for node in joining_nodes {
+            self.node
+                .catalog
+                .propose(CatalogChange::SetRetired { node, is_retired: false })
+                .await?;
+            self.notices.push(format!(
+                "overridden by FORCE: if the unreachable node {} is running, its queries leave out node {}",
+                catalog.topology.get_name(unreachable),
+                catalog.topology.get_name(node)
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -113,15 +138,15 @@ fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeI
     checks
 }
 
-/// Ends the joining state of `new_node` once every other node without a seal knows of it. Any query
-/// that pins one of them then includes `new_node` or is planned again.
+/// Ends the joining state of `new_node` once every other node knows of it. That includes the sealed
+/// nodes, which may be answering queries behind a partition.
 pub(crate) async fn finish_joining(
     node: &Node,
     catalog: &CatalogSnapshot,
     new_node: NodeId,
 ) -> Result<()> {
     let nodes = catalog.topology.list_nodes();
-    let homes = nodes.difference(&catalog.seals.keys().copied().chain([new_node]).collect());
+    let homes = nodes.difference(&NodeSet::single(new_node));
     if let Some(home) = homes.iter().find(|&home| !node.mesh.is_reachable(home)) {
         let message = format!("node {} is unreachable", catalog.topology.get_name(home));
         return Err(Error::new(SqlState::UNAVAILABLE, message));

@@ -25,7 +25,7 @@ pub(super) enum Request {
     CheckReplicas { candidates: Vec<NodeId> },
     /// Succeeds if the receiver has no rows. It then accepts none while its removal is possible.
     Leave { topology_version: u64 },
-    /// Succeeds once the receiver has the catalog version.
+    /// Succeeds once the receiver has stored the catalog version.
     ConfirmCatalog,
 }
 
@@ -77,7 +77,16 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<()> {
     let (catalog_version, request) = decode_message(payload)?;
     node.catalog.wait_for_version(catalog_version).await?;
     match request {
-        Request::ConfirmCatalog => Ok(()),
+        Request::ConfirmCatalog => {
+            let mut stored_versions = node.catalog.watch_stored_version();
+            let storage = stored_versions.wait_for(|&version| version >= catalog_version);
+            timeout(JOIN_TIMEOUT, storage).await.ok().and_then(Result::ok).map(drop).ok_or_else(
+                || {
+                    let message = format!("catalog version {catalog_version} is not durable");
+                    Error::new(SqlState::UNAVAILABLE, message)
+                },
+            )
+        }
         Request::CheckReplicas { candidates } => wait_for_full_replica(node, &candidates).await,
         Request::Leave { topology_version } => {
             let guard = lock_empty_fragments(node).await?;

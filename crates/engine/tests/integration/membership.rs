@@ -207,3 +207,23 @@ async fn a_new_node_takes_no_write_while_another_node_may_not_know_of_it() {
     let result = cluster.run_sql(NodeId(3), "SELECT id FROM events").await.unwrap();
     assert_eq!(result.format_rows(), ["a"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_waits_for_a_sealed_node_unless_the_change_is_forced() {
+    let cluster = start_ring().await;
+    cluster.network.isolate_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    assert!(
+        cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot().seals.contains_key(&NodeId(3))
+    );
+    let links = [&RING[..], &[(0, 6)]].concat();
+    apply_links(&cluster, &links, "").await.unwrap();
+    cluster.start_joining_node(NodeId(6)).await.unwrap();
+    cluster.get_node(NodeId(6)).unwrap().catalog.wait_until_synchronized().await;
+    let insert = "INSERT INTO events VALUES ('a')";
+    let error = cluster.run_sql(NodeId(6), insert).await.unwrap_err();
+    assert!(error.message.contains("not yet known to every other node"), "{error}");
+
+    apply_links(&cluster, &links, "FORCE").await.unwrap();
+    cluster.run_sql(NodeId(6), insert).await.unwrap();
+}
