@@ -24,7 +24,8 @@ impl Communicator {
         Ok(values)
     }
 
-    /// Merges every member's `value` toward the root. Returns the result on the root only.
+    /// Merges every member's `value` toward the root, calling `merge` for each child in ascending
+    /// order. Returns the result on the root only.
     pub async fn reduce<T: Serialize + DeserializeOwned>(
         &self,
         tree: &Tree,

@@ -144,8 +144,12 @@ impl HolderMap {
     }
 
     /// Replaces the holders of each key in `other`.
-    pub(crate) fn overwrite(&mut self, mut other: Self) {
-        self.0.append(&mut other.0);
+    pub(crate) fn overwrite(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub(crate) fn list_codes(&self) -> Vec<KeyCode> {
+        self.0.keys().copied().collect()
     }
 
     pub(crate) fn select_entries(&self, select: impl Fn(KeyCode, &Holders) -> bool) -> Self {
@@ -154,6 +158,9 @@ impl HolderMap {
     }
 
     pub(crate) fn remove_ranks(&mut self, ranks: &NodeSet) {
+        if ranks.is_empty() {
+            return;
+        }
         self.0.retain(|_, holders| {
             if let Holders::Listed(holders) = holders {
                 holders.retain(|(rank, _)| !ranks.contains(*rank));

@@ -2,6 +2,7 @@
 //!
 //! Pending keys go up the tree. If there are any, their codes come down, and every rank that
 //! already holds one says so. Usually none does, and the epoch's maps are valid as they are.
+//! Otherwise each corrected entry comes down toward its holders.
 
 use std::sync::Arc;
 
@@ -40,12 +41,21 @@ pub enum Synchronization {
 pub struct Patch {
     /// Ranks whose earlier holdings are void.
     reset_ranks: NodeSet,
+    /// A rank receives only the entries of the keys that its subtree holds.
     entries: HolderMap,
+    /// Of all entries.
+    pub widespread_keys: WidespreadKeys,
 }
 
-impl Patch {
-    pub fn find_widespread_keys(&self) -> WidespreadKeys {
-        WidespreadKeys::from_map(&self.entries)
+impl Synchronization {
+    fn select_codes<'a>(&self, codes: impl Iterator<Item = &'a KeyCode>) -> Self {
+        let Self::Patched(patch) = self else { return self.clone() };
+        let entries = codes.filter_map(|&code| Some((code, patch.entries.get(code)?.clone())));
+        Self::Patched(Patch {
+            reset_ranks: patch.reset_ranks.clone(),
+            entries: entries.collect(),
+            ..*patch
+        })
     }
 }
 
@@ -62,6 +72,12 @@ impl RankKeys {
             holders.remove_ranks(&patch.reset_ranks);
             holders.overwrite(own_entries);
         }
+    }
+
+    fn report_pending_keys(&self, rank: NodeId) -> Patch {
+        let entries = self.pending.iter().map(|(code, sides)| (code, Holders::single(rank, sides)));
+        let reset_ranks = self.is_reset.then_some(rank).into_iter().collect();
+        Patch { reset_ranks, entries: entries.collect(), ..Patch::default() }
     }
 
     /// Returns what this rank knew about `code` at the epoch, if it held it.
@@ -84,71 +100,71 @@ enum Announcement {
     PendingCodes(Bytes),
 }
 
-/// Returns the same outcome on every member of `tree`. The root has it after one round trip if no
-/// key is pending, and otherwise after two.
+/// Returns the same kind of outcome on every member of `tree`. The root has it after one round trip
+/// if no key is pending, and otherwise after two.
 pub async fn synchronize_keys(
     communicator: &Communicator,
     tree: &Tree,
     keys: &RankKeys,
     max_pending_count: usize,
 ) -> Result<Synchronization> {
-    let rank = communicator.rank();
-    let pending = collect_pending_keys(communicator, tree, keys, max_pending_count).await?;
-    let announcement = pending.as_ref().map(|pending| match pending {
-        None => Announcement::Finished(Synchronization::TooManyPendingKeys),
-        Some(patch) if patch.entries.is_empty() => {
-            Announcement::Finished(finish_patch(patch.clone()))
-        }
-        Some(patch) => {
-            let codes: Vec<KeyCode> = patch.entries.iter().map(|(code, _)| code).collect();
-            Announcement::PendingCodes(encode_integer_set(&codes).into())
-        }
-    });
-    let codes = match communicator.broadcast(tree, announcement).await? {
-        Announcement::Finished(outcome) => return Ok(outcome),
-        Announcement::PendingCodes(bytes) => decode_integer_set(&bytes)?,
-    };
-    let report = |code| Some((code, keys.report_holders(rank, code)?));
-    let reports: HolderMap = codes.into_iter().filter_map(report).collect();
-    let reports = communicator.reduce(tree, reports, HolderMap::merge).await?;
-    let outcome = pending.flatten().zip(reports).map(|(mut patch, mut reports)| {
-        reports.remove_ranks(&patch.reset_ranks);
-        patch.entries.merge(reports);
-        finish_patch(patch)
-    });
-    communicator.broadcast(tree, outcome).await
-}
-
-/// On the root, returns all pending keys with the ranks that gained them, or `Some(None)` if there
-/// are more than `max_pending_count`.
-async fn collect_pending_keys(
-    communicator: &Communicator,
-    tree: &Tree,
-    keys: &RankKeys,
-    max_pending_count: usize,
-) -> Result<Option<Option<Patch>>> {
-    let rank = communicator.rank();
-    let own_keys = (keys.pending.len() <= max_pending_count).then(|| Patch {
-        reset_ranks: keys.is_reset.then_some(rank).into_iter().collect(),
-        entries: keys
-            .pending
-            .iter()
-            .map(|(code, sides)| (code, Holders::single(rank, sides)))
-            .collect(),
-    });
-    let merge = |total: &mut Option<Patch>, other: Option<Patch>| {
+    let (rank, children) = (communicator.rank(), tree.list_children(communicator.rank()));
+    // The codes that each child's subtree has gained, and then those that it held before.
+    let mut child_codes: Vec<Vec<KeyCode>> = Vec::new();
+    let own_keys =
+        (keys.pending.len() <= max_pending_count).then(|| keys.report_pending_keys(rank));
+    let merge_pending = |total: &mut Option<Patch>, other: Option<Patch>| {
+        child_codes
+            .push(other.as_ref().map(|other| other.entries.list_codes()).unwrap_or_default());
         *total = total.take().zip(other).and_then(|(mut total, other)| {
             total.reset_ranks = total.reset_ranks.union(&other.reset_ranks);
             total.entries.merge(other.entries);
             (total.entries.len() <= max_pending_count).then_some(total)
         });
     };
-    communicator.reduce(tree, own_keys, merge).await
+    let pending = communicator.reduce(tree, own_keys, merge_pending).await?;
+    let announcement = pending.as_ref().map(|pending| match pending {
+        None => Announcement::Finished(Synchronization::TooManyPendingKeys),
+        Some(patch) if patch.entries.is_empty() => {
+            Announcement::Finished(finish_patch(patch.clone()))
+        }
+        Some(patch) => {
+            Announcement::PendingCodes(encode_integer_set(&patch.entries.list_codes()).into())
+        }
+    });
+    let codes = match communicator.broadcast(tree, announcement).await? {
+        Announcement::Finished(outcome) => return Ok(outcome),
+        Announcement::PendingCodes(bytes) => decode_integer_set(&bytes)?,
+    };
+
+    let report = |code| Some((code, keys.report_holders(rank, code)?));
+    let reports: HolderMap = codes.into_iter().filter_map(report).collect();
+    let merge_reports = |total: &mut HolderMap, other: HolderMap| {
+        child_codes.push(other.list_codes());
+        total.merge(other);
+    };
+    let reports = communicator.reduce(tree, reports, merge_reports).await?;
+    let outcome = match tree.get_parent(rank) {
+        Some(parent) => communicator.receive(parent).await?,
+        None => {
+            let (mut patch, mut reports) =
+                pending.flatten().zip(reports).expect("the root has both totals");
+            reports.remove_ranks(&patch.reset_ranks);
+            patch.entries.merge(reports);
+            finish_patch(patch)
+        }
+    };
+    let (gained_codes, held_codes) = child_codes.split_at(children.len());
+    for ((child, gained), held) in children.into_iter().zip(gained_codes).zip(held_codes) {
+        communicator.send(child, &outcome.select_codes(gained.iter().chain(held)));
+    }
+    Ok(outcome)
 }
 
 fn finish_patch(mut patch: Patch) -> Synchronization {
     let pending_count = patch.entries.len();
     patch.entries = patch.entries.select_entries(|_, holders| holders.is_shared());
+    patch.widespread_keys = WidespreadKeys::from_map(&patch.entries);
     if patch == Patch::default() {
         Synchronization::Unchanged { pending_count }
     } else {

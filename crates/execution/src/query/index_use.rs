@@ -63,7 +63,7 @@ impl IndexUse<'_> {
             Synchronization::Unchanged { pending_count } => pending_count > REFRESH_PENDING_COUNT,
             Synchronization::Patched(patch) => {
                 keys.apply_patch(&patch);
-                view.widespread_keys.merge(patch.find_widespread_keys());
+                view.widespread_keys.merge(patch.widespread_keys);
                 (view.map, view.is_patched) = (keys.holders, true);
                 true
             }

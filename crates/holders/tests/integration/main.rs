@@ -87,16 +87,13 @@ async fn synchronize_ranks(
     tree: &Tree,
     states: &[RankKeys],
     max_pending_count: usize,
-) -> Synchronization {
+) -> Vec<Synchronization> {
     let network = &LocalNetwork::new(states.len());
     let runs = (0..).zip(states).map(|(rank, state)| async move {
         let communicator = network.create_communicator(NodeId(rank));
         synchronize_keys(&communicator, tree, state, max_pending_count).await
     });
-    let mut outcomes = try_join_all(runs).await.unwrap();
-    outcomes.dedup();
-    assert_eq!(outcomes.len(), 1, "ranks disagree");
-    outcomes.remove(0)
+    try_join_all(runs).await.unwrap()
 }
 
 fn list_maps(states: &[RankKeys]) -> Vec<&HolderMap> {
@@ -134,9 +131,13 @@ async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
             state.pending = state.known.find_unknown(&added).into();
             *keys = keys.union(&added);
         }
-        let outcome = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
-        let Synchronization::Patched(patch) = outcome else { panic!("seed {seed}: {outcome:?}") };
-        states.iter_mut().for_each(|state| state.apply_patch(&patch));
+        let outcomes = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
+        for (state, outcome) in states.iter_mut().zip(outcomes) {
+            let Synchronization::Patched(patch) = outcome else {
+                panic!("seed {seed}: {outcome:?}")
+            };
+            state.apply_patch(&patch);
+        }
         assert_maps_are_exact(&key_sets, &list_maps(&states));
     }
 }
@@ -151,10 +152,10 @@ async fn private_pending_keys_need_no_patch_up_to_the_limit() {
     }
     assert_eq!(
         synchronize_ranks(&trees[0], &states, 24).await,
-        Synchronization::Unchanged { pending_count: 24 }
+        vec![Synchronization::Unchanged { pending_count: 24 }; states.len()]
     );
     assert_eq!(
         synchronize_ranks(&trees[0], &states, 23).await,
-        Synchronization::TooManyPendingKeys
+        vec![Synchronization::TooManyPendingKeys; states.len()]
     );
 }
