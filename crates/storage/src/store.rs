@@ -262,7 +262,7 @@ impl Store {
         let context = &self.shared.context;
         let mut subscription = context.mesh.subscribe(Service::STORAGE);
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
-        while let Some(Message { source, payload, reply_address }) = subscription.recv().await {
+        while let Some(Message { source, payload, reply_address, .. }) = subscription.recv().await {
             let (store, permit) = (self.clone(), permits.clone().acquire_owned().await);
             context.spawn_task(async move {
                 let result = store.handle_request(source, &payload).await;

@@ -107,7 +107,8 @@ impl Delivery {
         receiver
     }
 
-    pub fn deliver_message(&mut self, service: Service, class: Class, message: Message) {
+    pub fn deliver_message(&mut self, service: Service, message: Message) {
+        let class = message.class;
         let (queue, byte_count) = (self.get_queue(service), get_memory_bytes(&message));
         let mut unread_memory = queue.unread_memory.lock();
         if unread_memory.get_byte_count() < MAX_UNREAD_BYTES && queue.sender.send(message).is_ok() {

@@ -57,6 +57,7 @@ impl Class {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     pub source: NodeId,
+    pub class: Class,
     pub payload: Bytes,
     /// Present if the source used [`Mesh::call`](crate::Mesh::call) and waits for a reply.
     pub reply_address: Option<ReplyAddress>,

@@ -15,6 +15,9 @@ const TLS_RECORD_BYTES: usize = 22;
 /// The Ethernet, IPv4 and TCP headers, with the timestamp option.
 const SEGMENT_HEADER_BYTES: usize = 66;
 const TCP_SEGMENT_BYTES: usize = 1448;
+const SEGMENT_PAYLOAD_BYTES: usize = TCP_SEGMENT_BYTES - TLS_RECORD_BYTES;
+/// Queued frames of up to this size fill a segment together. Headers would add a third to each.
+const SMALL_FRAME_BYTES: usize = 256;
 /// The largest TLS record.
 const MAX_PACKET_BYTES: usize = 16 << 10;
 /// How far a frame's write may move so that it shares a packet with its predecessors.
@@ -44,6 +47,8 @@ struct Packet {
     bytes: Vec<u8>,
     first_frame_time: Instant,
     write_time: Instant,
+    /// Whether the link has been busy since the first frame.
+    is_contiguous: bool,
 }
 
 pub(crate) struct Shaper {
@@ -67,6 +72,9 @@ impl Shaper {
 
     /// Records that no frame was waiting until `now`, so that idle time earns no burst.
     pub fn skip_idle_time(&mut self, now: Instant) {
+        if let Some(packet) = self.packets.back_mut() {
+            packet.is_contiguous &= self.idle_time >= now;
+        }
         self.idle_time = self.idle_time.max(now);
     }
 
@@ -74,7 +82,11 @@ impl Shaper {
     pub fn is_ready(&self, now: Instant) -> bool {
         let lookahead =
             self.settings.emulated_latency.map_or(COALESCING_WINDOW, |_| Duration::ZERO);
-        self.idle_time <= now + lookahead && !self.is_backlogged()
+        let can_fill_segment = self.settings.emulated_latency.is_none()
+            && self.packets.len() == 1
+            && self.packets[0].write_time <= now
+            && self.packet_bytes + SMALL_FRAME_BYTES <= SEGMENT_PAYLOAD_BYTES;
+        (self.idle_time <= now + lookahead || can_fill_segment) && !self.is_backlogged()
     }
 
     fn is_backlogged(&self) -> bool {
@@ -97,6 +109,7 @@ impl Shaper {
                 bytes: frame,
                 first_frame_time: write_time,
                 write_time,
+                is_contiguous: true,
             });
             charged_bytes
         });
@@ -116,8 +129,11 @@ impl Shaper {
         let charged_bytes = add_overhead(length + frame.len()) - add_overhead(length);
         let write_time = self.get_write_time(charged_bytes);
         let packet = self.packets.back_mut()?;
+        let fills_segment = packet.is_contiguous
+            && frame.len() <= SMALL_FRAME_BYTES
+            && length + frame.len() <= SEGMENT_PAYLOAD_BYTES;
         if length + frame.len() > MAX_PACKET_BYTES
-            || write_time > packet.first_frame_time + COALESCING_WINDOW
+            || (write_time > packet.first_frame_time + COALESCING_WINDOW && !fills_segment)
         {
             return None;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::decode_message;
-use cutwise_transport::{MeshEvent, Service};
+use cutwise_transport::{Class, MeshEvent, Service};
 use cutwise_types::NodeId;
 
 use super::rank::start_rank;
@@ -26,7 +26,7 @@ pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
         tokio::select! {
             biased;
             Some(message) = subscription.recv() => match decode_message(&message.payload) {
-                Ok(envelope) => handle_envelope(&node, envelope),
+                Ok(envelope) => handle_envelope(&node, message.class, envelope),
                 Err(error) => tracing::warn!(%error, source = ?message.source, "malformed job message"),
             },
             Some(event) = events.recv() => {
@@ -37,8 +37,13 @@ pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
     }
 }
 
-fn handle_envelope(node: &Arc<NodeState>, envelope: Envelope) {
+fn handle_envelope(node: &Arc<NodeState>, class: Class, envelope: Envelope) {
     let Envelope { job, destination, body } = envelope;
+    let job = match (job, class) {
+        (Some(job), _) => job,
+        (None, Class::Query { flow }) => JobId::from_flow(flow),
+        (None, _) => return tracing::warn!(?class, "a message names no job"),
+    };
     match body {
         Body::Start { header, logical_time } => {
             start_rank(node, job, destination, header, logical_time, None)

@@ -63,12 +63,13 @@ impl MeshOutbox {
 
     fn send_body(&self, destination: NodeId, class: Class, body: Body) {
         let is_abort = matches!(body, Body::Abort);
-        let payload = encode_message(&Envelope { job: self.job, destination, body });
         let host = self.header.get_host(destination);
         // A relay reports a lost frame only if it belongs to a flow.
         let is_relayed = host != self.node.id && !self.node.mesh.is_neighbour_up(host);
         let class =
             if is_relayed && !is_abort { Class::Query { flow: self.job.to_flow() } } else { class };
+        let job = (!matches!(class, Class::Query { .. })).then_some(self.job);
+        let payload = encode_message(&Envelope { job, destination, body });
         if let Err(error) = self.node.mesh.send(host, Service::COLLECTIVE, class, payload)
             && !self.has_failed.swap(true, Relaxed)
         {

@@ -14,7 +14,8 @@ use crate::query::QueryProgram;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope {
-    pub job: JobId,
+    /// `None` if the message belongs to the flow of the job.
+    pub job: Option<JobId>,
     pub destination: NodeId,
     pub body: Body,
 }

@@ -228,7 +228,7 @@ impl Router {
             }
             Envelope::LinkState | Envelope::Cancellation { .. } => return,
         };
-        self.delivery.deliver_message(service, class, Message { source, payload, reply_address });
+        self.delivery.deliver_message(service, Message { source, class, payload, reply_address });
     }
 
     pub fn set_shaping(&mut self, is_shaped: bool) {
