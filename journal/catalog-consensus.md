@@ -22,12 +22,41 @@ These options were compared by argument; only the last was built.
 | The same, with a timeout | Unsafe in just the case that it is for, when the current voters are down. |
 | Read the stored state of three of the four other voters, and adopt the highest vote and log | Chosen. Those three meet every majority that the voter was part of. They answer from disk, so no leader is needed. |
 
-The price is that DDL needs four of five voters after a restart of the whole cluster, not three. With three
-voters the rule would need all of them, so there a voter with a stored state proceeds with one other after 10 s.
-A change can then be lost if one voter is down, one missed the change and the third has an old disk.
+The price is that DDL needs four of five voters after a restart of the whole cluster, not three. Three
+cannot be safe: two may have missed a change, and the third may have an old disk.
 
-Recovery also misses a vote or an acknowledgement that is known only to a candidate or leader which the voter
-cannot reach while it recovers. No test has produced that.
+With three voters the rule needs all of them. The first version proceeded with one other after 10 s, which
+could lose a change. Now a dead voter loses its vote as soon as it is sealed. Both survivors were needed
+anyway, and of two voters each has every change, so they can recover from each other.
+
+## A forgotten acknowledgement
+
+Reading three voters misses what only the fourth knows. A leader can count an acknowledgement, be cut off
+while that voter loses its disk and recovers, and then complete its majority with one more follower. Random
+schedules never produced this. A directed test did at once, with two different catalogs of version 2.
+
+| Option | Outcome |
+| --- | --- |
+| Read all four | One dead voter blocks every restart. |
+| Wait until old acknowledgements expire | Adds seconds to each such recovery, and makes consensus depend on clocks. |
+| Force a new term on everyone | An election at each restart beside a dead voter. |
+| The three refuse the current terms of the fourth only | Chosen. It costs one more round, and an election only if the fourth later campaigns. |
+
+The refusal first carried a vote for the refusing voter. When that vote came back to it, the library did
+not step down, and panicked (seeds 32 and 410071). It now names no node.
+
+## Mismatches with the library
+
+- A follower waits for the leader's lease and then for the election timeout, and the lease equals the
+  timeout. Failover therefore began after 6 to 10 heartbeats instead of the intended 3 to 5. It is now 4 to 6.
+- `Raft::initialize` gives the first entry a different identifier on each voter. If the first leader died
+  while replacing those entries, no other voter ever campaigned (seed 422161). All voters now start from
+  the same entry.
+- The storage contracts hold: writes are ordered, a vote is durable on return, and a snapshot is durable
+  before its entries are purged. The commit index is not stored, which is allowed because versions are read
+  through `ensure_linearizable` and a node's catalog never goes back.
+
+## Tests
 
 `a_voter_with_an_old_disk_forms_no_majority_with_stale_voters` checks the basic case, and
 `acknowledged_changes_survive_random_faults` rolls disks back while proposals are in flight.

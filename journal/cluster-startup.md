@@ -27,3 +27,19 @@ spawns from 64 threads. That change was not timed by itself.
 A client needed 29 ms for each of 640 connections on that machine. The node stores SCRAM verifiers, so
 only the client runs the 4,096 hash iterations. Fewer would be safe for a generated password, but
 RFC 7677 recommends at least 4,096, and a driver may enforce that.
+
+## Syncs
+
+Start-up later slowed from 26 to 31 s, and the guess was that each node now rewrote its logs. The guess
+was wrong. `strace -f -T` of `cluster up` on 32 nodes and a million rows, once each on a busy machine:
+
+| Sync | Calls, 4e75abb | Their total time | Now |
+| --- | ---: | ---: | --- |
+| Each seeded segment | 778 | 1.3 s | Kept |
+| The data directory, mostly after each segment | 1,100 | 1.3 s | Once after each seeded log |
+| Each segment again, when the node starts | 778 | 1.3 s | Skipped for a seeded fragment |
+| Logs, half of them rewritten at start | 190 | 0.4 s | Likewise |
+| All | 3,246 | | 1,500 calls in f9f68ca |
+
+The effect on the time at 640 nodes was not measured. An attempt on 240 nodes ran under a load average
+of 50 to 160, and showed only that load.

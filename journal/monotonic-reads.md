@@ -22,11 +22,26 @@ When a link dies silently under a writer, the home has an entry that the candida
 have. It cannot include the entry, because the other side may lack it, nor leave it out, because the
 other side may have read it. No protocol lets both sides answer and stay monotonic.
 
-Refusing would stop an isolated substation from reading the table that it was writing, for the whole
-partition. A probe before each write would make that rare, but doubles the round trips of every
-write and does not help a continuous writer. So after 1.5 s without any candidate the home answers
-from its confirmed entries. The delay lets a resumed process reconnect first. The write in question
-was never acknowledged and is never rolled back; docs/guarantees.md states the exception.
+The first version answered from the confirmed entries after 1.5 s and documented the exception. That
+is a wrong answer, so the home now refuses, and the work went into refusing little.
+
+- Only an entry that was sent is in doubt, and only for its own tables.
+- A candidate with a full disk never confirms. Plain refusal would have let that one fault block every
+  query on a leaf's table, so candidates report the last entry that a query has read on them.
+- A ping before the entry keeps it from being sent over a dead link.
+
+The table is from three stores under a paused clock, with links of 5 ms and a disk latency of 4 ms. The
+home writes once a second, and is isolated at 100 evenly spaced times between two writes.
+
+| Option | Isolations that leave the table refused | Unfenced write |
+| --- | ---: | ---: |
+| No ping | 100 | 20 ms |
+| A ping if the link has been silent for 0.5 s | 22 | 20 ms |
+| A ping if the session has been idle for 20 ms, during the home's sync | 1 | 28 ms |
+
+At peak, fences put the p99 of writes at 237 ms against a target of 250 ms, which leaves no room for
+8 ms more. So the third option is the rule, and the second applies for 5 s after a write has waited for
+a fence. A client that writes without pause always has an entry in flight, and no option helps it.
 
 ## Parallel syncs: a wrong guess
 
@@ -38,3 +53,9 @@ loss on the home opens the same window.
 Entries are now sent after the home's sync, so whatever a query can read is on two disks. The price
 is one more `fdatasync` in sequence: 3.9 ms at the median and 8.8 ms at p99, on a shared and busy
 machine. Single-row inserts over a 5 ms link took 18 ms at the median before the change.
+
+## A suspended machine
+
+Two checks need an upper bound on elapsed time: the age of a sent entry, and the duration of a query's
+pins. `CLOCK_MONOTONIC` stops during a suspension, so both also read `CLOCK_BOOTTIME`. Every other timer
+is safe if it runs long. A check without any clock would cost each query a second round trip.

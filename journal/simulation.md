@@ -17,6 +17,8 @@ All scripted tests passed before these runs.
 | 23 | A query hung | Its header was relayed while a link was briefly down, and relays report only lost frames of flows. Relayed job messages now belong to the flow, and an attempt ends when its lease does |
 | 811 | No catalog quorum for 9 s, so a dead node was not sealed in time | A call lost at a dead relay waited for its 10 s timeout. A call now fails when a link on its path does |
 | 200299 | No catalog quorum for 10 s after the start | A voter's recovery waited for a reply that was dropped for lack of a route back. Its first timeout is now 0.5 s |
+| 302038 | A dead node's fragment stayed unreadable | See long-outages.md |
+| 32, 410071, 422161 | The catalog panicked or had no leader | See catalog-consensus.md. Two of these appeared only after disk operations were given a latency |
 | 1165, 2658 | A write that had been read was rolled back | See monotonic-reads.md |
 
 Seed numbers refer to the commit before each fix. The last campaign ran 4,600 fresh seeds over three
