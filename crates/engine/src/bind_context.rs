@@ -1,12 +1,13 @@
 //! What the binder sees of a session.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
 use cutwise_sql::{BindContext, CatalogRelation, Description, OutputColumn, ParsedStatement};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TimeZone};
+use parking_lot::Mutex;
 
 use crate::Node;
 use crate::cursors::create_missing_cursor_error;
@@ -22,6 +23,8 @@ pub struct SessionContext {
     pub catalog: Arc<CatalogSnapshot>,
     /// Whether the catalog's voters confirmed `catalog` during this statement.
     pub is_catalog_current: bool,
+    /// The names of the views that the binder has resolved.
+    pub bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub user: Arc<str>,
     pub settings: Settings,
     pub transaction_time: i64,
@@ -36,6 +39,7 @@ impl SessionContext {
             node: None,
             catalog,
             is_catalog_current: true,
+            bound_views: Arc::default(),
             user: "".into(),
             settings: Settings::default(),
             transaction_time: 0,
@@ -49,6 +53,7 @@ impl SessionContext {
         let table = self.catalog.get_table(name).cloned().map(CatalogRelation::Table);
         table.or_else(|| {
             let view = self.catalog.views.get(name)?;
+            self.bound_views.lock().insert(name.to_owned());
             Some(CatalogRelation::View(view.query_sql.clone(), view.environment.clone()))
         })
     }

@@ -168,6 +168,7 @@ impl Session {
         Ok(QueryRequest {
             plan,
             catalog: self.bound_catalog.clone(),
+            view_names: self.bound_views.lock().iter().cloned().collect(),
             sql: self.statement_text.to_string(),
             submission_time: (self.node.config.wall_clock)(),
             options,

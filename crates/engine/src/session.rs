@@ -1,6 +1,6 @@
 //! Parses, binds and dispatches the statements of one client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +53,7 @@ pub struct Session {
     pub(crate) statement_text: Arc<str>,
     /// The catalog that the current statement was bound against.
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
+    pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
     statement_deadline: Option<Instant>,
     cancel_handle: CancelHandle,
     reported_settings: BTreeMap<&'static str, String>,
@@ -62,6 +63,7 @@ impl Session {
     pub(crate) fn new(node: Node, user: Option<&str>) -> Self {
         Self {
             bound_catalog: node.catalog.get_snapshot(),
+            bound_views: Arc::default(),
             login: user.map(|user| Login::new(user, node.get_verifier(user))),
             node,
             prepared_statements: PreparedStatements::default(),
@@ -312,6 +314,7 @@ impl Session {
         loop {
             let context = SessionContext { is_catalog_current, ..self.create_context() };
             self.bound_catalog = context.catalog.clone();
+            self.bound_views = context.bound_views.clone();
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind());
             let error =
@@ -339,6 +342,7 @@ impl Session {
             node: Some(self.node.clone()),
             catalog: self.get_catalog(),
             is_catalog_current: false,
+            bound_views: Arc::default(),
             user: self.get_user(),
             prepared_statements: self.prepared_statements.clone(),
             cursor_columns: self

@@ -174,7 +174,11 @@ async fn run_queries(
             let batch = match result {
                 Some(Ok(result)) => result.rows.expect("a query returns rows").batch,
                 None if seconds < 5.0 => return Ok(None),
-                _ => return Ok(Some((shape.name, f64::INFINITY))),
+                result => {
+                    let error = result.and_then(Result::err);
+                    eprintln!("a query on {node:?} failed after {seconds:.1} s: {error:?}");
+                    return Ok(Some((shape.name, f64::INFINITY)));
+                }
             };
             let convert_row = |row: &Vec<Value>| row.iter().filter_map(Value::as_integer).collect();
             let actual: Vec<Vec<i64>> = batch.to_rows().iter().map(convert_row).collect();

@@ -177,6 +177,39 @@ async fn failover_and_restart_reuse_the_epoch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_that_was_cut_off_with_pending_keys_causes_no_new_build() {
+    for node in [COORDINATOR.0, 7] {
+        let pair = Pair::start().await;
+        sleep(Duration::from_secs(20)).await;
+        let build_bytes = pair.measure_bytes(JOIN).await;
+        pair.write(node, "INSERT INTO uses VALUES (-1, 5)").await;
+        pair.mesh.network.isolate_node(NodeId(node));
+        for part in -6..-1 {
+            pair.write(15, &format!("INSERT INTO uses VALUES ({part}, 5)")).await;
+            sleep(Duration::from_secs(12)).await;
+        }
+        pair.mesh.network.reconnect_node(NodeId(node));
+        pair.mesh.wait_until_ready().await;
+        sleep(Duration::from_secs(20)).await;
+        let query_bytes = pair.measure_bytes(JOIN).await;
+        assert!(query_bytes < build_bytes / 2, "node {node}: {query_bytes} of {build_bytes} bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_costs_no_attempt_and_a_silent_crash_only_its_detection() {
+    let pair = Pair::start().await;
+    pair.check_query(JOIN).await;
+    pair.mesh.start_node(NodeId(5)).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(pair.check_query(JOIN).await.measurements.attempt_count, 1);
+    pair.mesh.network.isolate_node(NodeId(6));
+    let start_time = tokio::time::Instant::now();
+    pair.check_query(JOIN).await;
+    assert!(start_time.elapsed() < Duration::from_millis(2300), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
     let pair = Pair::start().await;
     sleep(Duration::from_secs(20)).await;

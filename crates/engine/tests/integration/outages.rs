@@ -146,3 +146,36 @@ async fn isolated_home_refuses_the_table_of_a_write_that_the_other_side_has_read
         0: SELECT count(*) FROM large => [0]";
     check_script(&cluster, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn waiting_query_is_bound_again_only_for_the_views_that_it_reads() {
+    let topology =
+        Topology::from_pairs(6, &[(0, 1), (0, 2), (1, 2), (2, 3), (1, 3), (3, 4), (4, 5)]);
+    let cluster = TestCluster::start(topology.unwrap(), SCHEMA, 1).await.unwrap();
+    let define_view = async |name: &str, offset: usize| {
+        let text =
+            format!("CREATE OR REPLACE VIEW {name} AS SELECT count(*) + {offset} AS n FROM small");
+        cluster.run_sql(NodeId(1), &text).await.unwrap();
+    };
+    define_view("used", 1).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.network.isolate_node(NodeId(4));
+    let change_views = async {
+        for offset in 0..30 {
+            define_view("unused", offset).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        cluster.network.reconnect_node(NodeId(4));
+    };
+    // A statement in a transaction is not retried.
+    let script = "0: BEGIN => BEGIN\n0: SELECT n FROM used => [1]";
+    tokio::join!(check_script(&cluster, script), change_views);
+
+    cluster.network.isolate_node(NodeId(4));
+    let change_view = async {
+        sleep(Duration::from_secs(3)).await;
+        define_view("used", 2).await;
+        cluster.network.reconnect_node(NodeId(4));
+    };
+    tokio::join!(check_script(&cluster, "0: SELECT n FROM used => [2]"), change_view);
+}

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::outbox::TICK_SECONDS;
 use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
 use super::wire::Header;
-use super::{Failure, JobId, JobResult, Priority, Program};
+use super::{Failure, JobId, JobResult, Priority, Program, is_binding_valid};
 use crate::SnapshotOverlay;
 use crate::executor::NodeState;
 use crate::mesh_view::ReplicaHosts;
@@ -30,6 +30,7 @@ pub(crate) struct Job<'a> {
     pub homes: NodeSet,
     /// Each table to pin, with the row count above which the program is not worth running.
     pub tables: Vec<(TableId, u64)>,
+    pub view_names: &'a [String],
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
     /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
@@ -136,20 +137,6 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     Ok(output)
 }
 
-/// Whether a plan over `tables` that was bound against `bound` has the same meaning in `current`.
-pub(crate) fn is_binding_valid(
-    bound: &CatalogSnapshot,
-    current: &CatalogSnapshot,
-    tables: &[TableId],
-) -> bool {
-    bound.version == current.version
-        || (tables
-            .iter()
-            .all(|&table| bound.get_table_by_id(table) == current.get_table_by_id(table))
-            && bound.views == current.views
-            && bound.topology.list_nodes() == current.topology.list_nodes())
-}
-
 impl Job<'_> {
     fn build_header(&self, max_lease: Duration) -> JobResult<Header> {
         let topology = &self.catalog.topology;
@@ -200,7 +187,7 @@ impl Job<'_> {
         match node.catalog.wait_for_version(version).await {
             Ok(current)
                 if current.topology_version == self.catalog.topology_version
-                    && is_binding_valid(self.catalog, &current, &tables) =>
+                    && is_binding_valid(self.catalog, &current, &tables, self.view_names) =>
             {
                 Ok(())
             }

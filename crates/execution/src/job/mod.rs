@@ -4,6 +4,7 @@
 //! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until
 //! its subtree has finished, so that the loss of any rank is noticed by its parent.
 
+mod binding;
 mod coordinator;
 mod dispatch;
 mod failure;
@@ -16,7 +17,8 @@ mod registry;
 mod retry_queue;
 mod wire;
 
-pub(crate) use coordinator::{Job, is_binding_valid, run_job};
+pub(crate) use binding::is_binding_valid;
+pub(crate) use coordinator::{Job, run_job};
 pub(crate) use dispatch::dispatch_messages;
 pub(crate) use failure::{ExchangeSize, Failure, JobResult};
 pub(crate) use hosts::RetryState;

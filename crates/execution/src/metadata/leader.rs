@@ -199,6 +199,7 @@ async fn run_refresh_job(
         hosts,
         homes: homes.difference(&unavailable_homes),
         tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
+        view_names: &[],
         is_fenced: false,
         pins_first: false,
         priority: node.job_ids.get_refresh_priority(),

@@ -143,7 +143,7 @@ impl<'a> QueryRun<'a> {
             self.node.retries.wait_for_slot(self.priority).await;
         }
         let catalog = self.node.catalog.get_snapshot();
-        check_binding(&self.request.catalog, &catalog, &self.tables)?;
+        check_binding(&self.request, &catalog, &self.tables)?;
         let start_time = Instant::now();
         let (hosts, unavailable_homes) =
             self.retry.choose_hosts(self.node, &catalog, &self.homes, &self.tables).await;
@@ -205,7 +205,7 @@ impl<'a> QueryRun<'a> {
         })
     }
 
-    fn build_job<'b>(&self, attempt: &'b PlannedAttempt, mode: Mode) -> Result<Job<'b>> {
+    fn build_job<'b>(&'b self, attempt: &'b PlannedAttempt, mode: Mode) -> Result<Job<'b>> {
         let plan = &attempt.planned.plan;
         let mut trees: Vec<&Tree> =
             plan.routes.iter().flat_map(|route| &route.trees).map(|(tree, _)| tree).collect();
@@ -235,6 +235,7 @@ impl<'a> QueryRun<'a> {
                 .iter()
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
+            view_names: &self.request.view_names,
             is_fenced: true,
             pins_first: self.retry.has_lease_expired,
             priority: self.priority,

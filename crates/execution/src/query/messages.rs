@@ -8,18 +8,19 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 
-use super::QueryOutput;
+use super::{QueryOutput, QueryRequest};
 use crate::job::is_binding_valid;
 
 const MAX_NAMED_NODE_COUNT: usize = 50;
 
-/// Fails if a plan over `tables` that was bound against `bound` has another meaning in `current`.
+/// Fails if the plan of `request`, over `tables`, has another meaning in `current`.
 pub(super) fn check_binding(
-    bound: &CatalogSnapshot,
+    request: &QueryRequest,
     current: &CatalogSnapshot,
     tables: &[TableId],
 ) -> Result<()> {
-    if is_binding_valid(bound, current, tables) {
+    let bound = &request.catalog;
+    if is_binding_valid(bound, current, tables, &request.view_names) {
         return Ok(());
     }
     let message = format!(

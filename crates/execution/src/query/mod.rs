@@ -33,6 +33,8 @@ pub struct QueryRequest {
     /// The catalog that `plan` was bound against. If its tables, views or nodes prove stale, the
     /// query fails with SQLSTATE 40001 after the local catalog has caught up; bind it again.
     pub catalog: Arc<CatalogSnapshot>,
+    /// The views that were expanded into `plan`.
+    pub view_names: Vec<String>,
     /// The statement's text, for the query log.
     pub sql: String,
     /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
