@@ -10,9 +10,9 @@ use crate::Class;
 use crate::acknowledgements::AcknowledgementModel;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
-use crate::frame::{FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
+use crate::frame::{Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
 use crate::link_state::MAX_LOAD_LEVEL;
-use crate::scheduler::{Entry, Scheduler};
+use crate::scheduler::Scheduler;
 use crate::shaper::{Shaper, ShaperSettings};
 
 /// The interval over which utilization is averaged.
@@ -163,9 +163,9 @@ impl Link {
         self.silent_tick_count
     }
 
-    pub fn enqueue_entry(&mut self, entry: Entry, now: Instant) -> Result<()> {
+    pub fn enqueue_frame(&mut self, frame: Frame, now: Instant) -> Result<()> {
         self.advance_shaper(now);
-        self.scheduler.push_entry(entry, now)
+        self.scheduler.push_frame(frame, now)
     }
 
     fn advance_shaper(&mut self, now: Instant) {

@@ -116,29 +116,7 @@ impl Mesh {
         payload: Bytes,
     ) -> Result<()> {
         let envelope = Envelope::Message(service);
-        self.send_message(OutgoingMessage {
-            destination,
-            envelope,
-            class,
-            payload,
-            completion: None,
-        })
-    }
-
-    /// Like [`send`](Self::send), but returns when the message has left this node's queue.
-    pub async fn send_and_wait(
-        &self,
-        destination: NodeId,
-        service: Service,
-        class: Class,
-        payload: Bytes,
-    ) -> Result<()> {
-        let (sender, receiver) = oneshot::channel();
-        let (envelope, completion) = (Envelope::Message(service), Some(sender));
-        self.send_message(OutgoingMessage { destination, envelope, class, payload, completion })?;
-        receiver
-            .await
-            .map_err(|_| self.describe_failure("dropped a queued message to", destination))
+        self.send_message(OutgoingMessage { destination, envelope, class, payload })
     }
 
     /// Sends a request and waits for its [`reply`](Self::reply). Fails with 57P03 after `timeout`,
@@ -154,7 +132,7 @@ impl Mesh {
     ) -> Result<Bytes> {
         let call_id = self.shared.next_call_id.fetch_add(1, Ordering::Relaxed);
         let envelope = Envelope::Request { service, call_id };
-        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        let message = OutgoingMessage { destination, envelope, class, payload };
         let (reply, receiver) = oneshot::channel();
         let _guard = CallGuard { shared: &self.shared, call_id };
         let link_state = self.get_link_state();
@@ -181,7 +159,7 @@ impl Mesh {
     pub fn reply(&self, address: ReplyAddress, payload: Bytes) {
         let ReplyAddress { caller: destination, call_id, class } = address;
         let envelope = Envelope::Reply { call_id };
-        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        let message = OutgoingMessage { destination, envelope, class, payload };
         if let Err(error) = self.send_message(message) {
             tracing::debug!(%error, "dropped a reply");
         }

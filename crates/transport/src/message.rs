@@ -18,7 +18,6 @@ impl Service {
     pub const STORAGE: Self = Self(2);
     pub const COLLECTIVE: Self = Self(3);
     pub const EXECUTION: Self = Self(4);
-    pub const HOLDERS: Self = Self(5);
     pub const ENGINE: Self = Self(6);
     pub const OPERATIONS: Self = Self(7);
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::Result;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Class;
@@ -33,34 +32,24 @@ const LEVEL_GROWTH: u64 = 8;
 /// How long the byte count of an idle flow is kept.
 const FLOW_RETENTION: Duration = Duration::from_secs(150);
 
-pub(crate) struct Entry {
-    pub frame: Frame,
-    /// Signalled when the last frame leaves the queue, and dropped if it never does.
-    pub completion: Option<oneshot::Sender<()>>,
-}
-
 #[derive(Default)]
 struct Queue {
-    entries: VecDeque<Entry>,
+    entries: VecDeque<Frame>,
     payload_bytes: usize,
 }
 
 impl Queue {
-    fn push_entry(&mut self, entry: Entry) {
-        self.payload_bytes += entry.frame.payload.len();
-        self.entries.push_back(entry);
+    fn push_frame(&mut self, frame: Frame) {
+        self.payload_bytes += frame.payload.len();
+        self.entries.push_back(frame);
     }
 
     fn pop_frame(&mut self, memory: &mut Reservation) -> Option<Frame> {
-        let frame = match self.entries.front_mut()?.frame.split_front() {
+        let frame = match self.entries.front_mut()?.split_front() {
             Some(frame) => frame,
             None => {
-                let entry = self.entries.pop_front()?;
-                if let Some(completion) = entry.completion {
-                    let _ = completion.send(());
-                }
                 memory.shrink(ENTRY_BYTES);
-                entry.frame
+                self.entries.pop_front()?
             }
         };
         self.payload_bytes -= frame.payload.len();
@@ -135,13 +124,13 @@ impl Scheduler {
         queued_bytes >= MAX_QUEUED_BYTES
     }
 
-    pub fn push_entry(&mut self, entry: Entry, now: Instant) -> Result<()> {
-        let class = entry.frame.class;
-        class.reserve_memory(&mut self.memory, entry.frame.payload.len() + ENTRY_BYTES)?;
+    pub fn push_frame(&mut self, frame: Frame, now: Instant) -> Result<()> {
+        let class = frame.class;
+        class.reserve_memory(&mut self.memory, frame.payload.len() + ENTRY_BYTES)?;
         match class {
-            Class::Control => self.control.push_entry(entry),
-            Class::Write => self.write.push_entry(entry),
-            Class::Background => self.background.push_entry(entry),
+            Class::Control => self.control.push_frame(frame),
+            Class::Write => self.write.push_frame(frame),
+            Class::Background => self.background.push_frame(frame),
             Class::Query { flow } => {
                 let state = self.flows.entry(flow).or_insert_with(|| Flow {
                     queue: Queue::default(),
@@ -150,9 +139,9 @@ impl Scheduler {
                     is_routed: false,
                     is_cancelled: false,
                 });
-                state.is_routed |= entry.frame.route.is_some();
+                state.is_routed |= frame.route.is_some();
                 state.is_cancelled = false;
-                state.queue.push_entry(entry);
+                state.queue.push_frame(frame);
                 self.ready_flows.insert((state.get_level(), flow));
             }
         }

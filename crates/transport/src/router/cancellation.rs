@@ -62,7 +62,6 @@ impl Router {
                 envelope: Envelope::Cancellation { flow },
                 class: Class::Control,
                 payload: Bytes::new(),
-                completion: None,
             };
             // Without the cancellation, the frames only use links until they arrive.
             self.send_message(message, now).ok();

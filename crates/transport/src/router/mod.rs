@@ -13,7 +13,6 @@ use bytes::Bytes;
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::cancellation::CancelledFlow;
@@ -23,7 +22,7 @@ use crate::flooding::LinkStateDatabase;
 use crate::frame::{Envelope, Frame, MAX_FRAME_PAYLOAD_BYTES, Part, RouteHeader};
 use crate::link::Link;
 use crate::reassembly::{Reassembler, Reassembly};
-use crate::scheduler::{Entry, MAX_QUEUED_BYTES};
+use crate::scheduler::MAX_QUEUED_BYTES;
 use crate::{Class, MAX_MESSAGE_BYTES, MeshConfig, Message, ReplyAddress};
 
 /// The hops that a frame may take beyond the node count, for detours during failures.
@@ -34,7 +33,6 @@ pub(crate) struct OutgoingMessage {
     pub envelope: Envelope,
     pub class: Class,
     pub payload: Bytes,
-    pub completion: Option<oneshot::Sender<()>>,
 }
 
 pub(crate) struct Router {
@@ -96,7 +94,7 @@ impl Router {
     }
 
     fn enqueue_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
-        let OutgoingMessage { destination, envelope, class, payload, completion } = message;
+        let OutgoingMessage { destination, envelope, class, payload } = message;
         if self.delivery.is_closed() {
             return Err(Error::new(SqlState::UNAVAILABLE, "the node is shutting down"));
         }
@@ -111,7 +109,6 @@ impl Router {
         }
         if destination == self.node {
             self.deliver_envelope(self.node, envelope, class, payload);
-            completion.map(|completion| completion.send(()));
             return Ok(self.node);
         }
         let first_hop = self.choose_next_hop(destination, class, true)?;
@@ -126,7 +123,7 @@ impl Router {
         };
         let frame =
             Frame { route: (first_hop != destination).then_some(route), class, part, payload };
-        self.get_link(first_hop).enqueue_entry(Entry { frame, completion }, now)?;
+        self.get_link(first_hop).enqueue_frame(frame, now)?;
         Ok(first_hop)
     }
 
@@ -195,7 +192,7 @@ impl Router {
         };
         frame.route = Some(RouteHeader { hop_limit, ..route });
         let link = self.get_link(next_hop);
-        match link.enqueue_entry(Entry { frame, completion: None }, now) {
+        match link.enqueue_frame(frame, now) {
             Ok(()) => link.record_forwarded_frame(),
             Err(_) => self.report_dropped_frame(route.source, class, part),
         }

@@ -254,7 +254,7 @@ impl Router {
 
     fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
         let (envelope, class) = (Envelope::LinkState, Class::Control);
-        let message = OutgoingMessage { destination, envelope, class, payload, completion: None };
+        let message = OutgoingMessage { destination, envelope, class, payload };
         if let Err(error) = self.send_message(message, now) {
             // Only a new session repairs a lost advertisement.
             self.close_session(destination, &error.message, now);

@@ -6,7 +6,7 @@ use crate::*;
 const BYTES_PER_SECOND: f64 = 250_000.0;
 
 #[tokio::test(start_paused = true)]
-async fn a_waiting_sender_fills_the_link_and_never_exceeds_it() {
+async fn a_sender_fills_the_link_and_never_exceeds_it() {
     for (latency_ms, emulates_latency) in [(5, true), (0, true), (80, true), (5, false)] {
         let latency = Duration::from_millis(latency_ms);
         let topology = Topology::generate_with_links(TopologyKind::Line, 2, 0, 2_000_000, latency);
@@ -14,12 +14,17 @@ async fn a_waiting_sender_fills_the_link_and_never_exceeds_it() {
         let (start_time, initial_bytes) = (Instant::now(), mesh.count_sent_bytes(0, 1));
         for _ in 0..1000 {
             let payload = create_payload(1380);
-            mesh[0].send_and_wait(NodeId(1), SERVICE, Class::Background, payload).await.unwrap();
+            mesh[0].send(NodeId(1), SERVICE, Class::Background, payload).unwrap();
         }
+        let mut messages = mesh[1].subscribe(SERVICE);
+        for _ in 0..1000 {
+            messages.recv().await.unwrap();
+        }
+        let duration =
+            start_time.elapsed() - if emulates_latency { latency } else { Duration::ZERO };
         let charged_bytes = mesh.count_sent_bytes(0, 1) - initial_bytes;
         assert_eq!(charged_bytes / 1000, 1380 + 7 + 22 + 66);
-        let utilization =
-            charged_bytes as f64 / start_time.elapsed().as_secs_f64() / BYTES_PER_SECOND;
+        let utilization = charged_bytes as f64 / duration.as_secs_f64() / BYTES_PER_SECOND;
         assert!((0.99..1.002).contains(&utilization), "{utilization} at {latency_ms} ms");
     }
 }
@@ -79,10 +84,8 @@ async fn background_traffic_gets_a_tenth_of_a_busy_link() {
     let mesh = TestMesh::start(TopologyKind::Line, 2).await;
     mesh[0].send(NodeId(1), SERVICE, Class::Query { flow: 1 }, create_payload(5 << 20)).unwrap();
     let start_time = Instant::now();
-    mesh[0]
-        .send_and_wait(NodeId(1), SERVICE, Class::Background, create_payload(235_000))
-        .await
-        .unwrap();
+    mesh[0].send(NodeId(1), SERVICE, Class::Background, create_payload(235_000)).unwrap();
+    mesh[1].subscribe(SERVICE).recv().await.unwrap();
     let seconds = start_time.elapsed().as_secs_f64();
     assert!((9.5..10.5).contains(&seconds), "{seconds} s");
 }
