@@ -8,6 +8,8 @@ mod commands;
 mod configuration;
 mod credentials;
 mod files;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod heap;
 mod output;
 mod process;
 mod seeding;

@@ -148,6 +148,8 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         "started"
     );
 
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    node.spawn_task(crate::heap::trim_heap_periodically());
     let tls = credentials.build_client_facing_config()?;
     node.spawn_task(serve_http(http_listener, node.clone(), tls.clone()));
     let postgres_config = PostgresConfig {
