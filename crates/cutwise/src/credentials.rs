@@ -4,22 +4,29 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use cutwise_catalog::Role;
+use cutwise_disk::write_private_file;
 use cutwise_engine::create_verifier;
 use cutwise_topology::Topology;
 use cutwise_transport::credentials::{create_cluster_credentials, get_node_directory};
 use rand::distr::{Alphanumeric, SampleString};
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 
-use crate::files::{read_text_file, write_private_file};
+use crate::files::read_text_file;
 
 pub const OPERATOR_ROLE: &str = "operator";
 pub const PASSWORD_FILE: &str = "operator.password";
 /// The password verifiers of the initial roles. Each node has a copy.
 const ROLES_FILE: &str = "roles.json";
 const PASSWORD_LENGTH: usize = 24;
+/// The threads mostly wait for syncs, of which each node needs eight.
+const WRITER_THREAD_COUNT: usize = 64;
 
 /// Creates the files that `directory` lacks, so a second call only adds new nodes.
 pub fn create_credentials(directory: &Path, topology: &Topology) -> Result<()> {
-    create_cluster_credentials(directory, topology)?;
+    let thread_count = WRITER_THREAD_COUNT.min(topology.get_node_count());
+    let pool = ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    pool.install(|| create_cluster_credentials(directory, topology))?;
     let roles_path = directory.join(ROLES_FILE);
     if !roles_path.exists() {
         let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
@@ -29,13 +36,9 @@ pub fn create_credentials(directory: &Path, topology: &Topology) -> Result<()> {
         write_private_file(&roles_path, &serde_json::to_string(&roles)?)?;
     }
     let roles = read_text_file(&roles_path)?;
-    for node in topology.list_nodes().iter() {
-        write_private_file(
-            &get_node_directory(directory, topology.get_name(node)).join(ROLES_FILE),
-            &roles,
-        )?;
-    }
-    Ok(())
+    let get_path = |node| get_node_directory(directory, topology.get_name(node)).join(ROLES_FILE);
+    let paths: Vec<_> = topology.list_nodes().iter().map(get_path).collect();
+    Ok(pool.install(|| paths.par_iter().try_for_each(|path| write_private_file(path, &roles)))?)
 }
 
 pub fn read_password(directory: &Path) -> Result<String> {

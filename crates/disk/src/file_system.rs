@@ -153,7 +153,7 @@ fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn convert_error(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+pub(crate) fn convert_error(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |error| {
         let state = match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => SqlState::DISK_FULL,

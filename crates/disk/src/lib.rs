@@ -2,12 +2,14 @@
 
 mod file_system;
 mod memory;
+mod private_file;
 
 use bytes::Bytes;
 use cutwise_types::Result;
 
 pub use file_system::FileSystemDisk;
 pub use memory::{DiskImage, MemoryDisk};
+pub use private_file::{create_file_beside, persist_file, write_private_file};
 
 /// A flat set of named files. Every method may block, so asynchronous code calls it through
 /// `cutwise_runtime::run_blocking`.

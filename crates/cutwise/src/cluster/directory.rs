@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_disk::write_private_file;
 use cutwise_storage::{Disk, FileSystemDisk};
 use cutwise_topology::Topology;
 use tokio_util::sync::CancellationToken;
 
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition, SCHEMA_FILE, TOPOLOGY_FILE};
 use crate::credentials::create_credentials;
-use crate::files::write_private_file;
 use crate::seeding::{list_directory, list_fragment_files, seed_disks};
 
 const MANIFEST_FILE: &str = "cluster.json";

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use cutwise_disk::write_private_file;
 use cutwise_topology::Topology;
 use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
@@ -18,7 +19,6 @@ pub use self::manifest::{Manifest, ManifestNode};
 use self::supervisor::Supervisor;
 use crate::addresses::{ListenAddresses, PORTS_PER_NODE};
 use crate::configuration::ClusterDefinition;
-use crate::files::write_private_file;
 use crate::process::raise_file_limit;
 
 pub const DEFAULT_BASE_PORT: u16 = 10_000;

@@ -10,6 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use cutwise_disk::{create_file_beside, persist_file};
 use cutwise_types::{quote_identifier, quote_literal};
 use futures::{SinkExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,6 @@ use tokio_postgres::Client;
 
 use super::load::fetch_columns;
 use crate::client::ConnectionArguments;
-use crate::files::{create_file_beside, persist_file};
 use crate::process::run_async;
 
 const FORMAT_VERSION: u32 = 1;
@@ -115,7 +115,7 @@ async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<(
     while let Some(chunk) = chunks.try_next().await? {
         encoder.write_all(&chunk)?;
     }
-    persist_file(encoder.finish()?, path)
+    Ok(persist_file(encoder.finish()?, path)?)
 }
 
 /// Runs in one transaction, which commits only after the checksum has been verified.
