@@ -36,6 +36,8 @@ use crate::bundle::{QUERIES_FILE, Query, TOPOLOGY_FILE, WRITES_FILE, read_record
 const MAX_CONNECTION_COUNT: usize = 256;
 /// An open-loop run opens this many connections to a busy node before it starts.
 const INITIAL_CONNECTION_COUNT: usize = 8;
+/// A higher query rate opens more, so that logins do not queue in the driver.
+const QUERIES_PER_MINUTE_PER_CONNECTION: f64 = 50.0;
 
 /// Runs scenarios one after another. No query is used twice until all have been used.
 pub struct Driver {
@@ -72,8 +74,11 @@ impl Driver {
     pub async fn run_scenario(&mut self, scenario: Scenario) -> Result<ScenarioReport> {
         let mut plan =
             scenario.plan_run(&self.settings, &mut self.selector, self.topology.get_node_count());
-        let initial_limit =
-            if scenario == Scenario::Burst { usize::MAX } else { INITIAL_CONNECTION_COUNT };
+        let rate_limit =
+            self.settings.queries_per_minute.unwrap_or(0.0) / QUERIES_PER_MINUTE_PER_CONNECTION;
+        let open_loop_limit =
+            (rate_limit as usize).clamp(INITIAL_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
+        let initial_limit = if scenario == Scenario::Burst { usize::MAX } else { open_loop_limit };
         let sizes =
             (plan.queries.iter().counts_by(|selected| selected.query.node.as_str()).into_iter())
                 .map(|(node, count)| (node, count.min(initial_limit), MAX_CONNECTION_COUNT));
