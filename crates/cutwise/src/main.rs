@@ -8,9 +8,9 @@ mod commands;
 mod configuration;
 mod credentials;
 mod files;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod heap;
 mod output;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod pages;
 mod process;
 mod seeding;
 

@@ -41,6 +41,9 @@ impl LocalCluster {
         interruption: &CancellationToken,
     ) -> Result<Self> {
         raise_file_limit();
+        // The nodes then find the huge pages ready.
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        crate::pages::map_code_with_huge_pages();
         let definition = ClusterDefinition::read_directory(bundle)?;
         let catalog = definition.create_genesis(Vec::new())?;
         let topology = catalog.topology.clone();

@@ -106,6 +106,8 @@ impl Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     initialize_logging(arguments.log_level);
     raise_file_limit();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    crate::pages::map_code_with_huge_pages();
     run_async(serve_node(arguments))
 }
 
@@ -149,7 +151,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     );
 
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    node.spawn_task(crate::heap::trim_heap_periodically());
+    node.spawn_task(crate::pages::trim_heap_periodically());
     let tls = credentials.build_client_facing_config()?;
     node.spawn_task(serve_http(http_listener, node.clone(), tls.clone()));
     let postgres_config = PostgresConfig {
