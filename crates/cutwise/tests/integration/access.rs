@@ -78,11 +78,11 @@ fn benchmark_driver_verifies_the_nodes_and_reads_link_load_over_tls() {
         .unwrap();
     let node = &cluster.nodes[0];
     let query = json!({"id": 1, "class": "scan", "node": node.id, "sql": "SELECT count(*) FROM readings", "expected": [[2]]});
-    workspace.write_file("bundle/queries.jsonl", &query.to_string());
+    workspace.write_file("bundle/queries.jsonl", query.to_string());
     let run_bench = |manifest_path, dsn: &str, options: &[&str]| {
         let metrics_url = node.metrics_url.replace("http:", "https:");
         let manifest = json!({"nodes": [{"id": node.id, "dsn": dsn, "metrics_url": metrics_url}]});
-        workspace.write_file(manifest_path, &manifest.to_string());
+        workspace.write_file(manifest_path, manifest.to_string());
         let arguments =
             ["bench", "--bundle=bundle", "--scenario=shapes", "--cluster", manifest_path];
         workspace.run_cutwise(&[&arguments, options].concat())
