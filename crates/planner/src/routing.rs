@@ -15,7 +15,7 @@ const MIN_PACKING_RATIO: f64 = 0.15;
 const MAX_GUESSED_SECONDS: f64 = 2.0;
 
 /// Advertised loads are seconds old, so they say little about the life of a longer transfer.
-const LOAD_HORIZON_SECONDS: f64 = 3.0;
+const LOAD_HORIZON_SECONDS: f64 = 1.5;
 /// An exchange may exceed its estimate by this factor before the query is planned again.
 pub const SIZE_TOLERANCE: u64 = 4;
 
