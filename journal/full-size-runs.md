@@ -16,6 +16,9 @@ seed and commit, so their differences suggest the gain of a change and do not is
 | Failover of the largest fragment missed 5 s | Keep the partials of large replicas warm | 6.98 s | 3.60 s |
 | `daily_load_per_substation` moved twice its stated bytes (median at peak) | Keep one-sided widespread keys off the tree | 1.31 s | 0.97 s |
 
+`journal/lookup-failover.md` follows up a query of 7.96 s after the registry's home stopped, and
+`journal/byte-dominated-queries.md` the shapes that missed the bound on rounds.
+
 ## Mistakes in the measurement
 
 - The `rounds` scenario first ran `EXPLAIN ANALYZE` right after the same query. The repeat found its
@@ -30,7 +33,5 @@ seed and commit, so their differences suggest the gain of a change and do not is
 
 - On 1,000 nodes the larger query got no reply within the driver's 10 s, against a target of a refusal
   within 2 s. The cause was not diagnosed.
-- After the registry's home stopped on 1,000 nodes, one `load_of_postcode` took 7.96 s. The same
-  shape was also the slowest after that crash on 640 nodes. The cause was not diagnosed.
 - Joins on `meter_id` take about 0.4 s longer while writes add meters. That is the largest gap to the
   roofline for the common query.
