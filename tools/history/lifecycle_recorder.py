@@ -27,7 +27,7 @@ from recorder import MUTATION_PROBABILITY, Recorder, run_concurrently
 from workload import PINNED_TABLES, TABLES, create_audit_query
 
 # Above the default of `--max-queries`.
-BURST_QUERY_COUNT = 120
+BURST_QUERY_COUNT = 300
 INTERRUPTION_PROBABILITY = 0.1
 WRITE_RETRY_SECONDS = 15
 CLEANUP_TIMEOUT_SECONDS = 30
