@@ -17,7 +17,7 @@ documents. [docs/fault-testing.md](../docs/fault-testing.md) has its claims and 
 An insertion followed by its deletion restores the earlier sum, so a decoded snapshot is a lower and
 an upper bound on the set of writes. Each check uses the bound that cannot give a false alarm.
 
-## Runs
+## Runs of the `churn` scenario
 
 All runs used seed 1, release builds, and links of 2 Mbit/s and 5 ms. The workload, the schedule
 generator and the limits were fixed before the first run and never changed. Percentages are of the
@@ -32,6 +32,7 @@ required operations.
 | 5 | 1a94703 | 6, on a shared machine | 4 | 0 of 247 | 0 of 409 | 100% | 100% |
 | 6 | 1a94703 | 64 machines | 225 | 0 of 1,299 | 0 of 29,185 | **89.59%** | 99.95% |
 | 7 | 4e75abb | 64 machines | 225 | 0 of 1,302 | 0 of 29,211 | **90.18%** | 99.95% |
+| 8 | c894b48 | 64 machines | 225 | 0 of 1,585 | 0 of 29,258 | 99.63% | 99.88% |
 
 Run 2 never reached its load: the injector copied data directories that did not exist yet. The
 record of run 4 was copied before the recorder ended, and has 1,632 of the 1,700 queries.
@@ -58,9 +59,10 @@ error, as ranges over the 20 s intervals between seconds 120 and 300.
 | Marginals | 4.1 to 52 s | 0.9 to 3.7 s |
 | Join | 25 to 60 s | 20 to 60 s |
 
-The retries now disturb other queries far less, but the joins still starve, and the 99% target is
-missed. Two options were not tried: sending shared rows over a tree when most pairs of nodes share a
-few keys, and repairing an attempt instead of restarting it.
+The retries then disturbed other queries far less, but the joins still starved: 164 queries timed out
+in run 7. Run 8 follows commits f283ae4 to c894b48, which queue retries by age and keep the indexes
+through restarts. No query timed out, and 612 joins were answered instead of 368. The run includes
+all those commits, so it does not separate their gains.
 
 ### The injector destroyed data
 
@@ -75,3 +77,39 @@ syncs its copy.
 
 In runs 4 and 6 the median write took at most 24 ms on both sides of the partition. Four nodes had both replica
 candidates on the other side, and could not write although each had a neighbour on its own side.
+
+## The `lifecycle` scenario
+
+A comparison with the documents showed that `churn` never ran DDL, changed a role, loaded in bulk,
+joined a pinned table, corrupted a file, cancelled a statement or lost a node for good. Adding those
+to it would have changed a test that was failing, so they form a second scenario. After the recorder
+was split for that, `churn` generated the same 32,250 statements and 225 faults as before, and the
+checker gave the same verdict on the history of run 7.
+
+| Question | Chosen | Not built |
+| --- | --- | --- |
+| How to check DDL | Each object has one writer and a fixed list of versions, so a reply names a version, which must lie between the last acknowledged and the last begun change | Concurrent changes of one object need a search for a linearization |
+| How to hit short windows | The recorder reads the schedule: it starts a `COPY` just before a fault, and connects every 20 ms to a restarting node | Random timing. The HTTP window below was about 0.3 s on one node |
+| Whether writes change the answers | Revert the last write of each kind in the oracle, for each answer | Counting distinct answers, which inserts alone would satisfy |
+
+About 13% of the marginals do not depend on the last write to the model. That is expected of a chain,
+where the evidence separates some factors from all query variables.
+
+### What it found
+
+| Commit | Run | Violation |
+| --- | --- | --- |
+| 4e75abb | 9 nodes, one machine | Two joins returned wrong sums after a byte changed in a running node's segments. A block's checksum was verified only at its first read. Fixed by 9e58f56 |
+| 035982f | Likewise | The query that then found the damage failed with `XX001`, although two copies were intact |
+| 4e75abb | 20 nodes, one machine | For about 0.3 s after a start from an older disk, HTTP accepted an old password, while SQL waited for the catalog. Fixed by 3d18b97 |
+| 4e75abb | Likewise | The session of a dropped role regained access when a role of that name was created. Not seen from f9f68ca on |
+| 4e75abb | A manual search for a long query | A lateral `generate_series` reached 4.4 GB on a node with a limit of 2 GiB, and ran on after its timeout. Addressed by 035982f |
+| f9f68ca, 65a5705 | 8 and 64 machines | Ten and two queries failed with `40001` after a partition, because a change of any view invalidated every query. Addressed by 980dceb |
+| 035982f to 65a5705 | All | Idle nodes reported query memory: 10 to 41 kB each on 8 and 9 nodes |
+
+### Changes to the scenario
+
+Two followed changes of the documented behaviour, before the run on 64 machines. A new password now
+ends a role's open sessions, so the test expects `42501` there, and opens a session at each version
+instead of only the first. The default of `--max-queries` rose from 48 to 256, and the rehearsal on 8
+machines answered all 120 queries of the burst, so the burst now has 300.
