@@ -89,7 +89,7 @@ checker gave the same verdict on the history of run 7.
 | Question | Chosen | Not built |
 | --- | --- | --- |
 | How to check DDL | Each object has one writer and a fixed list of versions, so a reply names a version, which must lie between the last acknowledged and the last begun change | Concurrent changes of one object need a search for a linearization |
-| How to hit short windows | The recorder reads the schedule: it starts a `COPY` just before a fault, and connects every 20 ms to a restarting node | Random timing. The HTTP window below was about 0.3 s on one node |
+| How to hit short windows | The recorder reads the schedule: it starts a `COPY` just before a fault, and connects every 20 ms to a restarting node | Random timing. The wrong HTTP replies below came within 0.6 s of a start |
 | Whether writes change the answers | Revert the last write of each kind in the oracle, for each answer | Counting distinct answers, which inserts alone would satisfy |
 
 About 13% of the marginals do not depend on the last write to the model. That is expected of a chain,
@@ -100,8 +100,8 @@ where the evidence separates some factors from all query variables.
 | Commit | Run | Violation |
 | --- | --- | --- |
 | 4e75abb | 9 nodes, one machine | Two joins returned wrong sums after a byte changed in a running node's segments. A block's checksum was verified only at its first read. Fixed by 9e58f56 |
-| 035982f | Likewise | The query that then found the damage failed with `XX001`, although two copies were intact |
-| 4e75abb | 20 nodes, one machine | For about 0.3 s after a start from an older disk, HTTP accepted an old password, while SQL waited for the catalog. Fixed by 3d18b97 |
+| 035982f | Likewise | The query that then found the damage failed with `XX001`, although two copies were intact. Not seen from 65a5705 on |
+| 4e75abb | 20 nodes, one machine | Just after a start from an older disk, HTTP accepted an old password, while SQL waited for the catalog. Fixed by 3d18b97 |
 | 4e75abb | Likewise | The session of a dropped role regained access when a role of that name was created. Not seen from f9f68ca on |
 | 4e75abb | A manual search for a long query | A lateral `generate_series` reached 4.4 GB on a node with a limit of 2 GiB, and ran on after its timeout. Addressed by 035982f |
 | f9f68ca, 65a5705 | 8 and 64 machines | Ten and two queries failed with `40001` after a partition, because a change of any view invalidated every query. Addressed by 980dceb |
