@@ -86,7 +86,7 @@ impl Node {
             connector,
             emulates_latency: config.emulates_latency,
             is_unreadable: true,
-            memory: resources.memory.clone(),
+            memory: resources.memory.open_account(),
             seed: config.seed,
         };
         let mesh = Mesh::start(mesh_config, shutdown.clone());

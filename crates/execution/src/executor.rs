@@ -128,6 +128,11 @@ impl Executor {
         self.node.query_log.metrics.clone()
     }
 
+    /// Returns the memory of the compiled factor models that this node caches.
+    pub fn get_model_cache_bytes(&self) -> usize {
+        self.node.inference_cache.get_used_bytes()
+    }
+
     /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
     pub fn count_running_ranks(&self) -> usize {
         self.node.registry.count_running_ranks()

@@ -19,6 +19,8 @@ const MAX_SLOT_COUNT: usize = 512;
 pub struct InferenceCache {
     slots: Mutex<LruCache<Version, Entry>>,
     pub(crate) memory: MemoryBudget,
+    /// The account of what a query frees when it ends.
+    pub(crate) query_memory: MemoryBudget,
 }
 
 struct Entry {
@@ -37,10 +39,16 @@ impl EvictableCache for InferenceCache {
 }
 
 impl InferenceCache {
-    pub fn new(memory: MemoryBudget) -> Arc<Self> {
-        let cache = Arc::new(Self { slots: Mutex::new(LruCache::unbounded()), memory });
+    pub fn new(query_memory: MemoryBudget) -> Arc<Self> {
+        let memory = query_memory.open_account();
+        let cache =
+            Arc::new(Self { slots: Mutex::new(LruCache::unbounded()), memory, query_memory });
         cache.memory.register_cache(Arc::<Self>::downgrade(&cache));
         cache
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.memory.get_used_bytes()
     }
 
     pub(crate) fn get_latest<T: Any + Send + Sync>(

@@ -118,7 +118,7 @@ impl RankContext {
             Vec::new(),
             Vec::new(),
             self.attempt.precision,
-            &cache.memory,
+            &cache.query_memory,
         )?;
         let mut outputs = vec![StageInput {
             version: stage.version,
@@ -174,7 +174,7 @@ impl RankContext {
             changed_factors,
             requested_factors,
             self.attempt.precision,
-            &self.input.cache.memory,
+            &self.input.cache.query_memory,
         )?;
         let sources = inputs.into_iter().map(|input| input.residual).collect();
         Ok(Merged { propagation, residual_version: stage.residual_version, sources })

@@ -5,12 +5,18 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use cutwise_types::{Error, Result, SqlState};
 
-/// Clones share one budget.
+/// One account of a limit that several accounts may share. Clones are the same account.
 #[derive(Clone, Debug)]
-pub struct MemoryBudget(Arc<State>);
+pub struct MemoryBudget(Arc<Account>);
 
 #[derive(Debug)]
-struct State {
+struct Account {
+    pool: Arc<Pool>,
+    used_bytes: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Pool {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
     cache: OnceLock<Weak<dyn EvictableCache>>,
@@ -25,7 +31,13 @@ pub trait EvictableCache: Send + Sync {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        Self(Arc::new(State { limit_bytes, used_bytes: 0.into(), cache: OnceLock::new() }))
+        let pool = Arc::new(Pool { limit_bytes, used_bytes: 0.into(), cache: OnceLock::new() });
+        Self(Arc::new(Account { pool, used_bytes: 0.into() }))
+    }
+
+    /// Returns a budget that shares this one's limit, and counts its own bytes.
+    pub fn open_account(&self) -> Self {
+        Self(Arc::new(Account { pool: self.0.pool.clone(), used_bytes: 0.into() }))
     }
 
     pub fn unlimited() -> Self {
@@ -35,9 +47,10 @@ impl MemoryBudget {
     /// # Panics
     /// If the budget already has a cache.
     pub fn register_cache(&self, cache: Weak<dyn EvictableCache>) {
-        self.0.cache.set(cache).expect("a budget has one cache");
+        self.0.pool.cache.set(cache).expect("a budget has one cache");
     }
 
+    /// Returns the bytes of this account only.
     pub fn get_used_bytes(&self) -> usize {
         self.0.used_bytes.load(Ordering::Relaxed)
     }
@@ -64,7 +77,7 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn grow(&mut self, byte_count: usize) -> Result<()> {
-        let State { limit_bytes, used_bytes, cache } = &*self.budget.0;
+        let Pool { limit_bytes, used_bytes, cache } = &*self.budget.0.pool;
         let add = |used: usize| used.checked_add(byte_count).filter(|total| total <= limit_bytes);
         while let Err(used) = used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add) {
             let cache = cache.get().and_then(Weak::upgrade);
@@ -77,19 +90,25 @@ impl Reservation {
             );
             return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
         }
-        self.byte_count += byte_count;
+        self.record_growth(byte_count);
         Ok(())
     }
 
     /// Grows even beyond the limit, for memory that has a bound of its own and must not fail because
     /// of a query. Other reservations then fail sooner.
     pub fn grow_unconditionally(&mut self, byte_count: usize) {
+        self.budget.0.pool.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.record_growth(byte_count);
+    }
+
+    fn record_growth(&mut self, byte_count: usize) {
         self.budget.0.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.byte_count += byte_count;
     }
 
     pub fn shrink(&mut self, byte_count: usize) {
         self.byte_count -= byte_count;
+        self.budget.0.pool.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
         self.budget.0.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 
@@ -108,6 +127,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.0.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.shrink(self.byte_count);
     }
 }

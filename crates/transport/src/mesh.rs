@@ -225,6 +225,11 @@ impl Mesh {
         self.update_router(|router, _| router.set_shaping(is_enabled));
     }
 
+    /// Returns the memory of queued, incomplete and unread messages.
+    pub fn get_message_bytes(&self) -> usize {
+        self.shared.router.lock().memory.get_used_bytes()
+    }
+
     pub fn list_link_statistics(&self) -> Vec<LinkStatistics> {
         let now = Instant::now();
         self.shared.router.lock().links.values().map(|link| link.get_statistics(now)).collect()

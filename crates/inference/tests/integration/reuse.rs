@@ -122,12 +122,12 @@ fn compiled_stages_are_charged_to_the_budget_and_give_way_to_other_work() {
     let memory = MemoryBudget::new(LIMIT_BYTES);
     cluster.caches[0] = InferenceCache::new(memory.clone());
     let expected = cluster.run_query(Some(&["v0"]), &[]).unwrap();
-    assert!(memory.get_used_bytes() > 1 << 20, "{} bytes", memory.get_used_bytes());
+    assert!(cluster.caches[0].get_used_bytes() > 1 << 20);
 
     let reservation = memory.reserve(LIMIT_BYTES - 100_000).unwrap();
+    assert!(cluster.caches[0].get_used_bytes() <= 100_000);
     assert_eq!(cluster.run_query(Some(&["v0"]), &[]).unwrap_err().state, SqlState::OUT_OF_MEMORY);
     drop(reservation);
     assert_eq!(cluster.run_query(Some(&["v0"]), &[]).unwrap(), expected);
-    drop(cluster);
     assert_eq!(memory.get_used_bytes(), 0);
 }

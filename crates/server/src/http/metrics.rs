@@ -108,6 +108,12 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
             "Memory reserved by queries",
             node.resources.memory.get_used_bytes(),
         ),
+        ("message_memory_bytes", "Memory of messages in transit", node.mesh.get_message_bytes()),
+        (
+            "model_cache_bytes",
+            "Memory of compiled factor models",
+            node.executor.get_model_cache_bytes(),
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }

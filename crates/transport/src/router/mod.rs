@@ -44,7 +44,7 @@ pub(crate) struct Router {
     pub detector: FailureDetector,
     reassembler: Reassembler,
     cancelled_flows: BTreeMap<u64, CancelledFlow>,
-    memory: MemoryBudget,
+    pub memory: MemoryBudget,
     emulates_latency: bool,
     is_shaped: bool,
     is_unreadable: bool,
