@@ -49,7 +49,8 @@ sends 51 kB, or 41 rounds, and its plan, keys and answer cross about 24 links on
 `daily_load_per_substation` did not gain. Its 3.53 was measured before one-sided widespread keys
 were kept off the tree (`journal/full-size-runs.md`), for a client behind a bridge, which none of the
 clients above was. Its plan carries each meter's substation to the readings, so every group is on
-several neighbours and must merge.
+several neighbours and must merge. For a client behind a bridge on the 300 nodes it takes 49 rounds,
+against a bound of 28, and 82 right after writes have added shared meters.
 
 ## Wrong guesses, and options not built
 
