@@ -30,7 +30,7 @@ candidate may hold the only copy of acknowledged writes.
 
 ## A restart while the seal is being made
 
-In seed 302038 of commit 9bca49f, the catalog's leader lost power at 1.6 s. That was detected at 3.5 s.
+In seed 302038 of commit 9bca49f, a node lost power at 1.6 s. That was detected at 3.5 s.
 From 7.5 s its candidate first dropped it, which took 1.1 s, and only then proposed the seal. The
 candidate lost power at 9.4 s, and its new process could not vouch for its disk.
 
