@@ -42,5 +42,9 @@ Raft library's internal tasks and link handshakes are not suspended.
 
 ## Planted faults
 
-The first seed that caught each: a skipped sync 4, a duplicated partial 0, a dropped partial 0, a
-stale replica read 10, a missing fence 31.
+The first seed that caught each, on commit f0960cc: a skipped sync 0, a duplicated partial 0, a dropped
+partial 1, a stale replica read 13, a missing fence 74.
+
+With the checks for in-doubt writes, forgotten seals and lost copies disabled together, 33 of 400 seeds
+failed, with each of the three symptoms. Random faults had never produced a forgotten seal, which is why
+it has a schedule of its own.
