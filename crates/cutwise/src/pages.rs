@@ -4,6 +4,16 @@ use std::ffi::c_void;
 use std::time::Duration;
 
 const TRIM_INTERVAL: Duration = Duration::from_secs(20);
+/// glibc's default is eight for each core. Work moves between threads, so each arena would grow to
+/// the size of the largest computation, and trimming does not shrink the top of a thread's arena.
+const MAX_ARENA_COUNT: libc::c_int = 2;
+
+/// Call this before the first thread starts.
+pub fn configure_pages() {
+    // SAFETY: `mallopt` takes no pointers, and no other thread allocates yet.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENA_COUNT) };
+    map_code_with_huge_pages();
+}
 
 /// Asks the kernel to map this program's code with huge pages, which all nodes on a machine share.
 ///

@@ -107,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     initialize_logging(arguments.log_level);
     raise_file_limit();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    crate::pages::map_code_with_huge_pages();
+    crate::pages::configure_pages();
     run_async(serve_node(arguments))
 }
 
