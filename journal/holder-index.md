@@ -45,6 +45,18 @@ Wrong guess: that validation would be nearly free. On 640 machines, joins on a c
 keys took 0.63 s instead of 0.25 s. Pending keys are merged hop by hop without streaming, and whether
 that or reruns cost more was not separated. This is the largest remaining fixed cost.
 
+The largest part proved to be hops. The centre of 640 nodes is 10 hops from the farthest, so four passes
+add about 40 hops to a query of 25. When it did not speculate, a rank also delayed its scans until the
+last pass. Now only the exchanges wait. With that and the other changes up to `c852bea`,
+`load_per_region` at peak went from 0.81 to 0.61 s, on different seeds.
+
+| Further option | Hops, by calculation | Why it was not built |
+| --- | --- | --- |
+| As it is | About 60 | |
+| Resolve pending keys with the neighbours, and speculate on the result | About 45 | One key that moved farther discards the run, and a query at peak sees hundreds of moved keys |
+| A directory of all keys at the centre, with these passes as the fallback | About 40 | A second index to build and keep current, for queries that do not set the p99 |
+| Nodes claim key ranges, and new keys inside a claim are not pending | 25 at best | Text and hashed keys have no ranges, and one key outside a claim needs all passes |
+
 ## Faults found by tests
 
 - A patch listed a rank that had lost its epoch and no longer held the key, because other holders
@@ -63,5 +75,5 @@ either moves under half the bytes of a build. After a restart of all nodes, inde
 ## Known weakness
 
 When keys are shared between random pairs, every pair of nodes exchanges one small routed message. On
-64 machines with about 10,000 such keys, a join took 0.5 s, with frames of about 60 bytes. Bundling
-those messages along a tree was not tried.
+64 machines with about 10,000 such keys, a join took 0.5 s, with frames of about 60 bytes. See
+retry-scheduling.md for what reduced their headers.

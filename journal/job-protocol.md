@@ -30,8 +30,8 @@ The first change by itself, with 640 nodes on 8 otherwise idle cores, in three a
 | `bb8c6fd`, which also spawns nodes in parallel | 15, 14, 18 s | 42, 42, 57 s |
 
 On 64 machines with one fault a second, all queries were aborted together, retried together, and ran
-twice each because pending keys kept colliding. Retries are now staggered from the third abort on, and
-speculation stops after two patches. promise-check.md has the runs before and after.
+twice each because pending keys kept colliding. Speculation now stops after two patches. Random delays
+from the third abort on took availability from 74% to 90%; retry-scheduling.md has what replaced them.
 
 ## A failed idea: lower priority for blocking threads
 
@@ -65,3 +65,16 @@ therefore sent, with a guard of four times its own huge estimate.
 | As it was | Answered after 11.2 s |
 | Refuse on the guess | Not built: a selective filter that the statistics cannot see would be refused |
 | **Run it with a small guard, and refuse on the reported sizes** | Refused in 0.13 s |
+
+## Shorter fences
+
+A fence lasts for the control tree's round trip, which sets the p99 of writes at about 220 ms. A model of
+100 random coordinators on the generated meshes gave the hops for which a node holds its fence:
+
+| Release | 640 nodes: mean, maximum | 1,000 nodes: mean, maximum |
+| --- | --- | --- |
+| **From the coordinator** | 25.2, 28 | 26.3, 30 |
+| Over each edge of the control tree, once all other edges have reported | 24.4, 28 | 25.6, 30 |
+| The same over a tree from the centre | 19.9, 32 | 21.4, 36 |
+
+Neither was built. The second gains 3%. The third has a worse maximum, and adds a tree to every header.
