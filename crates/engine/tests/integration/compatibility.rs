@@ -1,4 +1,4 @@
-//! Opens data directories that version 0.1.0 wrote.
+//! Opens data directories that this and earlier versions wrote.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -20,28 +20,43 @@ fn get_data_directory(version: &str, node: NodeId) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/{version}/s00{}", node.0))
 }
 
-#[tokio::test(start_paused = true)]
-async fn data_directories_of_version_0_1_0_are_readable_and_writable() {
+async fn open_data_directories(version: &str) -> TestCluster {
     let cluster = start_pair().await;
     NODES.into_iter().for_each(|node| cluster.crash_node(node));
     for node in NODES {
         let disk = cluster.get_disk(node);
         disk.restore_image(DiskImage::default());
         for entry in
-            std::fs::read_dir(get_data_directory("0.1.0", node)).unwrap().map(Result::unwrap)
+            std::fs::read_dir(get_data_directory(version, node)).unwrap().map(Result::unwrap)
         {
             let content = std::fs::read(entry.path()).unwrap();
             disk.replace_file(entry.file_name().to_str().unwrap(), &content).unwrap();
         }
         cluster.start_node(node).await.unwrap();
     }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_of_every_version_are_readable_and_writable() {
     let script = "
         1: SELECT count(*), sum(id), sum(energy) FROM readings => [4990|12502445|3125611.25]
         0: SELECT * FROM meters ORDER BY 1 => [m1|2024-02-29 12:00:00|0.5|{a,b}|t, m2|NULL|NULL|NULL|f]
         0: INSERT INTO readings VALUES (11, 0) => 23505
         0: INSERT INTO readings VALUES (10, 0) => INSERT 0 1
         1: DROP TABLE meters => DROP TABLE";
-    check_script(&cluster, script).await;
+    for version in ["0.1.0-alpha", "0.1.0"] {
+        check_script(&open_data_directories(version).await, script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_roles_and_times_of_version_0_1_0_are_readable() {
+    let script = "
+        1: SELECT count(*), sum(serial), max(due) FROM schedule => [200|300000002646700|06:30:00]
+        1: SELECT * FROM schedule WHERE serial = 0 => [0|06:30:00]
+        1: DROP ROLE auditor => DROP ROLE";
+    check_script(&open_data_directories("0.1.0").await, script).await;
 }
 
 /// Each directory gets a catalog, a segment, checkpoints and log entries.
@@ -55,7 +70,12 @@ async fn write_data_directories_of_this_version() {
         0: DELETE FROM readings WHERE id <= 10 AND cutwise_node = current_node() => DELETE 10
         1: CREATE TABLE meters (name TEXT, seen TIMESTAMP, gain REAL, tags TEXT[], live BOOLEAN) => CREATE TABLE
         1: INSERT INTO meters VALUES ('m1', '2024-02-29 12:00', 0.5, '{a,b}', true) => INSERT 0 1
-        1: INSERT INTO meters (name, live) VALUES ('m2', false) => INSERT 0 1";
+        1: INSERT INTO meters (name, live) VALUES ('m2', false) => INSERT 0 1
+        1: CREATE TABLE visits (id BIGINT, due TIME) => CREATE TABLE
+        1: INSERT INTO visits SELECT i / 50 * 1000000000000 + i * i, '06:30' FROM generate_series(0, 199) AS s (i) => INSERT 0 200
+        1: CREATE VIEW schedule (serial) AS SELECT * FROM visits => CREATE VIEW
+        1: ALTER TABLE visits ADD COLUMN note TEXT => ALTER TABLE
+        1: CREATE ROLE auditor PASSWORD 'example' => CREATE ROLE";
     check_script(&cluster, script).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     for node in NODES {
