@@ -36,4 +36,4 @@ One run on the line passed the 145 s limit for a whole run; its machine waited 4
 - Start-up became 5 to 8 s slower on every topology. Credentials, configuration and logs are now
   synced at start, which is the probable cause; it was not isolated.
 - The median first-time query became 0.03 s slower, for a reason that was not found.
-- A line uses over three times the memory of the other topologies. This was not investigated.
+- A line uses over three times the memory of the other topologies. [node-cpu.md](node-cpu.md#the-line) has the cause.

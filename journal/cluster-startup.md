@@ -43,3 +43,7 @@ was wrong. `strace -f -T` of `cluster up` on 32 nodes and a million rows, once e
 
 The effect on the time at 640 nodes was not measured. An attempt on 240 nodes ran under a load average
 of 50 to 160, and showed only that load.
+
+Credentials took five syncs a node, one after another. They now take eight, because every file is
+replaced atomically, but from 64 threads. `cutwise credentials` for 640 nodes, alternately, at a load
+average above 100: 12.7, 22.7 and 21.8 s before, and 3.2, 5.8 and 8.4 s after (a `dev` build).

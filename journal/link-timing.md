@@ -32,3 +32,28 @@ A node now reads the length of the kernel's run queue before it declares a neigh
 that exceeds eight threads a core. The check runs only for a link that is already overdue. The cost is later detection
 of a real silent crash on a machine that stays overloaded. The 640-node start was not repeated under the same load,
 so the gain is not measured.
+
+## Acknowledgements
+
+The kernel sent 34% more bytes than the shaper charged for one small aggregate, and 2% to 5% more for a bulk transfer.
+The TLS overhead of 22 bytes a record was right. `ss -ti` showed the rest: the mix sends 58 packets without data for
+every 100 with data, and each packet has 14 bytes of Ethernet header.
+
+Reading `TCP_INFO` would count those packets exactly, but costs a system call and has no counterpart on in-memory
+links. The shaper instead predicts them from the times of reads and writes, with Linux's rules for delayed
+acknowledgements. On 16 local nodes, the kernel's payload bytes plus 66 for each segment exceeded the charge by:
+
+| Traffic, one run each | `4e75abb` | `035982f` |
+| --- | --- | --- |
+| Start-up, with the uncharged TLS handshakes | 30% | 12% |
+| 40 queries of the class `monitoring` | 36% | -0.2% |
+| 40 queries of the mix, with peak writes | 22% | 5% |
+
+The cost is 1% of a saturated link's payload, and about 2% of the reverse direction.
+
+## Flow control
+
+Credits for each stream would need state for each flow at each relay, and would block at a relay whose path changes.
+The planner already refuses a plan of over 60 s of link time, which is 15 MB at 2 Mbit/s. So queues are only charged
+to the memory budget. What hurt was their content: a relay kept sending the frames of an aborted attempt. In the test
+with two sources behind one relay, over 400 kB were queued at the abort, and under 10 kB now leave after it.

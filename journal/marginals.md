@@ -54,8 +54,39 @@ apply to the chain, whose difference is scheduling noise.
   branches of 128-bit addition and multiplication with selects changed the CPU time of a width-20
   test from 0.54, 0.57 and 0.56 s to 0.58, 0.38 and 0.40 s, in alternating runs.
 
-## Not done
+## Writes
 
-A write to a fragment recompiles all of it: 3.6 s for 2 million rows on a running cluster. Its
-profile is flat, with allocation the largest share. A large model that changes between most queries
-would need a local stage for each segment.
+Any write or compaction used to recompile the whole fragment. Three designs were considered:
+
+| Design | Verdict |
+| --- | --- |
+| A local stage for each segment, or each range of `factor_id` | Not built. A segment has a million rows, and without locality in the ids every variable is shared between the stages. |
+| Treat a changed factor as evidence that replaces a leaf | Not built. It covers new weights, but no new factor, state or variable. |
+| Remove the clusters above the change, and give their inputs to the merge stage | Chosen. It covers every kind of write, and reuses the merge stage unchanged. |
+
+Changed factors are found from a sum of row hashes for each factor and part. Row ids would be cheaper,
+but the ids of a transaction that rolls back are used again.
+
+Two things would have given wrong answers. A cached merge stage was identified by the rows of its inputs,
+but equal rows leave different residuals when they patch different bases, so the identifier now includes
+the base. And a message that is recomputed on demand never reports a change, so it may not join a residual.
+
+A chain of 2 million rows on one of two node processes, queried with psycopg. The versions alternated three
+times; the first two rounds of the old version ran beside compilers.
+
+| Query, s | `4e75abb` | `035982f` |
+| --- | --- | --- |
+| First | 13.8, 18.6, 4.4 | 4.6, 5.8, 4.4 |
+| After an `UPDATE` of one weight | 8.6, 19.7, 3.5 | 0.019, 0.036, 0.021 |
+| After an `INSERT` of a factor that closes a loop | 26.0, 18.5, 3.5 | 0.037, 0.039, 0.024 |
+| After a `DELETE` of a factor | 23.6, 14.0, 3.4 | 0.042, 0.024, 0.025 |
+| Peak resident memory, MiB | 972, 960, 1,300 | 636, 653, 636 |
+
+The answers were equal. Patches accumulate against the last full compilation, so a model that keeps
+changing in new places still pays for one now and then, inside a query.
+
+## Memory
+
+The cache had 1 GiB of its own. A fixed share of the node's limit would not hold the model above, which is
+charged 522 MiB. So compiled stages reserve from the budget of queries, and a reservation that does not fit
+evicts them. The working tables of a downward pass are not counted.
