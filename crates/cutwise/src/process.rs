@@ -10,11 +10,13 @@ use tracing_subscriber::prelude::*;
 
 /// As deep as the main thread's stack, for the recursion of the parser and the planner.
 const THREAD_STACK_BYTES: usize = 8 << 20;
+const MAX_IO_THREAD_COUNT: usize = 512;
 
 /// Runs `task` on a single-threaded runtime, and abandons the blocking work that it leaves.
 pub fn run_async<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .max_blocking_threads(cutwise_runtime::MAX_COMPUTE_THREAD_COUNT + MAX_IO_THREAD_COUNT)
         .thread_stack_size(THREAD_STACK_BYTES)
         .build()?;
     let result = runtime.block_on(task);

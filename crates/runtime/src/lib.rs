@@ -13,7 +13,10 @@ mod stopwatch;
 mod task;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
-pub use compute::{run_compute, run_compute_unless, run_without_preemption, yield_if_preempted};
+pub use compute::{
+    MAX_COMPUTE_THREAD_COUNT, run_compute, run_compute_unless, run_without_preemption,
+    yield_if_preempted,
+};
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};

@@ -25,8 +25,9 @@ use crate::blocking::{join_task, runs_inline};
 /// The longest wait of a new computation for a core that a long one has.
 const TIME_SLICE: Duration = Duration::from_millis(5);
 const LEVEL_GROWTH: u128 = 4;
-/// Bounds the threads of preempted computations. At the bound, a new computation waits.
-const MAX_PREEMPTED_COUNT: usize = 48;
+/// Bounds the started computations, each of which keeps its thread while it is preempted. At the
+/// bound even a short one waits, so it is above the default number of client connections.
+pub const MAX_COMPUTE_THREAD_COUNT: usize = 2048;
 
 thread_local! {
     /// A node has one thread for asynchronous tasks, and so one scheduler.
@@ -69,7 +70,7 @@ struct Scheduler {
 
 impl Scheduler {
     fn new(core_count: usize) -> Arc<Self> {
-        let threads = Arc::new(Semaphore::new(core_count + MAX_PREEMPTED_COUNT));
+        let threads = Arc::new(Semaphore::new(MAX_COMPUTE_THREAD_COUNT));
         Arc::new(Self { cores: CoreQueue::new(core_count), threads })
     }
 
@@ -138,12 +139,12 @@ mod tests {
             FINISHED_COUNT.fetch_add(1, SeqCst);
         };
         let mut tasks: Vec<_> =
-            (0..8).map(|_| scheduler.clone().spawn_computation(Box::new(run_long))).collect();
+            (0..80).map(|_| scheduler.clone().spawn_computation(Box::new(run_long))).collect();
         tasks.push(scheduler.spawn_computation(Box::new(|| HAS_SHORT_RUN.store(true, SeqCst))));
         for task in tasks {
             task.await.unwrap();
         }
-        assert_eq!(FINISHED_COUNT.load(SeqCst), 8);
+        assert_eq!(FINISHED_COUNT.load(SeqCst), 80);
     }
 
     #[tokio::test]
