@@ -12,7 +12,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::outbox::TICK_SECONDS;
-use super::rank::{PinReport, RootEvent, RootInput, Traffic, start_rank};
+use super::pins::PinReport;
+use super::rank::{RootEvent, RootInput, Traffic, start_rank};
 use super::wire::Header;
 use super::{Failure, JobId, JobResult, Priority, Program, is_binding_valid};
 use crate::SnapshotOverlay;
@@ -67,7 +68,7 @@ struct AbortGuard<'a> {
 impl Drop for AbortGuard<'_> {
     fn drop(&mut self) {
         if !self.has_succeeded {
-            self.node.registry.end_rank(self.id, self.node.id);
+            self.node.registry.end_rank(self.id, self.node.id, true);
         }
     }
 }

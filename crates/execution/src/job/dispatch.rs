@@ -52,10 +52,12 @@ fn handle_envelope(node: &Arc<NodeState>, class: Class, envelope: Envelope) {
             let memory = &node.resources.memory;
             if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
                 report_failure(node, job, error.into());
-                node.registry.end_rank(job, destination);
+                node.registry.end_rank(job, destination, false);
             }
         }
-        Body::Abort => node.registry.end_rank(job, destination),
+        Body::Abort { may_unfence } => {
+            node.registry.end_rank(job, destination, may_unfence);
+        }
     }
 }
 
@@ -72,7 +74,7 @@ fn handle_events(node: &Arc<NodeState>, events: impl Iterator<Item = MeshEvent>)
                     node.registry.find_running_ranks(|_, hosts| hosts.contains(neighbour))
                 {
                     record_loss(job);
-                    node.registry.end_rank(job, rank);
+                    node.registry.end_rank(job, rank, false);
                 }
             }
             MeshEvent::FlowLost { flow } => record_loss(JobId::from_flow(flow)),
@@ -95,13 +97,24 @@ fn send_report(node: &Arc<NodeState>, coordinator: NodeId, jobs: Vec<JobId>, fai
     }
     let reporter = node.clone();
     node.spawn_task(async move {
-        let request = Request::ReportFailure { jobs, failure };
-        let mut interval = tokio::time::interval(REPORT_INTERVAL);
-        for _ in 0..MAX_REPORT_COUNT {
-            interval.tick().await;
-            if reporter.call::<()>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
-                return;
-            }
-        }
+        deliver_report(&reporter, coordinator, jobs, failure).await;
     });
+}
+
+/// Returns whether `coordinator` has confirmed the report.
+pub(super) async fn deliver_report(
+    node: &NodeState,
+    coordinator: NodeId,
+    jobs: Vec<JobId>,
+    failure: Failure,
+) -> bool {
+    let request = Request::ReportFailure { jobs, failure };
+    let mut interval = tokio::time::interval(REPORT_INTERVAL);
+    for _ in 0..MAX_REPORT_COUNT {
+        interval.tick().await;
+        if node.call::<()>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
+            return true;
+        }
+    }
+    false
 }

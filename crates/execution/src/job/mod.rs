@@ -11,6 +11,7 @@ mod failure;
 mod hosts;
 mod identifiers;
 mod outbox;
+mod pins;
 mod program_cache;
 mod rank;
 mod registry;

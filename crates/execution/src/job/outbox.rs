@@ -56,13 +56,13 @@ impl MeshOutbox {
         );
     }
 
-    pub fn send_abort(&self, child: NodeId) {
+    pub fn send_abort(&self, child: NodeId, may_unfence: bool) {
         self.has_failed.store(true, Relaxed);
-        self.send_body(child, Class::Control, Body::Abort);
+        self.send_body(child, Class::Control, Body::Abort { may_unfence });
     }
 
     fn send_body(&self, destination: NodeId, class: Class, body: Body) {
-        let is_abort = matches!(body, Body::Abort);
+        let is_abort = matches!(body, Body::Abort { .. });
         let host = self.header.get_host(destination);
         // A relay reports a lost frame only if it belongs to a flow.
         let is_relayed = host != self.node.id && !self.node.mesh.is_neighbour_up(host);

@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::dispatch::report_failure;
 use super::outbox::{MeshOutbox, PIN_CHANNEL};
+use super::pins::{PinConfirmation, PinReport};
 use super::program_cache::NewDictionary;
 use super::wire::Header;
 use super::{Failure, JobId, JobResult, Program};
@@ -55,26 +56,6 @@ pub(super) enum RootEvent {
     Finished(Traffic),
 }
 
-/// The pins of a subtree.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct PinReport {
-    pub pin_count: usize,
-    pub catalog_version: u64,
-    /// The live rows of each table of the header.
-    pub row_counts: Vec<u64>,
-    /// Each home that was read from a replica, with the time since the replica's last contact.
-    pub replica_reads: Vec<(NodeId, Option<Duration>)>,
-}
-
-impl PinReport {
-    fn merge(&mut self, other: Self) {
-        self.pin_count += other.pin_count;
-        self.catalog_version = self.catalog_version.max(other.catalog_version);
-        self.row_counts.iter_mut().zip(other.row_counts).for_each(|(total, count)| *total += count);
-        self.replica_reads.extend(other.replica_reads);
-    }
-}
-
 /// The bytes that the nodes of a subtree sent for a job.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Traffic {
@@ -110,7 +91,7 @@ impl Rank {
         if self.events.is_some() { Err(failure) } else { std::future::pending().await }
     }
 
-    fn emit_event(&self, event: RootEvent) {
+    pub(super) fn emit_event(&self, event: RootEvent) {
         if let Some(events) = &self.events {
             // The coordinator stops listening once it has the answer.
             events.send(event).ok();
@@ -132,6 +113,7 @@ struct RankTask {
     header: Header,
     /// The outbox and the children, once the header has been forwarded to them.
     started_children: Mutex<Option<(Arc<MeshOutbox>, Vec<NodeId>)>>,
+    confirmation: PinConfirmation,
 }
 
 pub(super) fn start_rank(
@@ -150,8 +132,15 @@ pub(super) fn start_rank(
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
     let load = node.admission.record_rank(header.is_new_query && root.is_none() && is_own_rank);
-    let task =
-        RankTask { node: node.clone(), job, rank, header, started_children: Mutex::default() };
+    let task = RankTask {
+        node: node.clone(),
+        job,
+        rank,
+        header,
+        started_children: Mutex::default(),
+        confirmation: PinConfirmation::default(),
+    };
+    let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
         let run = async {
             let result = task.run(mailbox, logical_time, root).await;
@@ -162,13 +151,17 @@ pub(super) fn start_rank(
             () = abort.cancelled() => false,
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
         };
-        task.node.registry.end_rank(job, rank);
+        let may_unfence =
+            task.node.registry.end_rank(job, rank, !task.confirmation.is_awaiting_release());
         drop(load);
         if is_own_rank {
-            task.node.retries.record_end(job, is_complete);
+            // The flood of a fault precedes the aborts that it causes.
+            let has_mesh_changed =
+                task.node.mesh.get_link_state().get_version() != link_state_version;
+            task.node.retries.record_end(job, !is_complete && has_mesh_changed);
         }
         if !is_complete {
-            task.abort_subtree();
+            task.abort_subtree(may_unfence);
         }
     });
 }
@@ -211,7 +204,7 @@ impl RankTask {
         let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
         let ((), dictionary) = tokio::try_join!(
             biased;
-            confirm_pins(&rank, communicator.open_channel(PIN_CHANNEL), report, fence),
+            self.confirmation.confirm_pins(&rank, communicator.open_channel(PIN_CHANNEL), report, fence),
             run_program(&rank, communicator.open_channel(PROGRAM_CHANNEL), program),
         )?;
         if let Some(dictionary) = dictionary {
@@ -301,28 +294,15 @@ impl RankTask {
         traffic
     }
 
-    fn abort_subtree(&self) {
+    fn abort_subtree(&self, may_unfence: bool) {
+        if let Some(lease) = self.header.get_lease().filter(|_| !may_unfence) {
+            self.confirmation.retain_fence(&self.node, self.job, lease);
+        }
         self.node.mesh.cancel_flow(self.job.to_flow());
         if let Some((outbox, children)) = self.started_children.lock().take() {
-            children.into_iter().for_each(|child| outbox.send_abort(child));
+            children.into_iter().for_each(|child| outbox.send_abort(child, may_unfence));
         }
     }
-}
-
-/// Holds `fence` until every rank has pinned.
-async fn confirm_pins(
-    rank: &Rank,
-    channel: Communicator,
-    report: PinReport,
-    fence: Option<Fence>,
-) -> JobResult<()> {
-    let total = channel.reduce(&rank.control_tree, report, PinReport::merge).await?;
-    let release = total.map(|report| {
-        rank.emit_event(RootEvent::Pinned { report, logical_time: channel.get_logical_time() });
-    });
-    channel.broadcast(&rank.control_tree, release).await?;
-    drop(fence);
-    Ok(())
 }
 
 async fn run_program(

@@ -37,6 +37,7 @@ enum Entry {
     /// Late messages are dropped.
     Ended {
         since: Instant,
+        may_unfence: bool,
     },
 }
 
@@ -86,12 +87,16 @@ impl Registry {
     }
 
     /// Aborts the rank if it is running, and drops its messages from now on.
-    pub(super) fn end_rank(&self, job: JobId, rank: NodeId) {
-        let previous =
-            self.ranks.lock().insert((job, rank), Entry::Ended { since: Instant::now() });
-        if let Some(Entry::Running { abort, .. }) = previous {
-            abort.cancel();
+    /// Returns whether this or an earlier call had `may_unfence`.
+    pub(super) fn end_rank(&self, job: JobId, rank: NodeId, mut may_unfence: bool) -> bool {
+        let mut ranks = self.ranks.lock();
+        match ranks.get(&(job, rank)) {
+            Some(Entry::Running { abort, .. }) => abort.cancel(),
+            Some(Entry::Ended { may_unfence: true, .. }) => may_unfence = true,
+            _ => {}
         }
+        ranks.insert((job, rank), Entry::Ended { since: Instant::now(), may_unfence });
+        may_unfence
     }
 
     /// Returns the running ranks that `select` accepts, given their job and tree hosts.
@@ -112,7 +117,7 @@ impl Registry {
 
     pub fn remove_idle_entries(&self) {
         self.ranks.lock().retain(|_, entry| match entry {
-            Entry::Expected { since, .. } | Entry::Ended { since } => {
+            Entry::Expected { since, .. } | Entry::Ended { since, .. } => {
                 since.elapsed() < IDLE_RETENTION
             }
             Entry::Running { .. } => true,

@@ -19,10 +19,12 @@ const SLOT_COUNT: usize = 6;
 const RUN_TIMEOUT: Duration = Duration::from_secs(3);
 /// An aborted query that leaves its slot unused for this long is taken to have ended.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
+/// Bounds the wait behind any number of aborted queries that have ended unnoticed.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 
 enum QueryState {
     Running { job: JobId, start_time: Instant },
-    Aborted { slot_time: Option<Instant> },
+    Aborted { abort_time: Instant, slot_time: Option<Instant> },
 }
 
 #[derive(Default)]
@@ -38,14 +40,17 @@ impl RetryQueue {
         self.queries.lock().insert(job.get_priority(), state);
     }
 
-    pub(super) fn record_end(&self, ended_job: JobId, is_complete: bool) {
+    pub(super) fn record_end(&self, ended_job: JobId, expects_retry: bool) {
         let (priority, mut queries) = (ended_job.get_priority(), self.queries.lock());
         // The header of the next attempt can overtake an abort.
         if matches!(queries.get(&priority), Some(QueryState::Running { job, .. }) if *job == ended_job)
         {
-            match is_complete {
-                true => queries.remove(&priority),
-                false => queries.insert(priority, QueryState::Aborted { slot_time: None }),
+            match expects_retry {
+                true => queries.insert(
+                    priority,
+                    QueryState::Aborted { abort_time: Instant::now(), slot_time: None },
+                ),
+                false => queries.remove(&priority),
             };
         }
         assign_slots(&mut queries);
@@ -64,13 +69,14 @@ impl RetryQueue {
 fn assign_slots(queries: &mut BTreeMap<Priority, QueryState>) -> Option<Priority> {
     let (now, mut holder_count) = (Instant::now(), 0);
     queries.retain(|_, state| {
-        let is_retained = holder_count >= SLOT_COUNT
-            || match state {
-                QueryState::Running { start_time, .. } => now < *start_time + RUN_TIMEOUT,
-                QueryState::Aborted { slot_time } => {
-                    now < *slot_time.get_or_insert(now) + RESTART_TIMEOUT
-                }
-            };
+        let is_retained = match state {
+            QueryState::Running { start_time, .. } => now < *start_time + RUN_TIMEOUT,
+            QueryState::Aborted { abort_time, slot_time } => {
+                now < *abort_time + QUEUE_TIMEOUT
+                    && (holder_count >= SLOT_COUNT
+                        || now < *slot_time.get_or_insert(now) + RESTART_TIMEOUT)
+            }
+        };
         holder_count += usize::from(is_retained);
         is_retained
     });
@@ -90,7 +96,7 @@ mod tests {
         let generate_job = |_| generator.generate_id(generator.assign_priority(0));
         let jobs: Vec<JobId> = (0..count).map(generate_job).collect();
         jobs.iter().for_each(|&job| queue.record_start(job));
-        jobs.iter().for_each(|&job| queue.record_end(job, false));
+        jobs.iter().for_each(|&job| queue.record_end(job, true));
         jobs
     }
 
@@ -104,7 +110,7 @@ mod tests {
         let jobs = abort_jobs(&queue, 20);
         assert_eq!(count_runnable_jobs(&queue, &jobs[SLOT_COUNT..]), 0);
         queue.record_start(jobs[0]);
-        queue.record_end(jobs[0], true);
+        queue.record_end(jobs[0], false);
         assert_eq!(count_runnable_jobs(&queue, &jobs[SLOT_COUNT..]), 1);
         assert_eq!(count_runnable_jobs(&queue, &jobs[SLOT_COUNT + 1..]), 0);
     }
@@ -117,5 +123,14 @@ mod tests {
         let start_time = Instant::now();
         queue.wait_for_slot(jobs[2 * SLOT_COUNT].get_priority()).await;
         assert_eq!(start_time.elapsed(), RUN_TIMEOUT + RESTART_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_queries_that_never_restart_expire_together() {
+        let queue = RetryQueue::default();
+        let (jobs, start_time) = (abort_jobs(&queue, 800), Instant::now());
+        queue.wait_for_slot(jobs[799].get_priority()).await;
+        assert!(start_time.elapsed() <= QUEUE_TIMEOUT + RESTART_TIMEOUT);
+        assert!(queue.queries.lock().is_empty());
     }
 }

@@ -22,9 +22,15 @@ pub(super) struct Envelope {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Body {
-    Start { header: Header, logical_time: u32 },
+    Start {
+        header: Header,
+        logical_time: u32,
+    },
     Data(Message),
-    Abort,
+    /// `may_unfence` if every rank has pinned, or the coordinator can no longer accept the pins.
+    Abort {
+        may_unfence: bool,
+    },
 }
 
 /// What a rank needs in order to pin. The program follows as a broadcast.

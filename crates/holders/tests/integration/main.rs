@@ -132,10 +132,15 @@ async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
             *keys = keys.union(&added);
         }
         let outcomes = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
+        let mut widespread_keys = None;
         for (state, outcome) in states.iter_mut().zip(outcomes) {
             let Synchronization::Patched(patch) = outcome else {
                 panic!("seed {seed}: {outcome:?}")
             };
+            assert_eq!(
+                *widespread_keys.get_or_insert(patch.widespread_keys),
+                patch.widespread_keys
+            );
             state.apply_patch(&patch);
         }
         assert_maps_are_exact(&key_sets, &list_maps(&states));
