@@ -66,6 +66,18 @@ therefore sent, with a guard of four times its own huge estimate.
 | Refuse on the guess | Not built: a selective filter that the statistics cannot see would be refused |
 | **Run it with a small guard, and refuse on the reported sizes** | Refused in 0.13 s |
 
+## A fence dropped too early
+
+A review found that a rank dropped its fence as soon as it lost its parent. If its pin and rows had
+already arrived, and the last pin beat the report of the loss, the snapshot could hold a write without
+an earlier one. No simulation seed or fault test had shown it.
+
+| Option | Cost |
+| --- | --- |
+| After any abort, keep the fence until the lease ends | Writes wait over 5 s on 640 nodes after each fault. Not built |
+| Every aborted rank asks the coordinator | 640 calls for each cancelled query. Not built |
+| **Only ranks whose subtree had reported ask** | A flag in the abort message. If the coordinator is unreachable, those ranks' writes wait for the lease |
+
 ## Shorter fences
 
 A fence lasts for the control tree's round trip, which sets the p99 of writes at about 220 ms. A model of

@@ -50,6 +50,9 @@ in phase. A node now counts another node's report as one tick of silence.
 - *That this lag was why the overload test failed.* The cause was in admission: coordinators that took the
   same token at once never repaid it, so each got the whole guaranteed rate. Least bytes first had
   hidden the backlog from new queries.
+- *That entries of ended queries would drain through the slots.* They left at 20 a second, so after 800
+  failed queries a twice-aborted one took 43.6 s instead of 7.7 s. A review found it. Only an abort that
+  follows a change of the link state is queued now, and every entry expires after 8 s.
 
 ## Bytes
 

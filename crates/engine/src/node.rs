@@ -18,7 +18,8 @@ use crate::replica_controller::{build_store_configuration, run_replica_controlle
 use crate::retention::expire_rows_periodically;
 use crate::roles::{create_decoy_verifier, derive_decoy_seed};
 
-/// Returns the microseconds since 1970-01-01 UTC. Only `now()` and row expiry read it.
+/// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
+/// expiry and the order in which queries are served.
 pub type WallClock = Arc<dyn Fn() -> i64 + Send + Sync>;
 
 #[derive(Clone)]

@@ -43,7 +43,7 @@ impl RetryQueue {
     pub(super) fn record_end(&self, ended_job: JobId, expects_retry: bool) {
         let (priority, mut queries) = (ended_job.get_priority(), self.queries.lock());
         // The header of the next attempt can overtake an abort.
-        if matches!(queries.get(&priority), Some(QueryState::Running { job, .. }) if *job == ended_job)
+        if !matches!(queries.get(&priority), Some(QueryState::Running { job, .. }) if *job != ended_job)
         {
             match expects_retry {
                 true => queries.insert(
