@@ -21,8 +21,18 @@ All scripted tests passed before these runs.
 | 32, 410071, 422161 | The catalog panicked or had no leader | See catalog-consensus.md. Two of these appeared only after disk operations were given a latency |
 | 1165, 2658 | A write that had been read was rolled back | See monotonic-reads.md |
 
-Seed numbers refer to the commit before each fix. The last campaign ran 4,600 fresh seeds over three
-consecutive builds, on a machine too busy for 10,000; only seed 200299 failed.
+Seed numbers refer to the commit before each fix. The campaigns, each on fresh seeds:
+
+| Commit | First seed | Seeds | Failed |
+| --- | ---: | ---: | --- |
+| 9bca49f | 300,000 | 10,000 | 302038 |
+| 1578e48 | 410,000 | Stopped early | 410071 |
+| f9f68ca | 420,000 | Stopped early | 422161 |
+| 7163e15 | 430,000 | 4,000 | None |
+| 4edea7a | 450,000 | 5,000 | None |
+| 002254a | 700,000 | 10,000 | None |
+
+The second to fourth were built just before their commits were rebased, so their timing may differ.
 
 ## Mistakes in the simulation itself
 
