@@ -26,7 +26,10 @@ functions; UTC sessions keep their plans.
 
 The rules were read from each machine's `tzdata`, so two nodes could have grouped one instant into
 different days. They are now compiled in. That showed a difference between data sets: Debian gives
-Oslo its own local mean time, and IANA's default data gives it Berlin's.
+Oslo its own local mean time, and IANA's default data gives it Berlin's, an hour off in July 1960.
+We first documented that and moved the test to Berlin, which only hid a wrong value. Such times are
+now refused in the 115 affected names, and the test uses both zones. Because a zoned function can
+then fail, most of them run after joins in those zones.
 
 Views and defaults are stored as text, so a literal would have followed the reader's zone. A view now
 records its creator's zone, and a default is stored with an offset.

@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 
 use crate::Session;
+use crate::result::check_local_times;
 
 pub struct CopyOut {
     pub columns: Vec<OutputColumn>,
@@ -43,6 +44,10 @@ impl Session {
                 stream::repeat_with(move || Ok(rows.batch.clone())).take(1).boxed()
             }
         };
+        let (checked_columns, zone) = (columns.clone(), self.get_time_zone());
+        let check_batch =
+            move |batch: Batch| check_local_times(&batch, &checked_columns, &zone).map(|()| batch);
+        let batches = batches.map(move |batch| batch.and_then(&check_batch)).boxed();
         Ok(CopyOut { columns, options, time_zone: self.get_time_zone(), batches })
     }
 

@@ -91,3 +91,20 @@ impl ResultSet {
         rows.iter().map(|row| row.iter().zip(&self.columns).map(format_field).collect()).collect()
     }
 }
+
+/// Applies [`TimeZone::check_output`] to every value of `batch`.
+pub(crate) fn check_local_times(
+    batch: &Batch,
+    columns: &[OutputColumn],
+    zone: &TimeZone,
+) -> Result<()> {
+    if zone.has_full_history() {
+        return Ok(());
+    }
+    for (values, OutputColumn { data_type, .. }) in batch.columns.iter().zip(columns) {
+        if *data_type.get_element_type().unwrap_or(data_type) == DataType::TimestampTz {
+            values.iter().try_for_each(|value| zone.check_output(&value, data_type))?;
+        }
+    }
+    Ok(())
+}

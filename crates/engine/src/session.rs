@@ -17,6 +17,7 @@ use crate::command::{Command, parse_request};
 use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
+use crate::result::check_local_times;
 use crate::settings::{
     CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings,
 };
@@ -176,6 +177,7 @@ impl Session {
         };
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
             rows.time_zone = self.get_time_zone();
+            check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
         }
         if command.ends_transaction() || (is_last && !matches!(outcome, Outcome::CopyIn(_))) {
             self.commit_implicit_transaction().await?;

@@ -1,6 +1,6 @@
 //! Conservative properties of expressions, on which the validity of plan rewrites depends.
 
-use cutwise_types::{DataType, Value};
+use cutwise_types::{DataType, TimeZone, Value};
 
 use crate::coerce::is_identity_cast;
 use crate::{
@@ -55,6 +55,7 @@ impl Expr {
             (And | Or | Not | IsNull | IsNotNull | IsNotDistinctFrom | InList, _) => true,
             (Case | Coalesce | Greatest | Least, _) => true,
             (Any(test) | All(test), _) => test.to_function().is_comparison(),
+            (Zoned(_), [.., zone_name]) if !has_full_history(zone_name) => false,
             (Cast | Zoned(ZonedFunction::Cast), [argument, ..]) => {
                 is_total_cast(argument.get_type(), self.get_type())
             }
@@ -130,6 +131,11 @@ impl Expr {
             _ => None,
         }
     }
+}
+
+fn has_full_history(zone_name: &Expr) -> bool {
+    let zone = zone_name.as_literal().and_then(Value::as_text).map(TimeZone::from_specification);
+    matches!(zone, Some(Ok(zone)) if zone.has_full_history())
 }
 
 fn is_total_cast(source: &DataType, target: &DataType) -> bool {

@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 
 use crate::calendar::{
-    DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, build_timestamp, split_timestamp,
+    CivilDate, DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, build_timestamp, split_timestamp,
 };
-use crate::{Error, Result};
+use crate::{DataType, Error, Result, Value};
 
 /// The hours east of UTC. PostgreSQL reads these as fixed offsets, also where the IANA database
 /// has a zone of the same name with daylight saving time.
@@ -24,11 +24,19 @@ const ZONE_ABBREVIATIONS: [(&[&str], i8); 9] = [
     (&["pst"], -8),
 ];
 
+/// The zones to which the compiled rules give the history of another zone before 1970: those that
+/// IANA lists in `zone.tab` but not in `zone1970.tab`, their aliases, and the System V names.
+const MERGED_ZONES: &str = include_str!("merged_zones.txt");
+/// 1997-01-01. `EET` and `WET` have had the rules of Athens and Lisbon only since then.
+const EET_AND_WET_START: i64 = 852_076_800 * MICROSECONDS_PER_SECOND;
+
 #[derive(Clone, Debug)]
 pub struct TimeZone {
     /// Invariant: [`Self::from_specification`] maps it to `rules`, unless it is an abbreviation.
     name: Cow<'static, str>,
     rules: jiff::tz::TimeZone,
+    /// If set, `rules` are those of another zone before this timestamp.
+    history_start: Option<i64>,
 }
 
 impl Default for TimeZone {
@@ -38,19 +46,31 @@ impl Default for TimeZone {
 }
 
 impl TimeZone {
-    pub const UTC: Self = Self { name: Cow::Borrowed("UTC"), rules: jiff::tz::TimeZone::UTC };
+    pub const UTC: Self =
+        Self { name: Cow::Borrowed("UTC"), rules: jiff::tz::TimeZone::UTC, history_start: None };
 
     /// `text` is an IANA name, or a POSIX rule such as `GMT-2`, whose offset is west of UTC.
     pub fn from_specification(text: &str) -> Result<Self> {
         if let Ok(rules) = TimeZoneDatabase::bundled().get(text)
             && !rules.is_unknown()
         {
-            return Ok(Self { name: rules.iana_name().unwrap_or(text).to_owned().into(), rules });
+            let name = rules.iana_name().unwrap_or(text).to_owned();
+            let history_start = match name.as_str() {
+                "EET" | "WET" => Some(EET_AND_WET_START),
+                _ => {
+                    MERGED_ZONES.split_ascii_whitespace().any(|merged| merged == name).then_some(0)
+                }
+            };
+            return Ok(Self { name: name.into(), rules, history_start });
         }
         let name = text.to_ascii_uppercase();
         let rule = split_fixed_zone(&name).map(|(_, offset)| format!("UTC{offset}"));
         let rules = jiff::tz::TimeZone::posix(rule.as_ref().unwrap_or(&name));
-        Ok(Self { name: name.into(), rules: rules.map_err(|_| create_unknown_zone_error(text))? })
+        Ok(Self {
+            name: name.into(),
+            rules: rules.map_err(|_| create_unknown_zone_error(text))?,
+            history_start: None,
+        })
     }
 
     /// Parses the setting `TimeZone`: a specification, or a number of hours east of UTC.
@@ -67,9 +87,11 @@ impl TimeZone {
     pub fn from_name(name: &str) -> Result<Self> {
         let matches_name = |abbreviation: &&str| abbreviation.eq_ignore_ascii_case(name);
         match ZONE_ABBREVIATIONS.iter().find(|(names, _)| names.iter().any(matches_name)) {
-            Some(&(names, hours)) => {
-                Ok(Self { name: names[0].into(), rules: Offset::constant(hours).to_time_zone() })
-            }
+            Some(&(names, hours)) => Ok(Self {
+                name: names[0].into(),
+                rules: Offset::constant(hours).to_time_zone(),
+                history_start: None,
+            }),
             // PostgreSQL's functions disagree on its sign.
             None if is_bare_offset(name) => Err(create_unknown_zone_error(name)),
             None => Self::from_specification(name),
@@ -87,6 +109,32 @@ impl TimeZone {
             && self.rules.following(first_instant).next().is_none()
     }
 
+    /// Whether no conversion is refused for being too early.
+    pub fn has_full_history(&self) -> bool {
+        self.history_start.is_none()
+    }
+
+    /// Fails if the text of `value` would show a local time that the rules lack.
+    pub fn check_output(&self, value: &Value, data_type: &DataType) -> Result<()> {
+        match (value, data_type) {
+            (Value::Integer(timestamp), DataType::TimestampTz) => self.check_history(*timestamp),
+            (Value::Array(elements), DataType::Array(element_type)) => {
+                elements.iter().try_for_each(|element| self.check_output(element, element_type))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_history(&self, timestamp: i64) -> Result<()> {
+        match self.history_start.filter(|&start| timestamp < start) {
+            Some(start) => {
+                let year = CivilDate::from_days(split_timestamp(start).0).year;
+                Err(Error::unsupported(format_args!("local time in {} before {year}", self.name)))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Returns the seconds east of UTC at `timestamp`.
     pub fn get_offset_seconds(&self, timestamp: i64) -> i64 {
         self.rules.to_offset(convert_to_instant(timestamp)).seconds().into()
@@ -95,6 +143,7 @@ impl TimeZone {
     /// Returns the microseconds east of UTC, unless they change within `timestamps`.
     pub fn find_constant_offset(&self, timestamps: RangeInclusive<i64>) -> Option<i64> {
         let (start, end) = timestamps.into_inner();
+        self.check_history(start).ok()?;
         let instant = convert_to_instant(start);
         let length_seconds = end.checked_sub(start)? / MICROSECONDS_PER_SECOND + 1;
         let transition = self.rules.following(instant).next();
@@ -111,6 +160,7 @@ impl TimeZone {
     }
 
     pub fn convert_to_local(&self, timestamp: i64) -> Result<i64> {
+        self.check_history(timestamp)?;
         shift_timestamp(timestamp, self.get_offset_seconds(timestamp))
     }
 
@@ -122,7 +172,8 @@ impl TimeZone {
             AmbiguousOffset::Gap { before, .. } => before,
             AmbiguousOffset::Fold { after, .. } => after,
         };
-        shift_timestamp(local_timestamp, -i64::from(offset.seconds()))
+        let timestamp = shift_timestamp(local_timestamp, -i64::from(offset.seconds()))?;
+        self.check_history(timestamp).map(|()| timestamp)
     }
 }
 

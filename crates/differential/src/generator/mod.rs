@@ -203,8 +203,9 @@ impl Scenario {
 
 /// With tables this small, gathering is always cheapest, so most queries get random exchange costs.
 fn draw_settings(choices: &mut Choices) -> String {
-    const SWITCHES: [&str; 6] = [
+    const SWITCHES: [&str; 7] = [
         "decomposition_search",
+        "duplex_join",
         "eager_aggregation",
         "holder_index",
         "in_network_merging",

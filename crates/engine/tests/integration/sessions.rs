@@ -21,7 +21,9 @@ async fn settings_are_validated_and_scoped() {
          0: SET statement_timeout = '-1s' => 22023
          0: SET cutwise.scoop = 'local' => 42704
          0: SET TIME ZONE 'europe/oslo'; SHOW TIME ZONE => [Europe/Oslo]
+         0: SELECT timestamptz '1960-07-01 12:00+00' => 0A000 before 1970
          0: SET TIME ZONE -3.5; SHOW TIME ZONE => [<-03:30>+03:30]
+         0: SELECT timestamptz '1960-07-01 12:00+00' AT TIME ZONE 'Europe/Oslo' => 0A000 before 1970
          0: SET TIME ZONE LOCAL; SHOW TIME ZONE => [UTC]
          0: SET LOCAL TIME ZONE '+02:00'; SELECT 'epoch'::timestamptz => [1969-12-31 22:00:00-02]
          0: SET TIME ZONE 'Nowhere/Town' => 22023 Nowhere/Town",

@@ -20,6 +20,9 @@ pub fn cast_value(
     };
     let create_error =
         || Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {source} to {target}"));
+    if target.is_text() {
+        zone.check_output(value, source)?;
+    }
     Ok(match (value, target) {
         (Value::Null, _) | (Value::Text(_), Text | Varchar(None)) => value.clone(),
         (_, Text | Varchar(None)) => convert_to_text(value, source, zone).into(),

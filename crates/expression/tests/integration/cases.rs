@@ -14,8 +14,16 @@ const SPECIAL_FORMS: [&str; 9] =
     ["and", "or", "not", "in", "nullif", "coalesce", "greatest", "least", "array"];
 
 /// Session time zones. Havana changes its offset at midnight, and Lord Howe by half an hour.
-const ZONES: [&str; 7] =
-    ["UTC", "GMT", "Europe/Berlin", "America/Havana", "Australia/Lord_Howe", "GMT-02:00", "-3.5"];
+const ZONES: [&str; 8] = [
+    "UTC",
+    "GMT",
+    "Europe/Berlin",
+    "Europe/Oslo",
+    "America/Havana",
+    "Australia/Lord_Howe",
+    "GMT-02:00",
+    "-3.5",
+];
 
 /// A function with argument types, where `None` is an untyped literal.
 #[derive(Clone, Debug)]

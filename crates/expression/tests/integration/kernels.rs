@@ -29,12 +29,14 @@ fn evaluate_row(expr: &Expr, row: &[Value]) -> Result<Value> {
 fn check_rows(expr: &Expr, rows: &[Vec<Value>], column_count: usize) {
     let ids = (0..column_count as u32).map(ColumnId).collect_vec();
     let batch = Batch::from_rows(column_count, rows);
-    let expected: Result<Vec<Value>> = rows.iter().map(|row| evaluate_row(expr, row)).collect();
-    assert_eq!(
-        evaluate(expr, &ids, &batch).map(|column| column.to_values()),
-        expected,
-        "{expr} on {rows:?}"
-    );
+    let actual = evaluate(expr, &ids, &batch).map(|column| column.to_values());
+    let results = rows.iter().map(|row| evaluate_row(expr, row)).collect_vec();
+    let expected: Result<Vec<Value>> = match &actual {
+        // Arguments are evaluated for all rows first, so a later row may fail before an earlier one.
+        Err(error) if results.contains(&Err(error.clone())) => Err(error.clone()),
+        _ => results.into_iter().collect(),
+    };
+    assert_eq!(actual, expected, "{expr} on {rows:?}");
     let Ok(expected) = expected else { return assert!(expr.can_fail(), "{expr} on {rows:?}") };
     if let Ok(folded) = fold_constants(expr.clone()) {
         assert_eq!(

@@ -61,6 +61,7 @@ impl Case {
             &resolver,
         )?;
         let value = evaluate_constant(&expr)?;
+        resolver.session_zone.check_output(&value, expr.get_type())?;
         let text = (!value.is_null())
             .then(|| format_value_in_zone(&value, expr.get_type(), &resolver.session_zone));
         Ok(format_cell(Some(&expr.get_type().strip_modifiers()), text.as_deref()))

@@ -17,7 +17,7 @@ const INTERVALS: &str = "0;1 day;24:00;-1 day;15 minutes;1 mon;30 days;1 year 2 
 
 const UNITS: &str = "microseconds;milliseconds;second;minute;HOUR;day;week;month;quarter;year;decade;century;millennium;\
     epoch;dow;isodow;doy;isoyear;julian;timezone;fortnight";
-const ZONES: &str = "UTC;Europe/Berlin;america/new_york;Asia/Kolkata;CET;PDT;Nowhere/Town";
+const ZONES: &str = "UTC;Europe/Oslo;america/new_york;Asia/Kolkata;CET;PDT;Nowhere/Town";
 const LIKE_PATTERNS: &str =
     "%;_;;a%;%c;%b%;a_c;%X_X%;h%world;_漢_;a\\\\b;%_%_;a%b%c;(a|b)%;[a-c]+;%#%";
 const REGULAR_EXPRESSIONS: &str = "a;^a.*c$;[A-Z];(a)(X)?;\\w+;\\s*;\\d{2};a|ab;[^,]*;;\\mw;[[:alpha:]]+;(;X.*?;[]a-];É;\
@@ -33,7 +33,7 @@ const INPUT_TEMPLATES: &str = "YYYY-MM-DD;YYYYMMDD;DD/MM/YYYY;YYYY-MM-DD HH24:MI
 const DATETIME_SPELLINGS: &str = "2024-3-5;20240305;240305;2024/03/05;3/5/2024;3/5/24;13/5/2024;05-Mar-2024;March 5, 2024;5 march 2024;\
     Tue Mar 5 10:11:12 2024;2024-03-05T10:11:12Z;2024-03-05 10:11:12+02;2024-03-05 10:11:12.5 -0530;2024-03-05 10:11-05:30;\
     2024-03-05 10:11:12.1234565;2024-03-05 23:59:59.9999999;2024-03-05 24:00;2024-03-05 25:00;2024-03-05 10:11:60;\
-    2024-03-05 12:30 AM;2024-03-05 1:30pm;2024-07-05 10:00 Europe/Berlin;2024-07-05 10:00 PST;20240305T101112;20240305 1011;\
+    2024-03-05 12:30 AM;2024-03-05 1:30pm;2024-07-05 10:00 Europe/Oslo;2024-07-05 10:00 PST;20240305T101112;20240305 1011;\
     2023-02-29;0000-01-01;12024-01-01;epoch;2024-03;;soon; 2024-03-05 ";
 const INTERVAL_SPELLINGS: &str = "1.5 years;1.75 months;1.5 weeks;-1.25 days;0.5 hours;90 min;1h 30m;1h30m;2.5;1 2:03:04;1-2;-1-2;\
     1:30.5;-1:30;@ 1 day 2 hours ago;3 ms 4 us;P1Y2M3DT4H5M6.5S;PT-90M;P2W;1 day 1 day;1 quarter;3000000000 days;;day;1 day, 2 hours;\
