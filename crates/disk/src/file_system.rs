@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 
 use crate::Disk;
 
+/// The error number of an unreadable sector, which has no stable `ErrorKind`.
+const EIO: i32 = 5;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// Smaller files are copied, because a process has a limited number of mappings.
@@ -46,7 +48,12 @@ impl FileSystemDisk {
 impl Disk for FileSystemDisk {
     fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path.join(name);
-        allow_missing(fs::read(&path).map(Bytes::from)).map_err(convert_error("read", &path))
+        allow_missing(fs::read(&path).map(Bytes::from)).map_err(|error| {
+            match error.raw_os_error() {
+                Some(EIO) => Error::corrupted(format!("cannot read {}: {error}", path.display())),
+                _ => convert_error("read", &path)(error),
+            }
+        })
     }
 
     fn map_file(&self, name: &str) -> Result<Option<Bytes>> {

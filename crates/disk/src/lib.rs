@@ -17,7 +17,8 @@ pub use private_file::{create_file_beside, persist_file, write_private_file};
 /// Components that share a disk prefix their file names. Errors have the state `DISK_FULL` or
 /// `IO_ERROR`, and name the file.
 pub trait Disk: Send + Sync + 'static {
-    /// Returns a copy of the content, or `None` if the file does not exist.
+    /// Returns a copy of the content, or `None` if the file does not exist. An unreadable sector
+    /// has the state `DATA_CORRUPTED`; after any other error the file may be intact.
     fn read_file(&self, name: &str) -> Result<Option<Bytes>>;
 
     /// Like [`read_file`](Self::read_file), without a copy. The content stays valid after the file

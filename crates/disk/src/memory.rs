@@ -24,6 +24,7 @@ struct State {
     image: DiskImage,
     is_full: bool,
     fails_syncs: bool,
+    failing_read_name: Option<String>,
 }
 
 #[derive(Clone, Default)]
@@ -76,6 +77,11 @@ impl MemoryDisk {
         self.state.lock().fails_syncs = fails_syncs;
     }
 
+    /// Makes reads of the intact file `name` fail, as a lack of file descriptors does.
+    pub fn set_read_failure(&self, name: Option<&str>) {
+        self.state.lock().failing_read_name = name.map(str::to_owned);
+    }
+
     pub fn take_image(&self) -> DiskImage {
         self.state.lock().image.clone()
     }
@@ -112,7 +118,11 @@ impl State {
 
 impl Disk for MemoryDisk {
     fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.state.lock().image.files.get(name).map(|file| file.content.clone().into()))
+        let state = self.state.lock();
+        if state.failing_read_name.as_deref() == Some(name) {
+            return Err(Error::new(SqlState::IO_ERROR, format!("cannot read {name}")));
+        }
+        Ok(state.image.files.get(name).map(|file| file.content.clone().into()))
     }
 
     fn map_file(&self, name: &str) -> Result<Option<Bytes>> {

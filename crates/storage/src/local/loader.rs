@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use cutwise_disk::Disk;
 use cutwise_segment::SegmentId;
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, Result, SqlState};
 
 use super::log_format::{Record, decode_records, get_log_name};
 use super::segment_files::{get_segment_name, get_segment_prefix};
@@ -75,6 +75,7 @@ fn load_segments(
     for &id in ids {
         match state.segments.load_segment(id) {
             Ok(()) => drop(loaded_names.insert(get_segment_name(home, id))),
+            Err(error) if error.state != SqlState::DATA_CORRUPTED => return Err(error),
             Err(error) => tracing::warn!(%error, "a segment will be fetched from another copy"),
         }
     }

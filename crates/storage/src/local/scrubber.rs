@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cutwise_runtime::run_blocking;
 use cutwise_segment::Segment;
-use cutwise_types::TableId;
+use cutwise_types::{SqlState, TableId};
 use tokio::time::sleep;
 
 use super::LocalCopy;
@@ -24,6 +24,9 @@ pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
             let files = copy.segments.clone();
             if let Err(error) = run_blocking(move || files.verify_file(id)).await {
                 tracing::error!(%error, "a segment failed its periodic check");
+                if error.state != SqlState::DATA_CORRUPTED {
+                    continue;
+                }
                 segment.mark_corrupted();
                 let tables: Vec<_> = copy.lock_state().fragment.tables.keys().copied().collect();
                 discard_corrupted_segments(&copy, &tables);

@@ -140,7 +140,7 @@ impl Cluster {
     pub async fn start_stopped_nodes(&mut self) {
         for node in self.topology.list_nodes().iter() {
             if !self.processes.contains_key(&node) {
-                self.start_process(node).await;
+                self.start_process(node).await.unwrap();
             }
         }
         sleep_milliseconds(1000).await;
@@ -148,11 +148,11 @@ impl Cluster {
 
     /// Starts a node and gives it time to connect.
     pub async fn start_node(&mut self, node: NodeId) {
-        self.start_process(node).await;
+        self.start_process(node).await.unwrap();
         sleep_milliseconds(1000).await;
     }
 
-    async fn start_process(&mut self, node: NodeId) {
+    pub async fn start_process(&mut self, node: NodeId) -> Result<()> {
         self.start_count += 1;
         let shutdown = CancellationToken::new();
         let config = MeshConfig {
@@ -168,9 +168,9 @@ impl Cluster {
         let home_disk = self.home_disk.clone().filter(|_| node == HOME);
         let disk = home_disk.unwrap_or_else(|| self.disks[node.index()].clone());
         let configuration = self.configuration.clone();
-        let store =
-            Store::start(disk, mesh.clone(), configuration, shutdown.clone()).await.unwrap();
+        let store = Store::start(disk, mesh.clone(), configuration, shutdown.clone()).await?;
         self.processes.insert(node, (store, mesh, shutdown));
+        Ok(())
     }
 
     /// Stops a node with a power loss.

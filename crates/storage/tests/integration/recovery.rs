@@ -165,3 +165,17 @@ async fn damaged_segment_of_an_unread_replica_is_repaired_without_a_restart() {
     sleep_milliseconds(3_610_000).await;
     assert!(disk.read_file(&name) == expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn transient_read_error_discards_no_segment() {
+    let mut cluster = Cluster::start_seeded(2, 0..5000).await;
+    let name = find_segment_name(cluster.get_disk(HOME));
+    cluster.crash_node(FIRST).await;
+    cluster.get_disk(HOME).set_read_failure(Some(&name));
+    sleep_milliseconds(3_610_000).await;
+    cluster.assert_keys(HOME, 0..5000).await;
+
+    cluster.crash_node(HOME).await;
+    assert_state(cluster.start_process(HOME).await, SqlState::IO_ERROR);
+    assert_eq!(find_segment_name(cluster.get_disk(HOME)), name);
+}
