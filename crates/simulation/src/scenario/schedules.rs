@@ -121,7 +121,9 @@ impl Scenario {
         self.repair_fault(&damage).await?;
         self.sleep_randomly(3000..9000).await;
         self.run_statements_on_both_sides(home).await;
-        self.repair_fault(&second_partition).await
+        self.repair_fault(&second_partition).await?;
+        self.check_progress().await?;
+        self.wait_for_redundancy().await
     }
 
     async fn run_statements_on_both_sides(&mut self, home: NodeId) {
@@ -217,6 +219,8 @@ impl Scenario {
         for (disk, name, content) in removed_files {
             disk.replace_file(&name, &content).map_err(|error| error.message)?;
         }
-        self.repair_fault(&kill).await
+        self.repair_fault(&kill).await?;
+        self.check_progress().await?;
+        self.wait_for_redundancy().await
     }
 }
