@@ -27,7 +27,7 @@ const BYTES_PER_BACKGROUND_BYTE: i64 = 9;
 const LOSS_WINDOW: Duration = Duration::from_secs(30);
 /// A flow enters its second level after this many bytes, and each later one after `LEVEL_GROWTH`
 /// times as many.
-const FIRST_LEVEL_BYTES: u64 = 4 << 10;
+const FIRST_LEVEL_BYTES: u64 = 512;
 const LEVEL_GROWTH: u64 = 8;
 /// How long the byte count of an idle flow is kept.
 const FLOW_RETENTION: Duration = Duration::from_secs(150);
