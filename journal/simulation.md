@@ -31,6 +31,8 @@ Seed numbers refer to the commit before each fix. The campaigns, each on fresh s
 | 7163e15 | 430,000 | 4,000 | None |
 | 4edea7a | 450,000 | 5,000 | None |
 | 002254a | 700,000 | 10,000 | None |
+| 1d07e9a | 720,000 | 3,000 | None |
+| 72ce850 | 730,000 | 2,000 | None |
 
 The second to fourth were built just before their commits were rebased, so their timing may differ.
 
