@@ -38,6 +38,8 @@ start-up time, but the stale owner fault below needs a query, a delete and a dif
 | Clusters, a run that timed out | under 25,000 | Four wrong answers and an internal error with one cause: the composite owner. |
 | Clusters | 22,278 | One wrong answer: the stale owner. |
 | Clusters, after both fixes | 105,759 | Four differences, all a fault of PostgreSQL 15.18 with `= ANY` of an empty array above an outer join (docs/sql.md). We reproduced each form on PostgreSQL alone, where `OFFSET 0` changes its answer to ours. PostgreSQL 18.6 agrees with us. Ignoring such differences would have hidden our own faults in that rewrite, so the oracle now gets an equivalent form. |
+| Clusters with session time zones, four runs on successive commits | 176,880 | No difference. |
+| The same, at `f6d1501` | 100,557 | Two differences, both a fault of the generator: `LIMIT 1` cut between `1.5000000000000000` and `1.50000000000000000000`, which tie. Without the limit both systems return the same rows. Such a column now gets `trim_scale` under a limit, and keeps its scale otherwise. |
 
 Both cluster faults came from one assumption: that after `ToOwner`, a row's node holds its key.
 

@@ -125,8 +125,12 @@ impl Scenario {
 
     fn build_query(&self, node: NodeId, source: QuerySource) -> Step {
         let mut choices = Choices::new(source.seed, source.simplified_parts.clone());
-        let (sql, is_ordered) =
+        let (mut sql, is_ordered) =
             QueryGenerator::new(&self.tables, &mut choices).generate_statement();
+        let ordering = sql.rsplit("ORDER BY").next().unwrap_or_default();
+        if is_ordered && (ordering.contains("LIMIT") || ordering.contains("OFFSET")) {
+            sql = sql.replace(templates::SCALE_MARKER, "trim_scale");
+        }
         Step { node, sql, query: Some(QuerySource { is_ordered, parts: choices.parts, ..source }) }
     }
 

@@ -160,15 +160,19 @@ pub fn list_holistic_templates(family: Family) -> &'static [&'static str] {
 /// Aggregates with a variable scale or a rounded value, which only the final result may have.
 pub const FINAL_AGGREGATES: &[&str] = &[
     "sum($i)@",
-    "avg($i)@",
-    "avg($n)@",
+    "/* any scale */(avg($i)@)",
+    "/* any scale */(avg($n)@)",
     "avg($f)@",
     "sum($n * $n)@",
-    "avg(DISTINCT $i)@",
-    "var_samp($i)@",
-    "stddev_pop($n)@",
+    "/* any scale */(avg(DISTINCT $i)@)",
+    "/* any scale */(var_samp($i)@)",
+    "/* any scale */(stddev_pop($n)@)",
     "avg($s - $s)@",
 ];
+
+/// Precedes a numeric whose equal values can differ in scale. They tie in an `ORDER BY`, so under
+/// a limit the marker becomes `trim_scale`.
+pub const SCALE_MARKER: &str = "/* any scale */";
 
 /// Window functions whose result does not depend on the order of peers.
 pub const PEER_FRAMES: &[&str] = &[
