@@ -17,8 +17,12 @@ each row adds to the row above, so a difference of a few seconds means little.
 | `a795b64`: older queries first on links; at most four retries, by polling | 74 of 79 | 6.5 s | 26.6 s | 6.8 s |
 | `6e15e7c`: a retry queue instead; no backoff after a new fault; ignore unrelated catalog versions | 75 of 79 | 9.3 s | 20.8 s | 12.0 s |
 | `6639966`: no epoch on a cut-off node; links go down together; fewer bytes | 76 of 79 | 2.5 s | 5.0 s | 3.0 s |
+| `544d09a`: entries of the queue expire; a first link level of 512 bytes | 76 of 79 | 2.5 s | 5.6 s | 2.9 s |
 
-The rows were measured before these commits were rebased onto other work. The fault test on `c894b48`,
+The three failures of the last row are queries whose own node was killed within 4 s. The experiment is
+meant to leave those out, and now does; every row above was measured while it still counted them.
+
+The first five rows were measured before these commits were rebased onto other work. The fault test on `c894b48`,
 which lacks only the byte savings, gave 99.63%, with no timeout.
 
 ## What was wrong
@@ -32,7 +36,9 @@ skipped while any home is unavailable. After the change, no rank lacked an epoch
 
 **Equal sharing is the worst order when work can be lost.** With least bytes first, ten equal joins all
 finish at the time of the last. Within levels of sent bytes, links now serve the oldest query first.
-Without faults, that alone took the slowest join from 0.84 to 0.55 s.
+Without faults, that alone took the slowest join from 0.84 to 0.55 s. With a first level of 4 KiB, a
+small query beside a burst of 30 took up to 1.0 s, against 0.56 s before; by calculation it waits 0.5 s
+on a link for the burst's first levels. The first level is now 512 bytes.
 
 **One silent crash caused an abort for each neighbour,** up to 0.5 s apart, because their ticks are not
 in phase. A node now counts another node's report as one tick of silence.

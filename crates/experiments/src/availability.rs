@@ -198,5 +198,6 @@ async fn run_statement(
 ) -> Option<cutwise_types::Result<StatementResult>> {
     let shutdown = cluster.get_node(node)?.shutdown;
     let statement = cluster.get_pause_switch(node).control_future(cluster.run_sql(node, sql));
-    shutdown.run_until_cancelled(tokio::time::timeout(QUERY_TIMEOUT, statement)).await?.ok()
+    let result = shutdown.run_until_cancelled(tokio::time::timeout(QUERY_TIMEOUT, statement)).await;
+    result.filter(|_| !shutdown.is_cancelled())?.ok()
 }
