@@ -33,6 +33,7 @@ required operations.
 | 6 | 1a94703 | 64 machines | 225 | 0 of 1,299 | 0 of 29,185 | **89.59%** | 99.95% |
 | 7 | 4e75abb | 64 machines | 225 | 0 of 1,302 | 0 of 29,211 | **90.18%** | 99.95% |
 | 8 | c894b48 | 64 machines | 225 | 0 of 1,585 | 0 of 29,258 | 99.63% | 99.88% |
+| 9 | 544d09a | 64 machines | 225 | 0 of 1,589 | 0 of 29,242 | 100% | 99.90% |
 
 Run 2 never reached its load: the injector copied data directories that did not exist yet. The
 record of run 4 was copied before the recorder ended, and has 1,632 of the 1,700 queries.
@@ -104,8 +105,8 @@ where the evidence separates some factors from all query variables.
 | 4e75abb | 20 nodes, one machine | Just after a start from an older disk, HTTP accepted an old password, while SQL waited for the catalog. Fixed by 3d18b97 |
 | 4e75abb | Likewise | The session of a dropped role regained access when a role of that name was created. Not seen from f9f68ca on |
 | 4e75abb | A manual search for a long query | A lateral `generate_series` reached 4.4 GB on a node with a limit of 2 GiB, and ran on after its timeout. Addressed by 035982f |
-| f9f68ca, 65a5705 | 8 and 64 machines | Ten and two queries failed with `40001` after a partition, because a change of any view invalidated every query. Addressed by 980dceb |
-| 035982f to 65a5705 | All | Idle nodes reported query memory: 10 to 41 kB each on 8 and 9 nodes |
+| f9f68ca, 65a5705 | 8 and 64 machines | Ten and two queries failed with `40001` after a partition, because a change of any view invalidated every query. Fixed by 980dceb |
+| 035982f to 65a5705 | All | Idle nodes reported query memory: 10 to 41 kB each on 8 and 9 nodes. The metric included cached models. Fixed by 3891c3a |
 
 ### Changes to the scenario
 
@@ -113,3 +114,47 @@ Two followed changes of the documented behaviour, before the run on 64 machines.
 ends a role's open sessions, so the test expects `42501` there, and opens a session at each version
 instead of only the first. The default of `--max-queries` rose from 48 to 256, and the rehearsal on 8
 machines answered all 120 queries of the burst, so the burst now has 300.
+
+A model that wrote neither the engine nor the test reviewed both changes.
+
+| Change | As strict as before? | Remaining gap |
+| --- | --- | --- |
+| fede52f, open sessions | Yes, and stricter in two cases: a read-write session must fail after a new password, and a dropped role's session must fail after the role returns with the same password. A valid session must still succeed after `READWRITE`. Inverting each of the 143 recorded replies of open sessions gave a violation every time | A locked-out session is used once, so a later `READWRITE` that revived it would not show. That sequence used to run, and expected success |
+| 08257e8, the burst | Yes. The assertion is unchanged, and 120 queries no longer reached any limit. The burst is 1.2 times `--max-queries` instead of 2.5 times, but reaches both limits: in the last run, 44 queries were refused for that one and 159 for the rate | As before, the check passes if no query is refused, or if all are |
+
+## The repetition on commit 544d09a
+
+The same model ran each scenario once more on 64 machines, with the same schedules, seed and limits.
+Neither violated a claim. `churn` is run 9 above; the p99 of its required queries was 5.4 s, against
+9.1 s in run 8. These are single runs on different machines, so the differences are no measured gain.
+
+| `lifecycle` | Wrong answers | Lost writes | Queries | Their p99 | Writes | Burst answered | Violated |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| 65a5705 | 0 of 1,428 | 0 of 26,169 | 99.34% | 4.1 s | 99.89% | 90 of 300 | **`errors`, `cleanup`** |
+| 544d09a | 0 of 1,430 | 0 of 26,141 | 99.81% | 3.0 s | 99.93% | 97 of 300 | None |
+
+**`cleanup` passes because the metric was split**, which could have hidden a leak in one of the two new
+metrics. They were therefore read after the run. On all 63 nodes `message_memory_bytes` was 0, and
+`model_cache_bytes` was 12 to 206 kB, the size of the values that had failed the check.
+
+**The checker excuses eight reads of an old role or view.** Four were on the small side of the
+partition. The other four came within 0.14 s of the end of a pause, before the node had caught up, and
+one of those logged in with a password that had been replaced 0.5 s earlier. A restarted node waits for
+the catalog before it accepts a login, but a resumed one does not.
+
+No query outside the burst was refused for overload in either scenario.
+
+### A second program for durability and freshness
+
+So that the verdict does not rest on one program, a one-off script without any code of `tools/history`
+read the raw histories. It took each write's effect from its SQL text, except for `COPY`, replayed the
+writes, and compared every batch with the final query. It then required each fragment's count and sum
+in each answer to match a prefix of the writes that includes all those acknowledged before the query began.
+In the history of 65a5705, it detected a planted lost batch and a planted stale answer.
+
+| Scenario | Final batches that differ | Stale, unexplained or missing fragment reads | Reads that began within 50 ms of an acknowledgement |
+| --- | ---: | ---: | ---: |
+| `churn` | 0 of 23,359 | 0 of 154,291 | 4,300 |
+| `lifecycle` | 0 of 21,597 | 0 of 104,498 | 3,596 |
+
+Both programs rely on the same recorder. Only `tools/history` checks the values of joins and marginals.
