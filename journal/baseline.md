@@ -9,6 +9,23 @@ SEED=4173 KIND=mesh taskset -c 0-7 benchmarks/reference.sh 640 50000 \
     --scenario shapes,steady,burst,peak --duration 24 --timeout 30
 ```
 
+## Against `d95fa2e`
+
+The same command with seed 6029 and without the peak, on an otherwise idle machine. The commits
+alternated, three runs each, and every answer was exact.
+
+| Figure | Baseline | `d95fa2e` |
+| --- | --- | --- |
+| Ready, s | 14, 19, 19 | 14, 15, 16 |
+| 39 first-time shapes, median, s | 0.30, 0.29, 0.28 | 0.29, 0.30, 0.29 |
+| The same, maximum, s | 3.17, 3.20, 3.19 | 1.47, 1.51, 1.48 |
+| Steady, median of 12, s | 0.31, 0.31, 0.31 | 0.31, 0.31, 0.31 |
+| Steady, maximum, s | 1.23, 1.17, 1.15 | 0.69, 0.70, 0.69 |
+| Steady writes, median, ms | 15, 15, 15 | **26, 26, 26** |
+| Steady writes, p99, ms | 290, 327, 276 | 225, 238, 223 |
+| Burst of 30, maximum, s | 14.85, 11.63, 10.85 | 3.54, 3.50, 3.56 |
+| Memory at the end, MiB | 5,810, 5,830, 5,845 | 3,860, 3,771, 3,787 |
+
 ## Against `1d07e9a`
 
 640 processes shared 8 cores of a 32-core AMD EPYC virtual machine, with links of 2 Mbit/s and 5 ms and
