@@ -48,9 +48,10 @@ impl ListenAddresses {
             .with_context(|| format!("the address \"{address}\" is not of the form host:port"))?;
         let host = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(address) if address.is_loopback() => host,
-            Ok(IpAddr::V6(_)) => "[::]",
+            Ok(IpAddr::V4(_)) => "0.0.0.0",
             Err(_) if host == "localhost" => "127.0.0.1",
-            _ => "0.0.0.0",
+            // Neighbours may resolve a name to either IP version.
+            Ok(IpAddr::V6(_)) | Err(_) => "[::]",
         };
         let [sql, mesh, http] = [SQL_PORT_OFFSET, 0, HTTP_PORT_OFFSET]
             .map(|offset| format!("{host}:{}", port + offset));
@@ -89,5 +90,29 @@ impl Connector for LoopbackConnector {
 
     fn uses_system_clock(&self) -> bool {
         self.connector.uses_system_clock()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_name_listens_on_both_ip_versions() {
+        for (address, expected) in [
+            ("north.example:7000", "[::]:7000"),
+            ("[2001:db8::1]:7000", "[::]:7000"),
+            ("192.0.2.1:7000", "0.0.0.0:7000"),
+            ("[::1]:7000", "[::1]:7000"),
+            ("localhost:7000", "127.0.0.1:7000"),
+        ] {
+            let mut topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+            topology.set_address(NodeId(0), address.to_owned());
+            topology.set_address(NodeId(1), "south.example:7000".to_owned());
+            assert_eq!(
+                ListenAddresses::from_topology(&topology, NodeId(0)).unwrap().mesh,
+                expected
+            );
+        }
     }
 }

@@ -32,6 +32,9 @@ pub struct Outages {
     pub replica_hosts: Vec<(NodeId, NodeId)>,
 }
 
+/// For a source and a target, the share of the link's configured rate that it delivers, above 0.
+pub type SlowLinks = BTreeMap<(NodeId, NodeId), f64>;
+
 /// One direction of a link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Edge {
@@ -77,6 +80,10 @@ impl Graph {
     }
 
     pub fn with_outages(topology: &Topology, outages: &Outages) -> Self {
+        Self::with_slow_links(topology, outages, &SlowLinks::new())
+    }
+
+    pub fn with_slow_links(topology: &Topology, outages: &Outages, slow_links: &SlowLinks) -> Self {
         let homes: NodeSet = outages.replica_hosts.iter().map(|&(home, _)| home).collect();
         let mut nodes = topology.list_nodes().difference(&outages.dead_nodes.union(&homes));
         let live_nodes = nodes.clone();
@@ -98,13 +105,13 @@ impl Graph {
                 continue;
             };
             for (source, target) in directions {
-                let reverse_index = 0;
+                let share = slow_links.get(&(source, target)).filter(|_| is_live).unwrap_or(&1.0);
                 edges.push(Edge {
                     source,
                     target,
-                    bytes_per_second,
+                    bytes_per_second: bytes_per_second * share,
                     latency_seconds,
-                    reverse_index,
+                    reverse_index: 0,
                 });
             }
         }

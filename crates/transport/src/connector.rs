@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use cutwise_topology::Topology;
@@ -13,9 +14,17 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 
 /// An ordered, reliable byte stream.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn read_send_queue(&self) -> SendQueue;
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+/// The written bytes that the other end is not known to have received.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendQueue {
+    pub byte_count: usize,
+    /// Zero if it is unknown.
+    pub min_round_trip: Duration,
+}
 
 /// A stream whose other end has been authenticated as `peer`.
 pub struct Connection {

@@ -78,7 +78,9 @@ impl Session {
                 ready!(Pin::new(&mut self.stream).poll_flush(context))?;
                 self.needs_flush = false;
             }
-            let Some(packet) = link.poll_packet(now) else { return Poll::Ready(Ok(())) };
+            let Some(packet) = link.poll_packet(&*self.stream, now) else {
+                return Poll::Ready(Ok(()));
+            };
             (self.unwritten, self.needs_flush) = (packet, true);
         }
         context.waker().wake_by_ref();

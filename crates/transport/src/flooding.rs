@@ -26,7 +26,7 @@ pub(crate) struct Advertisement {
 /// How soon a new advertisement must be passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    /// Only loads changed. The advertisement takes the place of the next heartbeat.
+    /// Only loads or rates changed. The advertisement takes the place of the next heartbeat.
     NextTick,
     /// Something came up. Such advertisements arrive in bursts, so they are rate limited.
     RateLimited,

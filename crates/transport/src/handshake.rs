@@ -1,5 +1,6 @@
 //! Establishes sessions. The end with the lower index dials, and both ends exchange a greeting.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +14,15 @@ use crate::mesh::Shared;
 
 const MAGIC: [u8; 4] = *b"CUTW";
 /// Nodes with different versions refuse each other.
-const PROTOCOL_VERSION: u16 = 2;
+const PROTOCOL_VERSION: u16 = 3;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
+/// A neighbour that starts or restarts within this time causes no warning.
+const DIAL_WARNING_DELAY: Duration = Duration::from_secs(10);
+/// The distinct errors that are logged during one outage of a link.
+const MAX_LOGGED_ERROR_COUNT: usize = 16;
 
 pub(crate) struct EstablishedConnection {
     pub connection: Connection,
@@ -32,20 +37,24 @@ pub(crate) async fn dial_peer(
     hop_time: Duration,
 ) -> EstablishedConnection {
     let start_time = Instant::now();
-    let mut last_error = String::new();
+    let mut logged_errors = BTreeSet::new();
     loop {
         let attempt =
             async { exchange_greetings(&shared, shared.connector.connect(peer).await?).await };
         // A short timeout bounds the kernel's backoff for a connection request that got no answer.
-        match timeout(MIN_DIAL_TIMEOUT + 8 * hop_time, attempt).await {
+        let error = match timeout(MIN_DIAL_TIMEOUT + 8 * hop_time, attempt).await {
             Ok(Ok(established)) => return established,
-            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                if std::mem::replace(&mut last_error, error.to_string()) != last_error {
-                    let neighbour = shared.router.lock().get_node_name(peer);
-                    tracing::warn!(neighbour, %error, "link handshake failed");
-                }
-            }
-            Ok(Err(_)) | Err(_) => {}
+            Ok(Err(error)) => error,
+            Err(elapsed) => elapsed.into(),
+        };
+        let is_rejected = error.kind() == io::ErrorKind::InvalidData;
+        if (is_rejected || start_time.elapsed() >= DIAL_WARNING_DELAY)
+            && logged_errors.len() < MAX_LOGGED_ERROR_COUNT
+            && logged_errors.insert(error.to_string())
+        {
+            let neighbour = shared.router.lock().get_node_name(peer);
+            let event = if is_rejected { "link handshake failed" } else { "cannot connect a link" };
+            tracing::warn!(neighbour, %error, "{event}");
         }
         sleep((start_time.elapsed() / 2).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY)).await;
     }

@@ -6,14 +6,16 @@ use cutwise_runtime::MemoryBudget;
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
 
-use crate::Class;
 use crate::acknowledgements::AcknowledgementModel;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
 use crate::frame::{Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
 use crate::link_state::MAX_LOAD_LEVEL;
+use crate::rate_estimator::{FULL_RATE_PERCENT, RateEstimator};
 use crate::scheduler::Scheduler;
-use crate::shaper::{Shaper, ShaperSettings};
+use crate::send_window::SendWindow;
+use crate::shaper::{Shaper, ShaperSettings, TLS_RECORD_BYTES};
+use crate::{Class, Stream};
 
 /// The interval over which utilization is averaged.
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
@@ -33,6 +35,8 @@ pub struct LinkStatistics {
     pub forwarded_frames: u64,
     pub queued_bytes: u64,
     pub session_count: u64,
+    /// The measured rate towards the neighbour, as a share of the configured rate.
+    pub rate_percent: u8,
     /// `None` if nothing was ever received.
     pub time_since_contact: Option<Duration>,
 }
@@ -60,6 +64,10 @@ pub(crate) struct Link {
     pub parameters: LinkParameters,
     pub scheduler: Scheduler,
     shaper: Shaper,
+    window: SendWindow,
+    /// When the send queue was last read, if it filled the window then.
+    last_stall_time: Option<Instant>,
+    pub rate: RateEstimator,
     encoder: FrameEncoder,
     acknowledgements: AcknowledgementModel,
     /// The nodes whose latest advertisement has not been sent to the neighbour.
@@ -86,6 +94,9 @@ impl Link {
             parameters,
             scheduler: Scheduler::new(memory),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
+            window: SendWindow::default(),
+            last_stall_time: None,
+            rate: RateEstimator::new(now),
             encoder: FrameEncoder::default(),
             acknowledgements: AcknowledgementModel::default(),
             unsent_advertisements: NodeSet::new(),
@@ -101,6 +112,7 @@ impl Link {
                 forwarded_frames: 0,
                 queued_bytes: 0,
                 session_count: 0,
+                rate_percent: FULL_RATE_PERCENT,
                 time_since_contact: None,
             },
             last_contact: None,
@@ -121,6 +133,33 @@ impl Link {
             true => ShaperSettings { bytes_per_second, emulated_latency },
             false => ShaperSettings::UNSHAPED,
         };
+        self.update_available_bytes();
+    }
+
+    fn get_window_size(&self) -> usize {
+        let share = f64::from(self.rate.get_percent()) / f64::from(FULL_RATE_PERCENT);
+        self.window.get_size(share * self.shaper.settings.bytes_per_second, self.parameters.latency)
+    }
+
+    fn update_available_bytes(&mut self) {
+        self.shaper.available_bytes =
+            self.get_window_size().saturating_sub(self.window.get_used_bytes());
+    }
+
+    /// Reads the send queue if the window may be full. The kernel signals no acknowledgement, so a
+    /// stalled link polls.
+    fn refresh_window(&mut self, stream: &dyn Stream, now: Instant) {
+        if let Some(last_stall_time) = self.last_stall_time.take() {
+            // A poll that comes late is this process's delay and not the link's.
+            let max_stall = (now - last_stall_time).min(2 * self.shaper.get_segment_time());
+            self.rate.record_stall(self.shaper.discard_unused_time(now).min(max_stall));
+        }
+        if self.shaper.available_bytes == 0 {
+            self.window.record_queue(stream.read_send_queue());
+            self.update_available_bytes();
+            let is_stalled = self.shaper.available_bytes == 0 && !self.scheduler.is_empty();
+            self.last_stall_time = is_stalled.then_some(now);
+        }
     }
 
     pub fn open_session(&mut self, now: Instant) {
@@ -135,6 +174,9 @@ impl Link {
         self.statistics.is_up = false;
         self.load_level = 0;
         self.shaper.clear_packets();
+        (self.window, self.last_stall_time) = Default::default();
+        self.rate = RateEstimator::new(now);
+        self.update_available_bytes();
         self.scheduler.clear_queues(self.last_contact.unwrap_or(now))
     }
 
@@ -172,17 +214,21 @@ impl Link {
         self.schedule_frames(now);
         if self.scheduler.is_empty() {
             self.shaper.skip_idle_time(now);
+            self.rate.end_burst();
         }
     }
 
     /// Moves the frames whose transmission has started by `now` from the scheduler to the shaper.
     fn schedule_frames(&mut self, now: Instant) {
         while !self.scheduler.is_empty() && self.shaper.is_ready(now) {
+            let window_bytes = self.get_window_size();
             self.scheduler.send_next_frame(now, |frame| {
                 let charged_bytes =
                     self.shaper.schedule_frame(self.encoder.encode_frame(frame), now);
                 self.statistics.sent_bytes += charged_bytes as u64;
                 self.statistics.sent_frames += 1;
+                let duration = self.shaper.settings.get_transmission_time(charged_bytes);
+                self.rate.record_frame(charged_bytes, duration, window_bytes);
                 if frame.class != Class::Background {
                     self.load_window_bytes += charged_bytes;
                 }
@@ -193,9 +239,12 @@ impl Link {
     }
 
     /// Returns the next bytes to write to the socket, if any are due.
-    pub fn poll_packet(&mut self, now: Instant) -> Option<Vec<u8>> {
+    pub fn poll_packet(&mut self, stream: &dyn Stream, now: Instant) -> Option<Vec<u8>> {
+        self.refresh_window(stream, now);
         self.schedule_frames(now);
         let packet = self.shaper.pop_packet(now)?;
+        self.window.record_write(packet.len() + TLS_RECORD_BYTES);
+        self.update_available_bytes();
         let count = self.acknowledgements.record_output(now);
         self.charge_acknowledgements(count);
         Some(packet)
@@ -203,7 +252,11 @@ impl Link {
 
     /// Returns when to call [`poll_packet`](Self::poll_packet) again after it returned `None`.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.shaper.get_deadline(!self.scheduler.is_empty())
+        let Some(last_stall_time) = self.last_stall_time else {
+            return self.shaper.get_deadline(!self.scheduler.is_empty());
+        };
+        let poll_time = last_stall_time + self.shaper.get_segment_time();
+        self.shaper.get_deadline(false).into_iter().chain([poll_time]).min()
     }
 
     pub fn needs_heartbeat(&self, now: Instant) -> bool {
@@ -235,6 +288,7 @@ impl Link {
     pub fn get_statistics(&self, now: Instant) -> LinkStatistics {
         LinkStatistics {
             queued_bytes: self.scheduler.get_queued_bytes() as u64,
+            rate_percent: self.rate.get_percent(),
             time_since_contact: self.last_contact.map(|time| now - time),
             ..self.statistics.clone()
         }

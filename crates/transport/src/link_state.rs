@@ -4,22 +4,25 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::{Arc, OnceLock};
 
-use cutwise_topology::{Outages, Topology};
+use cutwise_topology::{Outages, SlowLinks, Topology};
 use cutwise_types::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::link::LinkParameters;
+use crate::rate_estimator::FULL_RATE_PERCENT;
 
 /// The load level of a saturated link.
 pub(crate) const MAX_LOAD_LEVEL: u8 = 4;
 
-/// What a node says about itself. It lists only exceptions, so a healthy node's takes three bytes.
+/// What a node says about itself. It lists only exceptions, so a healthy node's takes four bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
     pub is_unreadable: bool,
     pub down_neighbours: NodeSet,
     /// The nonzero load levels of the node's outgoing links.
     pub load_levels: Vec<(NodeId, u8)>,
+    /// The measured rates of the outgoing links that are slower than configured.
+    pub rate_percents: Vec<(NodeId, u8)>,
 }
 
 /// An immutable snapshot. Its paths are computed on first use.
@@ -34,6 +37,7 @@ pub struct LinkState {
     unreadable_nodes: NodeSet,
     down_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
     load_levels: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
+    rate_percents: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
     paths: Arc<OnceLock<ShortestPaths>>,
 }
 
@@ -59,11 +63,12 @@ impl LinkState {
             unreadable_nodes: NodeSet::new(),
             down_neighbours: Arc::default(),
             load_levels: Arc::default(),
+            rate_percents: Arc::default(),
             paths: Arc::default(),
         }
     }
 
-    /// Increases when a link, an unreadable flag or the topology changes, but not when a load does.
+    /// Increases when a link, an unreadable flag or the topology changes, but not a load or rate.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -112,6 +117,17 @@ impl LinkState {
         f64::from(level.min(MAX_LOAD_LEVEL)) / f64::from(MAX_LOAD_LEVEL)
     }
 
+    /// The link directions that were measured to be slower than configured.
+    pub fn list_slow_links(&self) -> SlowLinks {
+        let directions = self.rate_percents.iter().flat_map(|(&source, percents)| {
+            percents.iter().map(move |&(target, percent)| {
+                let percent = percent.clamp(1, FULL_RATE_PERCENT);
+                ((source, target), f64::from(percent) / f64::from(FULL_RATE_PERCENT))
+            })
+        });
+        directions.collect()
+    }
+
     /// The hops of the fastest live path, or `None` if `node` is unreachable.
     pub fn get_hop_count(&self, node: NodeId) -> Option<u16> {
         self.get_route(node).map(|(_, hop_count)| hop_count)
@@ -150,6 +166,7 @@ impl LinkState {
             is_unreadable: self.unreadable_nodes.contains(node),
             down_neighbours: self.down_neighbours.get(&node).cloned().unwrap_or_default(),
             load_levels: self.load_levels.get(&node).cloned().unwrap_or_default(),
+            rate_percents: self.rate_percents.get(&node).cloned().unwrap_or_default(),
         }
     }
 
@@ -167,6 +184,9 @@ impl LinkState {
         });
         if status.load_levels != previous.load_levels {
             set_unless_default(&mut self.load_levels, node, &status.load_levels);
+        }
+        if status.rate_percents != previous.rate_percents {
+            set_unless_default(&mut self.rate_percents, node, &status.rate_percents);
         }
         (!is_new).then_some(previous)
     }

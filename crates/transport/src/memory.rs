@@ -7,16 +7,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use cutwise_types::{NodeId, NodeSet};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
+use tokio::time::{Sleep, sleep};
 
 use crate::connector::AcceptQueue;
-use crate::{Connection, Connector};
+use crate::shaper::TCP_SEGMENT_BYTES;
+use crate::{Connection, Connector, SendQueue, Stream};
 
 /// Stands for the socket buffers of both ends.
 const PIPE_CAPACITY_BYTES: usize = 256 << 10;
@@ -40,6 +43,8 @@ struct NetworkState {
 struct Faults {
     blocked_directions: BTreeSet<(NodeId, NodeId)>,
     isolated_nodes: NodeSet,
+    /// In bytes of the stream a second.
+    rate_limits: BTreeMap<(NodeId, NodeId), f64>,
 }
 
 impl Faults {
@@ -100,6 +105,13 @@ impl MemoryNetwork {
         });
     }
 
+    /// Makes delivery from `source` to `destination` slower than the nodes expect.
+    pub fn limit_rate(&self, source: NodeId, destination: NodeId, bytes_per_second: f64) {
+        self.update_faults(|faults| {
+            faults.rate_limits.insert((source, destination), bytes_per_second)
+        });
+    }
+
     /// Stops delivery to and from `node` without closing its connections, as a pause or a power
     /// loss does.
     pub fn isolate_node(&self, node: NodeId) {
@@ -110,7 +122,7 @@ impl MemoryNetwork {
         self.update_faults(|faults| faults.isolated_nodes.remove(node));
     }
 
-    /// Ends every block and isolation.
+    /// Ends every block, isolation and rate limit.
     pub fn heal_all(&self) {
         self.update_faults(std::mem::take);
     }
@@ -148,7 +160,7 @@ impl Connector for MemoryConnector {
         drop(state);
 
         let create_end = |peer, input_id| {
-            let stream = MemoryStream { network: self.network.clone(), input_id };
+            let stream = MemoryStream { network: self.network.clone(), input_id, next_read: None };
             Connection { peer, stream: Box::new(stream) }
         };
         let local_end = create_end(peer, pipe_id);
@@ -174,6 +186,20 @@ struct MemoryStream {
     network: MemoryNetwork,
     /// The pipe that this end reads. It writes the pipe `input_id ^ 1`.
     input_id: u64,
+    /// Set under a rate limit.
+    next_read: Option<Pin<Box<Sleep>>>,
+}
+
+impl Stream for MemoryStream {
+    fn read_send_queue(&self) -> SendQueue {
+        let state = self.network.state.lock();
+        // Without a fault, the bytes count as received even if the other end has not read them.
+        let output = state.pipes.get(&(self.input_id ^ 1)).filter(|pipe| {
+            state.faults.is_blocked(pipe.direction)
+                || state.faults.rate_limits.contains_key(&pipe.direction)
+        });
+        SendQueue { byte_count: output.map_or(0, |pipe| pipe.bytes.len()), ..SendQueue::default() }
+    }
 }
 
 impl AsyncRead for MemoryStream {
@@ -182,13 +208,21 @@ impl AsyncRead for MemoryStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let state = &mut *self.network.state.lock();
-        let pipe = state.pipes.get_mut(&self.input_id).ok_or(io::ErrorKind::ConnectionReset)?;
+        let Self { network, input_id, next_read } = self.get_mut();
+        if let Some(next_read) = next_read {
+            ready!(next_read.as_mut().poll(context));
+        }
+        let state = &mut *network.state.lock();
+        let pipe = state.pipes.get_mut(input_id).ok_or(io::ErrorKind::ConnectionReset)?;
         if (pipe.bytes.is_empty() && !pipe.is_closed) || state.faults.is_blocked(pipe.direction) {
             pipe.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
-        let byte_count = pipe.bytes.read(buffer.initialize_unfilled())?;
+        let rate = state.faults.rate_limits.get(&pipe.direction);
+        let max_bytes = buffer.remaining().min(rate.map_or(usize::MAX, |_| TCP_SEGMENT_BYTES));
+        let byte_count = pipe.bytes.read(buffer.initialize_unfilled_to(max_bytes))?;
+        *next_read =
+            rate.map(|rate| Box::pin(sleep(Duration::from_secs_f64(byte_count as f64 / rate))));
         buffer.advance(byte_count);
         pipe.wake_ends();
         Poll::Ready(Ok(()))

@@ -11,10 +11,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The header, content type and authentication tag of a TLS 1.3 record.
-const TLS_RECORD_BYTES: usize = 22;
+pub(crate) const TLS_RECORD_BYTES: usize = 22;
 /// The Ethernet, IPv4 and TCP headers, with the timestamp option.
 const SEGMENT_HEADER_BYTES: usize = 66;
-const TCP_SEGMENT_BYTES: usize = 1448;
+pub(crate) const TCP_SEGMENT_BYTES: usize = 1448;
 const SEGMENT_PAYLOAD_BYTES: usize = TCP_SEGMENT_BYTES - TLS_RECORD_BYTES;
 /// Queued frames of up to this size fill a segment together. Headers would add a third to each.
 const SMALL_FRAME_BYTES: usize = 256;
@@ -57,6 +57,8 @@ pub(crate) struct Shaper {
     idle_time: Instant,
     packets: VecDeque<Packet>,
     packet_bytes: usize,
+    /// The unused part of the send window.
+    pub available_bytes: usize,
 }
 
 /// Returns the bytes on the wire for one write of `length` bytes.
@@ -67,7 +69,13 @@ fn add_overhead(length: usize) -> usize {
 
 impl Shaper {
     pub fn new(settings: ShaperSettings, now: Instant) -> Self {
-        Self { settings, idle_time: now, packets: VecDeque::new(), packet_bytes: 0 }
+        Self {
+            settings,
+            idle_time: now,
+            packets: VecDeque::new(),
+            packet_bytes: 0,
+            available_bytes: usize::MAX,
+        }
     }
 
     /// Records that no frame was waiting until `now`, so that idle time earns no burst.
@@ -92,15 +100,26 @@ impl Shaper {
     fn is_backlogged(&self) -> bool {
         let latency = self.settings.emulated_latency.unwrap_or_default();
         let in_flight_bytes = (self.settings.bytes_per_second * latency.as_secs_f64()) as usize;
-        self.packet_bytes.saturating_sub(in_flight_bytes) > MAX_BACKLOG_BYTES
+        self.packet_bytes.saturating_sub(in_flight_bytes)
+            >= self.available_bytes.min(MAX_BACKLOG_BYTES)
+    }
+
+    /// Gives up the unused link time that is too old to be made up for, and returns it.
+    pub fn discard_unused_time(&mut self, now: Instant) -> Duration {
+        let max_lag = MAX_CATCH_UP + self.settings.emulated_latency.unwrap_or_default();
+        let unused_time = now - (self.idle_time + max_lag);
+        self.idle_time += unused_time;
+        unused_time
+    }
+
+    /// Returns the transmission time of a full TCP segment, or the coalescing window if longer.
+    pub fn get_segment_time(&self) -> Duration {
+        self.settings.get_transmission_time(TCP_SEGMENT_BYTES).max(COALESCING_WINDOW)
     }
 
     /// Schedules an encoded frame after the previous one and returns the bytes charged for it.
     pub fn schedule_frame(&mut self, frame: Vec<u8>, now: Instant) -> usize {
-        let max_lag = MAX_CATCH_UP + self.settings.emulated_latency.unwrap_or_default();
-        if self.idle_time + max_lag < now {
-            self.idle_time = now - max_lag;
-        }
+        self.discard_unused_time(now);
         self.packet_bytes += frame.len();
         let charged_bytes = self.extend_last_packet(&frame).unwrap_or_else(|| {
             let charged_bytes = add_overhead(frame.len());
@@ -167,8 +186,7 @@ impl Shaper {
             return Some(packet.write_time);
         }
         // On a link with a long latency, a waiting sender must resume before the link goes idle.
-        let segment_time = self.settings.get_transmission_time(TCP_SEGMENT_BYTES);
-        Some(packet.write_time.min(self.idle_time + segment_time.max(COALESCING_WINDOW)))
+        Some(packet.write_time.min(self.idle_time + self.get_segment_time()))
     }
 
     pub fn clear_packets(&mut self) {

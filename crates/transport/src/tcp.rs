@@ -13,17 +13,18 @@ use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use rustls::client::verify_server_name;
 use rustls::server::ParsedCertificate;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connector::AcceptQueue;
 use crate::credentials::derive_link_identity;
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::link_state::list_neighbours;
-use crate::{Connection, Connector, NodeCredentials};
+use crate::socket::{bind_listener, connect_host, read_send_queue};
+use crate::{Connection, Connector, NodeCredentials, SendQueue, Stream};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 128;
@@ -50,7 +51,7 @@ impl TcpConnector {
             let message = format!("cannot listen for links on {listen_address}: {error}");
             Error::new(SqlState::IO_ERROR, message)
         };
-        let listener = TcpListener::bind(listen_address).await.map_err(describe_error)?;
+        let listener = bind_listener(listen_address).await.map_err(describe_error)?;
         let local_address = listener.local_addr().map_err(describe_error)?;
         let (topology, topology_watch) = watch::channel(None);
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -79,15 +80,9 @@ impl Connector for TcpConnector {
             let message = format!("node {name} has no address in the topology");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
-        let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in lookup_host(address).await? {
-            socket = connect_socket(address).await;
-            if socket.is_ok() {
-                break;
-            }
-        }
-        let stream = self.tls.connect(derive_link_identity(name), socket?).await?;
-        Ok(Connection { peer, stream: Box::new(stream) })
+        let socket = connect_host(address).await?;
+        let stream = self.tls.connect(derive_link_identity(name), socket).await?;
+        Ok(Connection { peer, stream: Box::new(TlsStream::from(stream)) })
     }
 
     async fn accept(&self) -> Connection {
@@ -113,18 +108,10 @@ async fn wait_for_topology(watch: &mut TopologyWatch) -> io::Result<Arc<Topology
     Ok(topology.clone().expect("the topology is set"))
 }
 
-/// On a shared machine, the ephemeral port may be the listening port of a node that has not started
-/// yet. `SO_REUSEADDR` lets that node bind it anyway.
-async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    let stream = socket.connect(address).await?;
-    // If the ephemeral port is the dialled port, TCP connects the socket to itself.
-    if stream.local_addr()? == address {
-        return Err(io::ErrorKind::ConnectionRefused.into());
+impl Stream for TlsStream<TcpStream> {
+    fn read_send_queue(&self) -> SendQueue {
+        read_send_queue(self.get_ref().0)
     }
-    Ok(stream)
 }
 
 #[derive(Clone)]
@@ -181,6 +168,6 @@ impl Acceptor {
         });
         let message = "the certificate belongs to no neighbour of this node";
         let peer = peer.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))?;
-        Ok(Connection { peer, stream: Box::new(stream) })
+        Ok(Connection { peer, stream: Box::new(TlsStream::from(stream)) })
     }
 }

@@ -175,5 +175,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
 }
 
 async fn bind_listener(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+    cutwise_transport::bind_listener(address)
+        .await
+        .with_context(|| format!("cannot listen on {address}"))
 }

@@ -80,6 +80,9 @@ fn register_link_metrics(registry: &mut Registry, node: &Node) {
     .add_counter("link_forwarded_frames", "Frames relayed", |link| link.forwarded_frames)
     .add_counter("link_sessions", "Connections established", |link| link.session_count)
     .add_gauge("link_queued_bytes", "Bytes in the send queues", |link| link.queued_bytes)
+    .add_gauge("link_rate_percent", "Measured share of the configured rate", |link| {
+        link.rate_percent.into()
+    })
     .add_gauge("link_up", "Whether the link is connected", |link| link.is_up.into());
 }
 

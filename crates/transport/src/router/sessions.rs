@@ -13,6 +13,7 @@ use crate::flooding::{Advertisement, Urgency};
 use crate::frame::Envelope;
 use crate::link::Link;
 use crate::link_state::{NodeStatus, list_neighbours};
+use crate::rate_estimator::FULL_RATE_PERCENT;
 use crate::{Class, MeshEvent};
 
 /// The encoded size of a typical advertisement with loads.
@@ -88,6 +89,7 @@ impl Router {
     pub fn handle_tick(&mut self, now: Instant) {
         for neighbour in self.list_live_neighbours().iter() {
             self.get_link(neighbour).update_load_level(now);
+            self.update_link_rate(neighbour, now);
             self.count_silence(neighbour, now);
         }
         self.detector.decay_lateness();
@@ -151,6 +153,17 @@ impl Router {
         Ok(())
     }
 
+    fn update_link_rate(&mut self, neighbour: NodeId, now: Instant) {
+        let rate = &mut self.get_link(neighbour).rate;
+        let was_slow = rate.get_percent() < FULL_RATE_PERCENT;
+        rate.update_estimate(now);
+        let rate_percent = rate.get_percent();
+        if rate_percent < FULL_RATE_PERCENT && !was_slow {
+            let neighbour = self.get_node_name(neighbour);
+            tracing::warn!(neighbour, rate_percent, "the link is slower than its bandwidth_bps");
+        }
+    }
+
     fn count_silence(&mut self, neighbour: NodeId, now: Instant) {
         let link = self.get_link(neighbour);
         let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
@@ -166,12 +179,15 @@ impl Router {
     fn get_own_status(&self) -> NodeStatus {
         let down_links = self.links.iter().filter(|(_, link)| !link.is_up());
         let busy_links = self.links.iter().filter(|(_, link)| link.load_level > 0);
+        let rates =
+            self.links.iter().map(|(&neighbour, link)| (neighbour, link.rate.get_percent()));
         NodeStatus {
             is_unreadable: self.is_unreadable,
             down_neighbours: down_links.map(|(&neighbour, _)| neighbour).collect(),
             load_levels: busy_links
                 .map(|(&neighbour, link)| (neighbour, link.load_level))
                 .collect(),
+            rate_percents: rates.filter(|&(_, percent)| percent < FULL_RATE_PERCENT).collect(),
         }
     }
 

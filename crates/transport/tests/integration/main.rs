@@ -3,6 +3,7 @@
 mod delivery;
 mod failures;
 mod shaping;
+mod slow_links;
 mod tls;
 
 use std::ops::Index;

@@ -135,3 +135,14 @@ async fn a_revoked_key_is_rejected_in_both_directions_and_its_replacement_is_acc
         assert_eq!(connection.stream.read_u8().await.is_err(), is_revoked);
     }
 }
+
+#[tokio::test]
+async fn the_unspecified_ipv6_address_accepts_each_ip_version_of_the_machine() {
+    let listener = cutwise_transport::bind_listener("[::]:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+    for host in ["127.0.0.1"].into_iter().chain(has_ipv6.then_some("::1")) {
+        let stream = tokio::net::TcpStream::connect((host, port)).await.unwrap();
+        assert_eq!(listener.accept().await.unwrap().1.port(), stream.local_addr().unwrap().port());
+    }
+}

@@ -1,0 +1,40 @@
+//! Bounds the bytes that have left the scheduler and have not reached the neighbour.
+//!
+//! The socket and the routers on the way are first in, first out. Pacing keeps them empty only if
+//! the link is as fast as configured. The window keeps them short on any link, so the scheduler's
+//! priorities still apply. journal/slow-links.md compares the alternatives.
+
+use std::time::Duration;
+
+use crate::connector::SendQueue;
+use crate::shaper::TCP_SEGMENT_BYTES;
+
+/// The queueing delay that the window allows beyond the round trip. It absorbs jitter.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// TCP acknowledges every second segment, and repairs a loss quickly only if later segments arrive.
+const MIN_WINDOW_BYTES: usize = 3 * TCP_SEGMENT_BYTES;
+
+#[derive(Default)]
+pub(crate) struct SendWindow {
+    /// The last reading, plus the bytes written since. Its byte count is thus an upper bound.
+    queue: SendQueue,
+}
+
+impl SendWindow {
+    pub fn record_write(&mut self, byte_count: usize) {
+        self.queue.byte_count = self.queue.byte_count.saturating_add(byte_count);
+    }
+
+    pub fn record_queue(&mut self, queue: SendQueue) {
+        self.queue = queue;
+    }
+
+    pub fn get_size(&self, bytes_per_second: f64, latency: Duration) -> usize {
+        let delay = self.queue.min_round_trip.max(2 * latency) + MAX_QUEUE_DELAY;
+        ((bytes_per_second * delay.as_secs_f64()) as usize).max(MIN_WINDOW_BYTES)
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.queue.byte_count
+    }
+}

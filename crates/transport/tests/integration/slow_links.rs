@@ -1,0 +1,72 @@
+use cutwise_transport::Class;
+use tokio::time::Instant;
+
+use crate::*;
+
+/// The bytes of full frames that a link of 2 Mbit/s carries in a second.
+const FRAME_BYTES_PER_SECOND: f64 = 235_000.0;
+
+/// Starts the line 0 - 1 - 2, with a long transfer from 0 to 1 at `share` of the configured rate.
+async fn start_slow_transfer(share: f64, emulates_latency: bool) -> TestMesh {
+    let topology = Topology::generate(TopologyKind::Line, 3, 1).unwrap();
+    let mesh = TestMesh::start_with(topology, emulates_latency).await;
+    mesh.network.limit_rate(NodeId(0), NodeId(1), share * FRAME_BYTES_PER_SECOND);
+    mesh[0].send(NodeId(1), SERVICE, Class::Query { flow: 1 }, create_payload(10 << 20)).unwrap();
+    sleep(8 * SECOND).await;
+    mesh
+}
+
+fn list_slow_links(mesh: &TestMesh) -> Vec<((NodeId, NodeId), f64)> {
+    mesh[2].get_link_state().list_slow_links().into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_overtakes_a_transfer_on_a_link_that_is_slower_than_configured() {
+    for (share, emulates_latency, max_delay_ms) in
+        [(0.9, false, 60), (0.5, false, 65), (0.5, true, 100), (0.125, false, 250)]
+    {
+        let mesh = start_slow_transfer(share, emulates_latency).await;
+        let start_time = Instant::now();
+        mesh[0].send(NodeId(1), SERVICE, Class::Write, create_payload(100)).unwrap();
+        assert_eq!(mesh[1].subscribe(SERVICE).recv().await.unwrap().payload.len(), 100);
+        let delay = start_time.elapsed();
+        assert!(delay.as_millis() <= max_delay_ms, "{delay:?} at a share of {share}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_measured_rate_reaches_other_nodes_and_follows_a_repair() {
+    for (expected, emulates_latency) in [(0.8, false), (0.5, false), (0.5, true), (0.1, false)] {
+        let mesh = start_slow_transfer(expected, emulates_latency).await;
+        let [((NodeId(0), NodeId(1)), share)] = list_slow_links(&mesh)[..] else {
+            panic!("expected one slow direction at a share of {expected}")
+        };
+        assert!((0.85..1.1).contains(&(share / expected)), "measured {share} for {expected}");
+        mesh.network.heal_all();
+        sleep(6 * SECOND).await;
+        assert_eq!(list_slow_links(&mesh), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_measured_rate_of_an_unused_link_expires() {
+    let mesh = start_slow_transfer(0.4, false).await;
+    mesh[0].cancel_flow(1);
+    sleep(200 * SECOND).await;
+    assert_eq!(list_slow_links(&mesh).len(), 1);
+    sleep(420 * SECOND).await;
+    assert_eq!(list_slow_links(&mesh), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_outage_does_not_lower_the_measured_rate() {
+    let mesh = TestMesh::start(TopologyKind::Line, 3).await;
+    mesh[0].send(NodeId(1), SERVICE, Class::Background, create_payload(10 << 20)).unwrap();
+    mesh.network.set_blocked(NodeId(0), NodeId(1), true);
+    sleep(SECOND).await;
+    mesh.network.heal_all();
+    for _ in 0..20 {
+        sleep(SECOND / 2).await;
+        assert_eq!(list_slow_links(&mesh), []);
+    }
+}
