@@ -6,6 +6,7 @@ mod columns;
 mod display;
 mod exchange;
 mod plan;
+mod representation;
 mod statistics;
 mod traversal;
 mod window;
@@ -20,5 +21,6 @@ pub use plan::{
     Aggregate, Join, JoinKey, JoinKind, Marginals, Plan, Recursive, RelationId, Scan, ScanColumn,
     SortKey,
 };
+pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{ColumnStatistics, HolderStatistics, Majority, Statistics, TableStatistics};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -104,7 +104,7 @@ impl Planner<'_> {
         let Aggregate { input, group_by, calls } = aggregate;
         let inputs =
             if calls.iter().all(|(_, call)| call.is_distinct || is_idempotent(call.function)) {
-                self.plan_row_set(input, &pass_fields(input.get_fields()))?
+                self.plan_row_set(input)?
             } else {
                 self.distribute(input)?
             };

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
+use cutwise_algebra::{Join, JoinKey, JoinKind, Plan, has_distinguishable_equal_values};
 use cutwise_expression::{
     ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, TextFunction, ZonedFunction,
 };
@@ -68,7 +68,10 @@ pub fn is_join_tree(plan: &Plan, ignores_duplicates: bool) -> bool {
         Plan::Aggregate(aggregate)
             if aggregate.calls.is_empty() && !aggregate.group_by.is_empty() =>
         {
-            ignores_duplicates && is_join_tree(&aggregate.input, true)
+            // Of several equal values, only one is visible above the aggregate.
+            let hides_values = (aggregate.group_by.iter())
+                .any(|(_, key)| has_distinguishable_equal_values(key.get_type()));
+            ignores_duplicates && !hides_values && is_join_tree(&aggregate.input, true)
         }
         _ => false,
     }

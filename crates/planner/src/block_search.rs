@@ -14,6 +14,7 @@ use itertools::{Itertools, izip};
 
 use crate::block::Block;
 use crate::candidate::{Candidate, Candidates, Planner};
+use crate::equal_values::find_distinguished_columns;
 use crate::explain::{BlockDescription, BlockTrace, JoinTrace};
 use crate::hypergraph::AtomSet;
 use crate::join_order::{AtomSummary, JoinSpace, enumerate_joins};
@@ -61,14 +62,20 @@ impl Planner<'_> {
         Ok(self.prune_candidates(search.run()?.iter().map(project).collect()))
     }
 
-    /// Plans the projection of `input` on `columns` for a consumer that ignores duplicates.
-    pub fn plan_row_set(&self, input: &Plan, columns: &[(ColumnId, Expr)]) -> Result<Candidates> {
+    /// Plans `input` for a consumer that ignores identical rows. The result may have more columns.
+    pub fn plan_row_set(&self, input: &Plan) -> Result<Candidates> {
+        let keys = self.append_representation_keys(pass_fields(input.get_fields()), |_| true);
+        self.plan_key_set(input, &keys)
+    }
+
+    /// Plans the projection of `input` on `columns` for a consumer that ignores equal rows.
+    fn plan_key_set(&self, input: &Plan, columns: &[(ColumnId, Expr)]) -> Result<Candidates> {
         if !columns.is_empty() {
             let partials = self.plan_partial_aggregate(input, columns, &[])?;
             return Ok(partials.into_iter().map(|partial| partial.candidate).collect());
         }
         // A constant key gives no row for no input, unlike an aggregate without keys.
-        self.plan_row_set(
+        self.plan_key_set(
             input,
             &[(self.allocate_field(DataType::Boolean).id, Expr::boolean(true))],
         )
@@ -173,12 +180,13 @@ impl<'a> BlockSearch<'a> {
             let needed = self.list_needed_columns(atoms);
             let columns =
                 atom.columns.iter().filter(|(id, _)| needed.contains(id)).cloned().collect_vec();
+            let columns = self.build_group_keys(columns, atoms);
             let products = Rc::new(products);
             let create_leaf =
                 |candidate| SubPlan { candidate, products: products.clone(), trace: trace.clone() };
             return Ok(self
                 .planner
-                .plan_row_set(atom.plan, &columns)?
+                .plan_key_set(atom.plan, &columns)?
                 .into_iter()
                 .map(create_leaf)
                 .collect());
@@ -363,24 +371,43 @@ impl<'a> BlockSearch<'a> {
         let variables = (block.variables.iter())
             .filter(|fields| self.find_first_column(fields, other_atoms).is_some())
             .filter_map(|fields| Some(self.find_first_column(fields, atoms)?.id));
-        let conditions =
-            block.conditions.iter().filter(|condition| !self.covers(atoms, condition.atoms));
+        let (keys, values) = self.list_pending_exprs(atoms);
+        keys.into_iter().chain(values).flat_map(Expr::get_columns).chain(variables).collect()
+    }
+
+    /// Lists the expressions that are evaluated above the join of `atoms`: the join and group keys,
+    /// and then all others.
+    fn list_pending_exprs(&self, atoms: AtomSet) -> (Vec<&Expr>, Vec<&Expr>) {
+        let block = &self.block;
         let joins = (block.atoms.iter().enumerate())
             .filter(|(index, _)| !self.covers(atoms, AtomSet::single(*index)))
-            .filter_map(|(_, atom)| Some(&atom.dependency.as_ref()?.join))
-            .flat_map(|join| {
-                join.keys.iter().flat_map(|key| [&key.left, &key.right]).chain(&join.residual)
-            });
-        let factors = self.measures.iter().flat_map(|measure| &measure.factors);
-        let factors =
-            factors.filter(|factor| !self.covers_factor(atoms, factor)).map(|factor| &factor.expr);
-        let outputs = self.outputs.iter().map(|(_, expr)| expr);
-        let exprs = conditions
-            .map(|condition| &condition.predicate)
-            .chain(joins)
-            .chain(factors)
-            .chain(outputs);
-        exprs.flat_map(Expr::get_columns).chain(variables).collect()
+            .filter_map(|(_, atom)| Some(&atom.dependency.as_ref()?.join));
+        let keys = (joins.clone().flat_map(|join| &join.keys))
+            .flat_map(|key| [&key.left, &key.right])
+            .chain(self.outputs.iter().map(|(_, expr)| expr));
+        let conditions = (block.conditions.iter())
+            .filter(|condition| !self.covers(atoms, condition.atoms))
+            .map(|condition| &condition.predicate);
+        let factors = (self.measures.iter().flat_map(|measure| &measure.factors))
+            .filter(|factor| !self.covers_factor(atoms, factor))
+            .map(|factor| &factor.expr);
+        let values = joins.flat_map(|join| &join.residual).chain(conditions).chain(factors);
+        (keys.collect(), values.collect())
+    }
+
+    /// Returns the keys by which the join of `atoms` may be grouped, if later operators read only
+    /// `columns`.
+    fn build_group_keys(
+        &self,
+        columns: Vec<(ColumnId, Expr)>,
+        atoms: AtomSet,
+    ) -> Vec<(ColumnId, Expr)> {
+        let (keys, values) = self.list_pending_exprs(atoms);
+        let distinguished: BTreeSet<_> = (keys.into_iter().filter(|key| key.as_column().is_none()))
+            .chain(values)
+            .flat_map(find_distinguished_columns)
+            .collect();
+        self.planner.append_representation_keys(columns, |id| distinguished.contains(&id))
     }
 
     fn eliminate_columns(&self, sub_plans: Vec<SubPlan>, atoms: AtomSet) -> Vec<SubPlan> {
@@ -444,7 +471,7 @@ impl<'a> BlockSearch<'a> {
         let row_count = keys.is_empty().then(|| call_list.add_call(AggregateCall::count_rows()));
         let mut candidate = self.planner.aggregate_partially(
             &sub_plan.candidate,
-            pass_fields(keys),
+            self.build_group_keys(pass_fields(keys), atoms),
             call_list.calls,
         );
         if let Some(row_count) = row_count {

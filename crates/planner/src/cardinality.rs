@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use cutwise_algebra::{
     Aggregate, AggregateCall, AggregateFunction, ColumnStatistics, Join, JoinKind, Scan,
-    ScanColumn, TableStatistics,
+    ScanColumn, TableStatistics, has_distinguishable_equal_values,
 };
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, Value};
@@ -288,7 +288,12 @@ impl Profile {
         let Some(column) = self.find_column_mut(target) else { return };
         column.estimate.intersect(&source_estimate);
         if column.origin == Origin::Unknown {
-            column.origin = origin;
+            column.origin = match has_distinguishable_equal_values(source.get_type())
+                || source.get_type() != target.get_type() && !target.get_type().is_integer()
+            {
+                true => origin.restrict_to_code(),
+                false => origin,
+            };
         }
     }
 

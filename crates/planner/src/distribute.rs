@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey, pass_fields};
+use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, NodeSet, Result};
 use itertools::Itertools;
@@ -104,7 +104,7 @@ impl Planner<'_> {
     ) -> Result<Candidates> {
         let fields = input.get_fields();
         let mut inputs = if (offset, limit) == (0, Some(1)) && is_join_tree(input, true) {
-            self.plan_row_set(input, &pass_fields(fields.clone()))?
+            self.plan_row_set(input)?
         } else {
             self.distribute(input)?
         };

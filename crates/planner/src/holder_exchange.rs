@@ -68,7 +68,7 @@ impl Planner<'_> {
                 column.estimate.local_distinct_count = original.estimate.local_distinct_count;
                 // All composite keys with a NULL have one owner, which need not hold their parts.
                 if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
-                    column.origin = original.origin.clone().move_to_owner();
+                    column.origin = original.origin.clone().restrict_to_code();
                 }
             }
             profile.limit_distinct_counts();

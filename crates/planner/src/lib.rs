@@ -12,6 +12,7 @@ mod context;
 mod cost;
 mod distribute;
 mod duplex_join;
+mod equal_values;
 mod exchange;
 mod explain;
 mod factoring;

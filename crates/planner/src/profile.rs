@@ -109,8 +109,8 @@ impl ColumnEstimate {
 }
 
 impl Origin {
-    /// Returns the origin of the only key of a `ToOwner` exchange, after that exchange.
-    pub fn move_to_owner(mut self) -> Self {
+    /// Returns the origin of a value that has the same index code, but need not be identical.
+    pub fn restrict_to_code(mut self) -> Self {
         if let Self::Stored { is_code_only, .. } = &mut self {
             *is_code_only = true;
         }

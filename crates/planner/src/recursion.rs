@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    ExchangeKind, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, pass_fields,
+    ExchangeKind, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn,
+    has_distinguishable_equal_values, pass_fields,
 };
 use cutwise_expression::Field;
 use cutwise_types::{DataType, Result};
@@ -27,7 +28,15 @@ impl Planner<'_> {
         let mut candidates = vec![self.iterate_on_coordinator(recursive, &base)?];
         if self.options.placement_search {
             candidates.push(self.iterate_step(recursive, &recursive.step, &base)?);
-            candidates.extend(self.iterate_between_holders(recursive, &base)?);
+            // A node would continue from a row that is equal to one on another node.
+            let needs_global_row_set = recursive.is_distinct
+                && recursive
+                    .fields
+                    .iter()
+                    .any(|field| has_distinguishable_equal_values(&field.data_type));
+            if !needs_global_row_set {
+                candidates.extend(self.iterate_between_holders(recursive, &base)?);
+            }
         }
         Ok(candidates)
     }

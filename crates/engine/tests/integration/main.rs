@@ -1,6 +1,7 @@
 //! Tests of SQL sessions on an in-process cluster.
 
 mod compatibility;
+mod equal_values;
 mod exchanges;
 mod factoring;
 mod harness;
