@@ -40,3 +40,23 @@ pub enum AggregateFunction {
     PercentileDisc,
     Mode,
 }
+
+impl AggregateFunction {
+    /// Whether duplicate rows leave the result unchanged.
+    pub fn is_idempotent(self) -> bool {
+        matches!(self, Self::Min | Self::Max)
+    }
+
+    /// Returns the function that combines partial results of a mergeable call.
+    pub fn get_merge_function(self) -> Self {
+        if self == Self::Count { Self::Sum } else { self }
+    }
+}
+
+impl AggregateCall {
+    /// Whether the results over the parts of a group determine the result over the group.
+    pub fn is_mergeable(&self) -> bool {
+        use AggregateFunction::{Count, Sum};
+        self.function.is_idempotent() || matches!(self.function, Count | Sum) && !self.is_distinct
+    }
+}

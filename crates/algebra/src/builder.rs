@@ -65,7 +65,7 @@ impl Plan {
         group_by: Vec<(ColumnId, Expr)>,
         calls: Vec<(ColumnId, AggregateCall)>,
     ) -> Self {
-        Self::Aggregate(Box::new(Aggregate { input: self, group_by, calls }))
+        Self::Aggregate(Box::new(Aggregate { input: self, group_by, calls, is_optional: false }))
     }
 
     /// Removes duplicate rows.

@@ -133,6 +133,9 @@ pub struct Aggregate {
     pub input: Plan,
     pub group_by: Vec<(ColumnId, Expr)>,
     pub calls: Vec<(ColumnId, AggregateCall)>,
+    /// Whether the consumer also accepts several rows for a group, each over a part of its rows.
+    /// Then all `calls` are mergeable.
+    pub is_optional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

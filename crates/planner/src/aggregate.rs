@@ -11,15 +11,9 @@ use itertools::Itertools;
 
 use crate::block_search::PartialAggregate;
 use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
-use crate::measure::{coalesce_count, get_merge_function, is_idempotent};
+use crate::measure::coalesce_count;
 
 type NamedCall = (ColumnId, AggregateCall);
-
-pub fn is_mergeable(call: &AggregateCall) -> bool {
-    is_idempotent(call.function)
-        || matches!(call.function, AggregateFunction::Count | AggregateFunction::Sum)
-            && !call.is_distinct
-}
 
 fn takes_multiplicity(call: &AggregateCall) -> bool {
     use AggregateFunction::{Mode, PercentileCont, PercentileDisc};
@@ -54,7 +48,7 @@ fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
 impl Planner<'_> {
     pub fn plan_aggregate(&self, aggregate: &Aggregate) -> Result<Candidates> {
         let (mergeable, holistic): (Vec<_>, Vec<_>) =
-            aggregate.calls.iter().cloned().partition(|(_, call)| is_mergeable(call));
+            aggregate.calls.iter().cloned().partition(|(_, call)| call.is_mergeable());
         if holistic.is_empty() {
             let partials =
                 self.plan_partial_aggregate(&aggregate.input, &aggregate.group_by, &mergeable)?;
@@ -101,9 +95,9 @@ impl Planner<'_> {
 
     /// Moves all rows of each group to one node.
     fn aggregate_whole_groups(&self, aggregate: &Aggregate) -> Result<Candidates> {
-        let Aggregate { input, group_by, calls } = aggregate;
+        let Aggregate { input, group_by, calls, .. } = aggregate;
         let inputs =
-            if calls.iter().all(|(_, call)| call.is_distinct || is_idempotent(call.function)) {
+            if calls.iter().all(|(_, call)| call.is_distinct || call.function.is_idempotent()) {
                 self.plan_row_set(input)?
             } else {
                 self.distribute(input)?
@@ -146,7 +140,7 @@ impl Planner<'_> {
         for (id, call) in mergeable {
             let [partial, total] = [(); 2].map(|()| self.allocate_field(call.data_type.clone()));
             let merge = AggregateCall::new(
-                get_merge_function(call.function),
+                call.function.get_merge_function(),
                 vec![partial.to_expr()],
                 partial.data_type,
             );

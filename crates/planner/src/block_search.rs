@@ -88,8 +88,7 @@ impl Planner<'_> {
         group_by: &[(ColumnId, Expr)],
         calls: &[(ColumnId, AggregateCall)],
     ) -> Result<Vec<PartialAggregate>> {
-        let ignores_duplicates =
-            calls.iter().all(|(_, call)| crate::measure::is_idempotent(call.function));
+        let ignores_duplicates = calls.iter().all(|(_, call)| call.function.is_idempotent());
         let mut block = Block::new(self, input, ignores_duplicates)?;
         let keys =
             group_by.iter().map(|(id, key)| (*id, block.localize(block.resolve(key)))).collect();
@@ -474,6 +473,9 @@ impl<'a> BlockSearch<'a> {
             self.build_group_keys(pass_fields(keys), atoms),
             call_list.calls,
         );
+        if let Plan::Aggregate(aggregate) = &mut Rc::make_mut(&mut candidate).operator {
+            aggregate.is_optional = true;
+        }
         if let Some(row_count) = row_count {
             let filter = Plan::default().filter(create_positive_test(row_count));
             let (profile, combine) = (candidate.profile.clone(), candidate.combine.clone());

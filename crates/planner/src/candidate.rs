@@ -303,8 +303,7 @@ impl<'a> Planner<'a> {
         group_by: Vec<(ColumnId, Expr)>,
         calls: Vec<(ColumnId, AggregateCall)>,
     ) -> Rc<Candidate> {
-        let functions =
-            calls.iter().map(|(_, call)| crate::measure::get_merge_function(call.function));
+        let functions = calls.iter().map(|(_, call)| call.function.get_merge_function());
         let combine = Combine::Merge { key_count: group_by.len(), functions: functions.collect() };
         let candidate = self.derive_candidate(Plan::default().aggregate(group_by, calls), input);
         self.finish_candidate(Candidate { combine, ..candidate })

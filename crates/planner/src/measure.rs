@@ -52,15 +52,6 @@ pub struct CallList<'a> {
     pub calls: Vec<(ColumnId, AggregateCall)>,
 }
 
-/// Whether duplicate rows leave the result of `function` unchanged.
-pub fn is_idempotent(function: AggregateFunction) -> bool {
-    matches!(function, AggregateFunction::Min | AggregateFunction::Max)
-}
-
-pub fn get_merge_function(function: AggregateFunction) -> AggregateFunction {
-    if function == AggregateFunction::Count { AggregateFunction::Sum } else { function }
-}
-
 /// Applies `operator` without rounding or overflow.
 pub fn combine_exactly(operator: Function, left: Expr, right: Expr) -> Expr {
     let arguments = [left, right];
@@ -139,7 +130,7 @@ impl<'a> CallList<'a> {
 
 impl Measure {
     pub fn is_idempotent(&self) -> bool {
-        is_idempotent(self.function)
+        self.function.is_idempotent()
     }
 
     pub fn multiply(&self, product: &mut Product, other: &Product) {

@@ -3,9 +3,6 @@
 use cutwise_algebra::{Aggregate, AggregateCall, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field};
 
-use crate::aggregate::is_mergeable;
-use crate::measure::get_merge_function;
-
 /// The children of `plan` must be simplified.
 pub fn simplify_operator(mut plan: Plan) -> Plan {
     if matches!(plan, Plan::Project { .. } | Plan::Aggregate(_)) {
@@ -42,12 +39,17 @@ fn inline_projection(mut plan: Plan) -> Plan {
 
 /// Aggregates each input of a `UnionAll`, so that an aggregate over a scan stays one fused operator.
 fn push_below_union(aggregate: Aggregate) -> Plan {
-    let Aggregate { input, group_by, calls } = aggregate;
-    let (inputs, fields) = match input {
-        Plan::UnionAll { inputs, fields } if calls.iter().all(|(_, call)| is_mergeable(call)) => {
+    let (inputs, fields) = match aggregate.input {
+        Plan::UnionAll { inputs, fields }
+            if aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) =>
+        {
             (inputs, fields)
         }
-        other => return other.aggregate(group_by, calls),
+        _ => return Plan::Aggregate(Box::new(aggregate)),
+    };
+    let Aggregate { group_by, calls, is_optional, .. } = aggregate;
+    let create_aggregate = |input, group_by, calls| {
+        Plan::Aggregate(Box::new(Aggregate { input, group_by, calls, is_optional }))
     };
     let aggregate_input = |input: Plan| {
         let renames: Vec<(ColumnId, Expr)> = fields
@@ -56,7 +58,7 @@ fn push_below_union(aggregate: Aggregate) -> Plan {
             .map(|(field, source)| (field.id, source.to_expr()))
             .collect();
         let renamed = simplify_operator(input.project(renames));
-        simplify_operator(renamed.aggregate(group_by.clone(), calls.clone()))
+        simplify_operator(create_aggregate(renamed, group_by.clone(), calls.clone()))
     };
     let aggregate_on_nodes = |input: Plan| match input {
         Plan::At { nodes, input } => Plan::At { nodes, input: Box::new(aggregate_input(*input)) },
@@ -64,10 +66,10 @@ fn push_below_union(aggregate: Aggregate) -> Plan {
     };
     let partial_fields = Plan::default().aggregate(group_by.clone(), calls.clone()).get_fields();
     let functions: Vec<_> =
-        calls.iter().map(|(_, call)| get_merge_function(call.function)).collect();
+        calls.iter().map(|(_, call)| call.function.get_merge_function()).collect();
     let (keys, merges) = build_merge(partial_fields.clone(), &functions);
     let inputs = inputs.into_iter().map(aggregate_on_nodes).collect();
-    Plan::UnionAll { inputs, fields: partial_fields }.aggregate(keys, merges)
+    create_aggregate(Plan::UnionAll { inputs, fields: partial_fields }, keys, merges)
 }
 
 type MergeColumns = (Vec<(ColumnId, Expr)>, Vec<(ColumnId, AggregateCall)>);

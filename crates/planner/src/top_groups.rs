@@ -16,7 +16,6 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
-use crate::aggregate::is_mergeable;
 use crate::block_search::PartialAggregate;
 use crate::candidate::{Candidate, Candidates, Planner};
 use crate::join_placement::create_join;
@@ -51,7 +50,7 @@ impl Planner<'_> {
                 Ok(inputs.iter().map(|input| self.apply_project(input, columns.clone())).collect())
             }
             Plan::Aggregate(aggregate)
-                if aggregate.calls.iter().all(|(_, call)| is_mergeable(call)) =>
+                if aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) =>
             {
                 let is_exact_sum = |call: &AggregateCall| {
                     matches!(call.function, AggregateFunction::Count | AggregateFunction::Sum)

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::AggregateFunction::{Count, Max, Min, Sum};
+use cutwise_algebra::AggregateFunction::Sum;
 use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, Segment};
 use cutwise_types::{Batch, DataType, Result};
@@ -49,8 +49,7 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    let is_mergeable = (aggregation.calls.iter())
-        .all(|call| !call.is_distinct && matches!(call.function, Count | Sum | Min | Max));
+    let is_mergeable = aggregation.calls.iter().all(|call| call.is_mergeable());
     let cache = &context.resources.cache;
     if !is_mergeable
         || !cache.is_enabled()
@@ -118,10 +117,7 @@ fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
         .zip(types)
         .map(|(index, data_type)| Field::new(ColumnId(index), data_type.clone()))
         .collect();
-    let functions = aggregation
-        .calls
-        .iter()
-        .map(|call| if call.function == Count { Sum } else { call.function });
+    let functions = aggregation.calls.iter().map(|call| call.function.get_merge_function());
     (partial, Aggregation::merge_partials(&fields, aggregation.keys.len(), functions))
 }
 

@@ -208,7 +208,10 @@ impl Binder<'_> {
         for (_, column) in &mut dependents {
             *column = self.aggregate_dependent_column(column, &mut calls);
         }
-        let groups = self.build_grouping_sets(Aggregate { input, group_by, calls }, &grouping)?;
+        let groups = self.build_grouping_sets(
+            Aggregate { input, group_by, calls, is_optional: false },
+            &grouping,
+        )?;
         Ok(groups.append_columns(dependents))
     }
 
@@ -299,11 +302,7 @@ impl Binder<'_> {
         &mut self,
         aggregate: &mut Aggregate,
     ) -> Result<Option<(cutwise_algebra::RelationId, Plan)>> {
-        use AggregateFunction::{Count, Max, Min, Sum};
-        let is_mergeable = |call: &AggregateCall| {
-            !call.is_distinct && matches!(call.function, Count | Sum | Min | Max)
-        };
-        if !aggregate.calls.iter().all(|(_, call)| is_mergeable(call)) {
+        if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
             return Ok(None);
         }
         let value = self.factory.copy_plan(&Plan::Aggregate(Box::new(aggregate.clone())))?;
@@ -314,7 +313,7 @@ impl Binder<'_> {
             *key = column;
         }
         for ((_, call), column) in aggregate.calls.iter_mut().zip(columns) {
-            let function = if call.function == Count { Sum } else { call.function };
+            let function = call.function.get_merge_function();
             *call = AggregateCall::new(function, vec![column], call.data_type.clone());
         }
         aggregate.input = Plan::Reference { id, fields };

@@ -101,7 +101,7 @@ fn simplify_sort(input: Plan, mut keys: Vec<SortKey>, offset: u64, limit: Option
 }
 
 /// Returns `None` if there are no output rows, as does `simplify_join`.
-fn simplify_aggregate(Aggregate { input, group_by, calls }: Aggregate) -> Option<Plan> {
+fn simplify_aggregate(Aggregate { input, group_by, calls, .. }: Aggregate) -> Option<Plan> {
     if has_no_rows(&input) && !group_by.is_empty() {
         return None;
     }
