@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_formats::{CsvOptions, FileReader};
+use cutwise_formats::{FileOptions, FileReader};
 use cutwise_storage::{Disk, FragmentSeeder};
 use cutwise_types::{Error, NodeId, SqlState, TableSchema};
 use indicatif::ProgressBar;
@@ -21,20 +21,27 @@ pub struct FragmentFile {
     path: PathBuf,
 }
 
-/// Lists `data/<node>/<table>.{parquet,csv}`. Unknown files are ignored, with a warning if they
-/// look like fragments.
+/// Lists `data/<node>/<table>.{parquet,csv}` and dataset directories. Other files are ignored, but
+/// one that looks like a misnamed fragment is an error, because its rows would be missing.
 pub fn list_fragment_files(bundle: &Path, catalog: &CatalogSnapshot) -> Result<FragmentFiles> {
     let mut files = FragmentFiles::new();
-    for directory in list_directory(&bundle.join("data"))? {
+    for directory in
+        list_directory(&bundle.join("data"))?.into_iter().filter(|path| !is_hidden(path))
+    {
+        ensure!(
+            directory.is_dir() || !has_data_extension(&directory),
+            "{} is in no node's directory: move it to data/<node>/",
+            directory.display()
+        );
         let home =
             directory.file_name().and_then(|name| catalog.topology.find_node(name.to_str()?));
-        for path in list_directory(&directory)?.into_iter().filter(|path| is_data_file(path)) {
-            let table = path.file_stem().and_then(|name| catalog.get_table(name.to_str()?));
-            let (Some(home), Some(table)) = (home, table) else {
-                let unknown = if home.is_none() { "node" } else { "table" };
-                eprintln!("warning: ignoring {}, which names an unknown {unknown}", path.display());
-                continue;
-            };
+        for (table, path) in list_table_files(&directory, catalog)? {
+            let home = home.with_context(|| {
+                format!(
+                    "{} names no node of the topology: rename or remove it",
+                    directory.display()
+                )
+            })?;
             ensure!(
                 table.pinned_nodes.as_ref().is_none_or(|nodes| nodes.contains(home)),
                 "{}: table \"{}\" is not pinned to node {}",
@@ -46,8 +53,36 @@ pub fn list_fragment_files(bundle: &Path, catalog: &CatalogSnapshot) -> Result<F
             if let Some(other) = home_files.iter().find(|other| other.table.id == table.id) {
                 bail!("{} and {} are the same fragment", other.path.display(), path.display());
             }
-            home_files.push(FragmentFile { table: table.clone(), path });
+            home_files.push(FragmentFile { table, path });
         }
+    }
+    Ok(files)
+}
+
+fn list_table_files(
+    directory: &Path,
+    catalog: &CatalogSnapshot,
+) -> Result<Vec<(Arc<TableSchema>, PathBuf)>> {
+    let find_table =
+        |name: &str| catalog.get_table(name).or_else(|| catalog.get_table(&name.to_lowercase()));
+    let (mut files, mut unread_files) = (Vec::new(), Vec::new());
+    for path in list_directory(directory)?.into_iter().filter(|path| !is_hidden(path)) {
+        let stem = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        if contains_data(&path)? {
+            let table = find_table(&stem).with_context(|| {
+                format!("{} names no table of the schema: rename or remove it", path.display())
+            })?;
+            files.push((table.clone(), path));
+        } else if let Some(table) = stem.split('.').next().and_then(find_table) {
+            unread_files.push((table, path));
+        }
+    }
+    for (table, path) in unread_files {
+        ensure!(
+            files.iter().any(|(other, _)| other.id == table.id),
+            "{} is not a .parquet or .csv file: convert or remove it",
+            path.display()
+        );
     }
     Ok(files)
 }
@@ -88,7 +123,7 @@ fn seed_table(
     FragmentFile { table, path }: &FragmentFile,
     interruption: &CancellationToken,
 ) -> Result<u64> {
-    let reader = FileReader::open(path, &table.columns, CsvOptions::default())?;
+    let reader = FileReader::open(path, &table.columns, FileOptions::default())?;
     let present_columns = reader.list_column_indexes();
     if let Some(index) = (0..table.columns.len()).find(|index| !present_columns.contains(index)) {
         bail!(
@@ -108,9 +143,20 @@ fn seed_table(
     })?)
 }
 
-fn is_data_file(path: &Path) -> bool {
+fn is_hidden(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+}
+
+fn contains_data(path: &Path) -> Result<bool> {
+    let mut entries = list_directory(path)?.into_iter();
+    entries.try_fold(has_data_extension(path), |found, entry| Ok(found || contains_data(&entry)?))
+}
+
+fn has_data_extension(path: &Path) -> bool {
     path.extension().is_some_and(|extension| {
-        ["parquet", "csv"].iter().any(|name| extension.eq_ignore_ascii_case(name))
+        ["parquet", "parq", "pq", "csv", "tsv"]
+            .iter()
+            .any(|name| extension.eq_ignore_ascii_case(name))
     })
 }
 

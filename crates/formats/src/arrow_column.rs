@@ -1,25 +1,28 @@
 //! Converts an Arrow array to a column of a declared type.
 //!
 //! Matching representations are copied in bulk. Any other value is converted through its text, so
-//! it follows the same rules and gets the same errors as a `COPY` field.
+//! it follows the same rules and gets the same errors as a CSV field.
 
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
-    ArrowPrimitiveType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type,
-    Int8Type, Int16Type, Int32Type, Int64Type, Time32MillisecondType, Time64MicrosecondType,
-    Time64NanosecondType, TimestampMicrosecondType, TimestampMillisecondType,
-    TimestampNanosecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
+    ArrowPrimitiveType, Date32Type, Date64Type, Decimal128Type, Decimal256Type,
+    DurationMicrosecondType, DurationMillisecondType, DurationNanosecondType, DurationSecondType,
+    Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, IntervalMonthDayNanoType,
+    Time32MillisecondType, Time32SecondType, Time64MicrosecondType, Time64NanosecondType,
+    TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
+    TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
-use arrow_schema::{DataType as ArrowType, TimeUnit};
+use arrow_schema::{DataType as ArrowType, IntervalUnit, TimeUnit};
 use cutwise_types::calendar::{check_date, check_timestamp};
 use cutwise_types::{
-    Column, ColumnData, ColumnSchema, DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState,
-    TimeZone, Value, parse_value,
+    Column, ColumnData, ColumnSchema, DataType, Error, Interval, MICROSECONDS_PER_DAY, Result,
+    SqlState, Value, parse_value,
 };
 
 use crate::copy_decoder::check_value;
-use crate::record::decode_text_value;
+use crate::record::Field;
+use crate::text_value::TextParser;
 
 /// Rejects an array of another kind than its column, such as numbers for a date. Writers choose an
 /// arbitrary type for an array that holds only NULLs.
@@ -41,10 +44,12 @@ fn is_convertible(array: &dyn Array, data_type: &DataType) -> bool {
         || match array.data_type() {
             ArrowType::Utf8 | ArrowType::Binary => true,
             ArrowType::Boolean => *data_type == DataType::Boolean,
-            ArrowType::Float16 | ArrowType::Timestamp(TimeUnit::Second, _) => false,
-            ArrowType::Date32 | ArrowType::Timestamp(..) => data_type.is_datetime(),
-            ArrowType::Time32(TimeUnit::Millisecond) | ArrowType::Time64(_) => {
-                *data_type == DataType::Time
+            ArrowType::Date32 | ArrowType::Date64 | ArrowType::Timestamp(..) => {
+                data_type.is_datetime()
+            }
+            ArrowType::Time32(_) | ArrowType::Time64(_) => *data_type == DataType::Time,
+            ArrowType::Duration(_) | ArrowType::Interval(IntervalUnit::MonthDayNano) => {
+                *data_type == DataType::Interval
             }
             ArrowType::Decimal128(..) | ArrowType::Decimal256(..) => data_type.is_number(),
             ArrowType::List(_) => data_type.get_element_type().is_some_and(|element_type| {
@@ -59,6 +64,7 @@ pub fn convert_array(
     array: &dyn Array,
     column: &ColumnSchema,
     preceding_row_count: usize,
+    parser: &mut TextParser,
 ) -> Result<Column> {
     let nulls =
         array.logical_nulls().map(|validity| validity.iter().map(|is_valid| !is_valid).collect());
@@ -69,9 +75,10 @@ pub fn convert_array(
     }
     (0..array.len())
         .map(|row| {
-            check_value(convert_value(array, row, &column.data_type), column).map_err(|error| {
-                error.add_context(format_args!("row {}", preceding_row_count + row + 1))
-            })
+            parser.position = preceding_row_count + row + 1;
+            let value = convert_value(array, row, &column.name, &column.data_type, parser);
+            check_value(value, column)
+                .map_err(|error| error.add_context(format_args!("row {}", parser.position)))
         })
         .collect()
 }
@@ -148,6 +155,10 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
         ArrowType::Date32 => {
             map_values::<Date32Type, _>(array, |days| scale(days.into(), MICROSECONDS_PER_DAY))
         }
+        ArrowType::Date64 => map_values::<Date64Type, _>(array, |value| scale(value, 1000)),
+        ArrowType::Timestamp(TimeUnit::Second, _) => {
+            map_values::<TimestampSecondType, _>(array, |value| scale(value, 1_000_000))
+        }
         ArrowType::Timestamp(TimeUnit::Millisecond, _) => {
             map_values::<TimestampMillisecondType, _>(array, |value| scale(value, 1000))
         }
@@ -164,6 +175,9 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
 fn copy_times(array: &dyn Array) -> Option<Vec<i64>> {
     let check_time = |time: i64| (0..=MICROSECONDS_PER_DAY).contains(&time).then_some(time);
     match array.data_type() {
+        ArrowType::Time32(TimeUnit::Second) => map_values::<Time32SecondType, _>(array, |value| {
+            check_time(1_000_000 * i64::from(value))
+        }),
         ArrowType::Time32(TimeUnit::Millisecond) => {
             map_values::<Time32MillisecondType, _>(array, |value| {
                 check_time(1000 * i64::from(value))
@@ -197,36 +211,66 @@ fn map_values<T: ArrowPrimitiveType, U: Default>(
     Some(values)
 }
 
-fn convert_value(array: &dyn Array, row: usize, data_type: &DataType) -> Result<Value> {
+/// Returns `None` if the value is out of range.
+fn convert_interval(array: &dyn Array, row: usize) -> Option<Interval> {
+    let ArrowType::Duration(unit) = array.data_type() else {
+        let value = array.as_primitive::<IntervalMonthDayNanoType>().value(row);
+        let microseconds = round_nanoseconds(value.nanoseconds)?;
+        return Some(Interval { months: value.months, days: value.days, microseconds });
+    };
+    let microseconds = match unit {
+        TimeUnit::Second => {
+            array.as_primitive::<DurationSecondType>().value(row).checked_mul(1_000_000)?
+        }
+        TimeUnit::Millisecond => {
+            array.as_primitive::<DurationMillisecondType>().value(row).checked_mul(1000)?
+        }
+        TimeUnit::Microsecond => array.as_primitive::<DurationMicrosecondType>().value(row),
+        TimeUnit::Nanosecond => {
+            round_nanoseconds(array.as_primitive::<DurationNanosecondType>().value(row))?
+        }
+    };
+    Some(Interval { months: 0, days: 0, microseconds })
+}
+
+fn convert_value(
+    array: &dyn Array,
+    row: usize,
+    column_name: &str,
+    data_type: &DataType,
+    parser: &mut TextParser,
+) -> Result<Value> {
     if array.is_null(row) || array.data_type().is_null() {
         return Ok(Value::Null);
     }
+    let mut parse_bytes = |bytes| {
+        parser.parse_text(Field { bytes, is_literal: true }.to_text()?, column_name, data_type)
+    };
+    let create_range_error = || {
+        let message = format!("type {data_type} cannot represent the {} value", array.data_type());
+        Error::new(SqlState::DATETIME_OVERFLOW, message)
+    };
     match array.data_type() {
         ArrowType::Boolean => Ok(Value::Boolean(array.as_boolean().value(row))),
-        ArrowType::Utf8 => decode_text_value(
-            array.as_string::<i32>().value(row).as_bytes(),
-            data_type,
-            &TimeZone::UTC,
-        ),
-        ArrowType::Binary => {
-            decode_text_value(array.as_binary::<i32>().value(row), data_type, &TimeZone::UTC)
+        ArrowType::Utf8 => parse_bytes(array.as_string::<i32>().value(row).as_bytes()),
+        ArrowType::Binary => parse_bytes(array.as_binary::<i32>().value(row)),
+        ArrowType::Duration(_) | ArrowType::Interval(_) => {
+            convert_interval(array, row).map(Value::Interval).ok_or_else(create_range_error)
         }
         ArrowType::List(_) => {
             let elements = array.as_list::<i32>().value(row);
             let element_type = data_type.get_element_type().unwrap_or(data_type);
-            let values =
-                (0..elements.len()).map(|index| convert_value(&elements, index, element_type));
+            let values = (0..elements.len())
+                .map(|index| convert_value(&elements, index, column_name, element_type, parser));
             values.collect::<Result<_>>().map(Value::Array)
         }
         ArrowType::Date32
+        | ArrowType::Date64
         | ArrowType::Time32(_)
         | ArrowType::Time64(_)
         | ArrowType::Timestamp(..) => match copy_data(&array.slice(row, 1), data_type) {
             Some(data) => Ok(Column::new(data, None).get_value(0)),
-            None => Err(Error::new(
-                SqlState::DATETIME_OVERFLOW,
-                format!("type {data_type} cannot represent the {} value", array.data_type()),
-            )),
+            None => Err(create_range_error()),
         },
         _ => convert_number(&format_number(array, row), array.data_type(), data_type),
     }

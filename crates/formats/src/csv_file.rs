@@ -8,9 +8,10 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use crate::copy_decoder::{check_field_count, check_value, take_batch};
 use crate::csv_header::{CsvLayout, FieldUse, detect_layout};
-use crate::csv_value::{CsvOptions, parse_csv_value};
 use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
+use crate::options::FileOptions;
 use crate::record::{Field, Record};
+use crate::text_value::TextParser;
 
 const READ_BYTES: usize = 1 << 20;
 const TOTAL_LABELS: [&str; 4] = ["total", "total:", "totals", "grand total"];
@@ -38,17 +39,18 @@ pub struct CsvReader {
     input: Input,
     file_bytes: u64,
     layout: CsvLayout,
-    options: CsvOptions,
+    options: FileOptions,
     /// In the file's order.
     columns: Vec<ColumnSchema>,
     record: Record,
+    parser: TextParser,
     line_number: usize,
     /// The line of the latest row, if it looks like a spreadsheet's total.
     total_line_number: Option<usize>,
 }
 
 impl CsvReader {
-    pub fn open(file: File, columns: &[ColumnSchema], options: CsvOptions) -> Result<Self> {
+    pub fn open(file: File, columns: &[ColumnSchema], options: FileOptions) -> Result<Self> {
         let file_bytes = file.metadata().map_err(create_read_error)?.len();
         let reader =
             DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
@@ -57,6 +59,8 @@ impl CsvReader {
         input.refill_buffer()?;
         let layout = detect_layout(&input.buffer, columns, options)?;
         input.position = layout.data_offset;
+        let mut parser = TextParser::new(options);
+        parser.decimal_comma_hint = (layout.dialect.delimiter == b';').then_some("semicolons");
         Ok(Self {
             columns: layout.column_indexes.iter().map(|&index| columns[index].clone()).collect(),
             line_number: layout.data_line_number,
@@ -66,6 +70,7 @@ impl CsvReader {
             file_bytes,
             layout,
             options,
+            parser,
         })
     }
 
@@ -90,14 +95,18 @@ impl CsvReader {
         Ok(true)
     }
 
-    fn parse_record(&self, column_values: &mut [Vec<Value>]) -> Result<()> {
+    fn parse_record(&mut self, column_values: &mut [Vec<Value>]) -> Result<()> {
+        self.parser.position = self.line_number;
         let mut column_index = 0;
         for (field_index, field) in self.record.iter_fields().enumerate() {
             let field_use = *self.layout.field_uses.get(field_index).unwrap_or(&FieldUse::Unnamed);
             if field_use == FieldUse::Loaded {
                 let column = &self.columns[column_index];
-                column_values[column_index]
-                    .push(check_value(self.parse_field(&field, column), column)?);
+                let value = self.get_field_text(&field, column).and_then(|text| match text {
+                    Some(text) => self.parser.parse_text(text, &column.name, &column.data_type),
+                    None => Ok(Value::Null),
+                });
+                column_values[column_index].push(check_value(value, column)?);
                 column_index += 1;
             } else if !is_blank(&field) && field_use != FieldUse::Ignored {
                 let message = format!(
@@ -111,15 +120,20 @@ impl CsvReader {
         check_field_count(column_index, self.columns.len())
     }
 
-    fn parse_field(&self, field: &Field, column: &ColumnSchema) -> Result<Value> {
+    /// Returns `None` for NULL.
+    fn get_field_text<'a>(
+        &self,
+        field: &Field<'a>,
+        column: &ColumnSchema,
+    ) -> Result<Option<&'a str>> {
         let mut text = field.to_text()?;
         if self.layout.has_padding && !field.is_literal {
             text = text.trim_matches(' ');
         }
         if text.is_empty() && (!field.is_literal || self.is_quoted_empty_null(column)?) {
-            return Ok(Value::Null);
+            return Ok(None);
         }
-        parse_csv_value(text, &column.data_type, self.options)
+        Ok(Some(text))
     }
 
     fn is_quoted_empty_null(&self, column: &ColumnSchema) -> Result<bool> {
@@ -128,9 +142,10 @@ impl CsvReader {
             && self.layout.is_header_quoted
             && self.record.iter_fields().all(|field| field.is_literal);
         self.options.is_quoted_empty_null.or((!is_ambiguous).then_some(false)).ok_or_else(|| {
-let message = "every field is quoted, so \"\" is ambiguous: pass --quoted-empty null or --quoted-empty text";
-Error::new(SqlState::BAD_COPY_FORMAT, message)
-})
+            let message = "every field is quoted, so \"\" is ambiguous: \
+                pass --quoted-empty null or --quoted-empty text";
+            Error::new(SqlState::BAD_COPY_FORMAT, message)
+        })
     }
 }
 
@@ -157,6 +172,7 @@ impl FormatReader for CsvReader {
             match self.read_record(&mut column_values) {
                 Ok(true) => {}
                 Ok(false) => {
+                    self.parser.check_ambiguity("line")?;
                     let Some(line_number) = self.total_line_number else { break };
                     let message = format!(
                         "line {line_number}: the last row looks like a total; remove it, or move it up if it is data"

@@ -2,8 +2,8 @@
 
 use cutwise_types::{ColumnSchema, Error, Result, SqlState};
 
-use crate::csv_value::CsvOptions;
-use crate::file::{find_column, join_names, match_columns};
+use crate::column_match::{find_column, join_names, match_columns};
+use crate::options::FileOptions;
 use crate::record::{CsvDialect, Record};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -41,7 +41,7 @@ struct HeaderCandidate {
 pub fn detect_layout(
     prefix: &[u8],
     columns: &[ColumnSchema],
-    options: CsvOptions,
+    options: FileOptions,
 ) -> Result<CsvLayout> {
     if options.is_headerless {
         return Ok(CsvLayout {
@@ -69,21 +69,23 @@ pub fn detect_layout(
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
     };
     let names = header.names.iter().map(|name| name.trim());
-    let classify_field = |name: &str| match find_column(name, columns) {
+    let classify_field = |(index, name): (usize, &str)| match find_column(name, columns) {
+        // pandas and R write row labels first, without a name.
+        _ if name.is_empty() && index == 0 && options.ignores_extra_columns => FieldUse::Ignored,
         _ if name.is_empty() => FieldUse::Unnamed,
         None if options.ignores_extra_columns => FieldUse::Ignored,
         _ => FieldUse::Loaded,
     };
-    let loaded_names = names.clone().filter(|name| classify_field(name) == FieldUse::Loaded);
+    let field_uses: Vec<_> = names.clone().enumerate().map(classify_field).collect();
+    let loaded_names = names
+        .zip(&field_uses)
+        .filter(|(_, field_use)| **field_use == FieldUse::Loaded)
+        .map(|(name, _)| name);
     Ok(CsvLayout {
         dialect: header.dialect,
-        column_indexes: match_columns(loaded_names, columns).map_err(|mut error| {
-            if error.state == SqlState::UNDEFINED_COLUMN {
-                error.message += "; rename it, or pass --ignore-extra-columns";
-            }
-            error.add_context(format_args!("line {}", header.line_number))
-        })?,
-        field_uses: names.map(classify_field).collect(),
+        column_indexes: match_columns(loaded_names, columns)
+            .map_err(|error| error.add_context(format_args!("line {}", header.line_number)))?,
+        field_uses,
         has_padding: header.names.len() > 1
             && header.names[1..].iter().all(|name| name.starts_with(' ')),
         is_header_quoted: header.is_quoted,
@@ -92,7 +94,7 @@ pub fn detect_layout(
     })
 }
 
-fn list_candidates(prefix: &[u8], options: CsvOptions) -> Vec<HeaderCandidate> {
+fn list_candidates(prefix: &[u8], options: FileOptions) -> Vec<HeaderCandidate> {
     let delimiters = options.delimiter.map_or(DELIMITERS.to_vec(), |delimiter| vec![delimiter]);
     let mut candidates = Vec::new();
     let mut record = Record::default();

@@ -1,12 +1,15 @@
-//! Reads a CSV or Parquet file as batches of a table's types.
+//! Reads a CSV file, a Parquet file or a directory of them as batches of a table's types.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState};
+use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, Value};
 
 use crate::csv_file::CsvReader;
-use crate::csv_value::CsvOptions;
+use crate::dataset::{list_data_files, parse_partition_values};
+use crate::options::FileOptions;
 use crate::parquet_file::ParquetReader;
 
 pub const BATCH_ROW_COUNT: usize = 65_536;
@@ -21,33 +24,106 @@ pub trait FormatReader: Send {
     fn get_progress(&self) -> f64;
 }
 
-/// An iterator over a file's rows. Every error names the file.
-pub struct FileReader {
-    path: PathBuf,
+/// One data file, with the partition columns of its path.
+struct PartReader {
     reader: Box<dyn FormatReader>,
-    /// The reader's columns, ordered as in the table.
+    partition_values: Vec<Value>,
+    /// The stored columns and then the partition columns, ordered as in the table.
     column_order: Vec<usize>,
+    /// Ascending.
+    column_indexes: Vec<usize>,
+}
+
+impl PartReader {
+    fn open(
+        root: &Path,
+        path: &Path,
+        columns: &[ColumnSchema],
+        options: FileOptions,
+    ) -> Result<Self> {
+        let file = File::open(path).map_err(create_read_error)?;
+        let reader: Box<dyn FormatReader> = match is_parquet(path, &file) {
+            true => Box::new(ParquetReader::open(file, columns, options)?),
+            false => Box::new(CsvReader::open(file, columns, options)?),
+        };
+        let mut column_indexes = reader.get_column_indexes().to_vec();
+        let (partition_indexes, partition_values): (Vec<_>, _) =
+            parse_partition_values(root, path, columns, &column_indexes, options)?
+                .into_iter()
+                .unzip();
+        column_indexes.extend(partition_indexes);
+        let mut column_order: Vec<usize> = (0..column_indexes.len()).collect();
+        column_order.sort_by_key(|&index| column_indexes[index]);
+        column_indexes.sort_unstable();
+        Ok(Self { reader, partition_values, column_order, column_indexes })
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Batch>> {
+        Ok(self.reader.read_batch()?.map(|mut batch| {
+            for value in &self.partition_values {
+                batch.columns.push(Arc::new(Column::repeat(value, batch.row_count)));
+            }
+            batch.select_columns(&self.column_order)
+        }))
+    }
+}
+
+/// An iterator over the rows of a file or a dataset directory. Every error names the file. An error
+/// can follow the last batch, so no row may be committed before the iterator ends.
+pub struct FileReader {
+    root: PathBuf,
+    paths: Vec<PathBuf>,
+    columns: Vec<ColumnSchema>,
+    options: FileOptions,
+    path_index: usize,
+    part: PartReader,
 }
 
 impl FileReader {
-    /// Matches the file's columns with `columns` by name. A file is Parquet if its extension says
-    /// so, and CSV otherwise.
-    pub fn open(path: &Path, columns: &[ColumnSchema], options: CsvOptions) -> Result<Self> {
-        let reader = open_format_reader(path, columns, options)
-            .map_err(|error| error.add_context(path.display()))?;
-        let mut column_order: Vec<usize> = (0..reader.get_column_indexes().len()).collect();
-        column_order.sort_by_key(|&index| reader.get_column_indexes()[index]);
-        Ok(Self { path: path.to_owned(), reader, column_order })
+    /// Matches the file's columns with `columns` by name.
+    pub fn open(path: &Path, columns: &[ColumnSchema], options: FileOptions) -> Result<Self> {
+        let paths = list_data_files(path).map_err(|error| error.add_context(path.display()))?;
+        let Some(first_path) = paths.first() else {
+            let message = format!("{}: the directory has no data files", path.display());
+            return Err(Error::new(SqlState::IO_ERROR, message));
+        };
+        let part = PartReader::open(path, first_path, columns, options)
+            .map_err(|error| error.add_context(first_path.display()))?;
+        Ok(Self { root: path.into(), paths, columns: columns.into(), options, path_index: 0, part })
     }
 
     /// The ascending indexes of the table's columns that the file, and so each batch, has.
     pub fn list_column_indexes(&self) -> Vec<usize> {
-        self.column_order.iter().map(|&index| self.reader.get_column_indexes()[index]).collect()
+        self.part.column_indexes.clone()
     }
 
-    /// The fraction of the file that was read.
+    /// The fraction of the input that was read.
     pub fn get_progress(&self) -> f64 {
-        self.reader.get_progress().min(1.0)
+        (self.path_index as f64 + self.part.reader.get_progress().min(1.0))
+            / self.paths.len() as f64
+    }
+
+    fn read_batch(&mut self) -> Result<Option<Batch>> {
+        loop {
+            let batch = self.part.read_batch()?;
+            if batch.is_some() || self.path_index + 1 == self.paths.len() {
+                return Ok(batch);
+            }
+            self.path_index += 1;
+            let path = &self.paths[self.path_index];
+            let part = PartReader::open(&self.root, path, &self.columns, self.options)?;
+            if let Some(index) = (0..self.columns.len()).find(|index| {
+                part.column_indexes.contains(index) != self.part.column_indexes.contains(index)
+            }) {
+                let message = format!(
+                    "column \"{}\" is in only one of this file and {}",
+                    self.columns[index].name,
+                    self.paths[0].display()
+                );
+                return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+            }
+            self.part = part;
+        }
     }
 }
 
@@ -55,65 +131,18 @@ impl Iterator for FileReader {
     type Item = Result<Batch>;
 
     fn next(&mut self) -> Option<Result<Batch>> {
-        Some(match self.reader.read_batch().transpose()? {
-            Ok(batch) => Ok(batch.select_columns(&self.column_order)),
-            Err(error) => Err(error.add_context(self.path.display())),
-        })
+        let result = self.read_batch();
+        result.map_err(|error| error.add_context(self.paths[self.path_index].display())).transpose()
     }
 }
 
-fn open_format_reader(
-    path: &Path,
-    columns: &[ColumnSchema],
-    options: CsvOptions,
-) -> Result<Box<dyn FormatReader>> {
-    let file = File::open(path).map_err(create_read_error)?;
-    Ok(if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet")) {
-        Box::new(ParquetReader::open(file, columns)?)
-    } else {
-        Box::new(CsvReader::open(file, columns, options)?)
-    })
+/// A positional read leaves a pipe's bytes for the CSV reader.
+fn is_parquet(path: &Path, file: &File) -> bool {
+    let mut magic = [0; 4];
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"))
+        || (file.read_exact_at(&mut magic, 0).is_ok() && magic == *b"PAR1")
 }
 
 pub fn create_read_error(error: impl std::fmt::Display) -> Error {
     Error::new(SqlState::IO_ERROR, format!("cannot read the file: {error}"))
-}
-
-/// Finds the column with exactly `name`, or the only one that differs from it in letter case,
-/// spaces and punctuation.
-pub fn find_column(name: &str, columns: &[ColumnSchema]) -> Option<usize> {
-    let normalize = |name: &str| {
-        name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "")
-    };
-    columns.iter().position(|column| column.name == name).or_else(|| {
-        let name = normalize(name);
-        let mut matches =
-            (0..columns.len()).filter(|&index| normalize(&columns[index].name) == name);
-        matches.next().filter(|_| matches.next().is_none())
-    })
-}
-
-/// Returns the column index for each of `names`.
-pub fn match_columns<'a>(
-    names: impl IntoIterator<Item = &'a str>,
-    columns: &[ColumnSchema],
-) -> Result<Vec<usize>> {
-    let mut indexes = Vec::new();
-    for name in names {
-        let Some(index) = find_column(name, columns) else {
-            let message =
-                format!("column \"{name}\" is not in the table, which has {}", join_names(columns));
-            return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
-        };
-        if indexes.contains(&index) {
-            let message = format!("column \"{name}\" appears more than once");
-            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
-        }
-        indexes.push(index);
-    }
-    Ok(indexes)
-}
-
-pub fn join_names(columns: &[ColumnSchema]) -> String {
-    columns.iter().map(|column| column.name.as_str()).collect::<Vec<_>>().join(", ")
 }

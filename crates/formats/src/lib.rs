@@ -2,18 +2,22 @@
 
 mod arrow_column;
 mod binary_value;
+mod column_match;
 mod copy_decoder;
 mod copy_encoder;
 mod csv_file;
 mod csv_header;
-mod csv_value;
+mod dataset;
 mod file;
+mod options;
 mod parquet_file;
+mod parquet_schema;
 mod record;
+mod text_value;
 
 pub use binary_value::{decode_binary_value, encode_binary_value};
 pub use copy_decoder::{CopyDecoder, CopyEncoding};
 pub use copy_encoder::{CopyEncoder, ValueFormat, encode_csv_field, encode_tuple};
-pub use csv_value::{CsvOptions, DateOrder};
 pub use file::FileReader;
+pub use options::{DateOrder, DecimalSeparator, FileOptions};
 pub use record::{CsvDialect, decode_text_value};

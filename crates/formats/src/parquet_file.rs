@@ -3,64 +3,97 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use arrow_schema::{DataType, Field, Schema, TimeUnit};
-use cutwise_types::{Batch, ColumnSchema, Result};
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
-    ParquetRecordBatchReaderBuilder,
-};
-use parquet::basic::Type;
+use arrow_array::{ArrayRef, Int64Array};
+use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::file::metadata::FileMetaData;
 
 use crate::arrow_column::{check_conversion, convert_array};
-use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error, match_columns};
+use crate::column_match::{find_column, join_names, match_columns};
+use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
+use crate::options::FileOptions;
+use crate::parquet_schema::ParquetSchema;
+use crate::text_value::TextParser;
+
+/// pandas gives this prefix to the row labels of a frame, if they have no name.
+const UNNAMED_INDEX_PREFIX: &str = "__index_level_";
+
+/// A named pandas index of evenly spaced integers, which is stored only in the file's metadata.
+struct RangeIndex {
+    name: String,
+    start: i64,
+    step: i64,
+}
+
+fn find_range_index(metadata: &FileMetaData) -> Option<RangeIndex> {
+    let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
+    let description: serde_json::Value = serde_json::from_str(entry.value.as_ref()?).ok()?;
+    let index = &description["index_columns"][0];
+    let [start, stop, step] = ["start", "stop", "step"].map(|key| index[key].as_i64());
+    let (start, step) = (start?, step.filter(|&step| step != 0)?);
+    // Each file of a partitioned frame repeats the metadata of the whole frame.
+    let label_count = stop?.abs_diff(start).div_ceil(step.unsigned_abs());
+    let name = index["name"].as_str()?.to_owned();
+    (i64::try_from(label_count) == Ok(metadata.num_rows())).then_some(RangeIndex {
+        name,
+        start,
+        step,
+    })
+}
 
 pub struct ParquetReader {
     reader: ParquetRecordBatchReader,
+    schema: ParquetSchema,
+    /// The file's fields that are loaded. `range_index` follows them.
+    field_indexes: Vec<usize>,
+    range_index: Option<RangeIndex>,
     column_indexes: Vec<usize>,
     /// In the file's order.
     columns: Vec<ColumnSchema>,
+    parser: TextParser,
     read_row_count: usize,
     total_row_count: i64,
 }
 
-/// INT96 timestamps read as nanoseconds by default, which wrap outside the years 1677 to 2262.
-fn widen_int96_timestamps(metadata: &ArrowReaderMetadata) -> Schema {
-    let mut fields = metadata.schema().fields().to_vec();
-    for (index, column) in metadata.parquet_schema().columns().iter().enumerate() {
-        if column.physical_type() == Type::INT96
-            && let Some(field) =
-                fields.get_mut(metadata.parquet_schema().get_column_root_idx(index))
-        {
-            *field = widen_timestamps(field);
-        }
-    }
-    Schema::new(fields)
-}
-
-fn widen_timestamps(field: &Field) -> Arc<Field> {
-    Arc::new(field.clone().with_data_type(match field.data_type() {
-        DataType::Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, None),
-        DataType::List(element) => DataType::List(widen_timestamps(element)),
-        other => other.clone(),
-    }))
-}
-
 impl ParquetReader {
-    pub fn open(file: File, columns: &[ColumnSchema]) -> Result<Self> {
-        // Without the writer's Arrow schema, dictionary, view and large types read as plain ones.
-        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let metadata =
-            ArrowReaderMetadata::load(&file, options.clone()).map_err(create_read_error)?;
-        let options = options.with_schema(Arc::new(widen_int96_timestamps(&metadata)));
-        let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options)
-            .map_err(create_read_error)?;
-        let fields = builder.schema().fields();
-        let column_indexes =
-            match_columns(fields.iter().map(|field| field.name().as_str()), columns)?;
-        let columns: Vec<_> = column_indexes.iter().map(|&index| columns[index].clone()).collect();
-        let total_row_count = builder.metadata().file_metadata().num_rows();
-        let reader = builder.with_batch_size(BATCH_ROW_COUNT).build().map_err(create_read_error)?;
-        Ok(Self { reader, column_indexes, columns, read_row_count: 0, total_row_count })
+    pub fn open(file: File, columns: &[ColumnSchema], options: FileOptions) -> Result<Self> {
+        let schema = ParquetSchema::load(&file).map_err(create_read_error)?;
+        let builder =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(file, schema.metadata.clone());
+        let is_loaded = |name: &str| {
+            find_column(name, columns).is_some()
+                || !(options.ignores_extra_columns || name.starts_with(UNNAMED_INDEX_PREFIX))
+        };
+        let names = builder.schema().fields().iter().map(|field| field.name().as_str());
+        let (field_indexes, names): (Vec<_>, Vec<_>) =
+            names.enumerate().filter(|(_, name)| is_loaded(name)).unzip();
+        let mut column_indexes = match_columns(names, columns)?;
+        field_indexes.iter().try_for_each(|&index| schema.check_extension(index))?;
+        let metadata = builder.metadata().file_metadata();
+        let (range_index, range_column_index) = find_range_index(metadata)
+            .and_then(|range| find_column(&range.name, columns).map(|index| (range, index)))
+            .filter(|(_, index)| !column_indexes.contains(index))
+            .unzip();
+        column_indexes.extend(range_column_index);
+        if column_indexes.is_empty() {
+            let message = format!("the file has none of the columns {}", join_names(columns));
+            return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+        }
+        let total_row_count = metadata.num_rows();
+        let projection = ProjectionMask::roots(builder.parquet_schema(), field_indexes.clone());
+        let builder = builder.with_projection(projection).with_batch_size(BATCH_ROW_COUNT);
+        Ok(Self {
+            reader: builder.build().map_err(create_read_error)?,
+            columns: column_indexes.iter().map(|&index| columns[index].clone()).collect(),
+            parser: TextParser::new(options),
+            read_row_count: 0,
+            schema,
+            field_indexes,
+            range_index,
+            column_indexes,
+            total_row_count,
+        })
     }
 }
 
@@ -77,14 +110,22 @@ impl FormatReader for ParquetReader {
                     self.read_row_count, self.total_row_count
                 )));
             }
+            self.parser.check_ambiguity("row")?;
             return Ok(None);
         };
+        let rows = self.read_row_count..self.read_row_count + batch.num_rows();
+        let stored_arrays = std::iter::zip(&self.field_indexes, batch.columns())
+            .map(|(&index, array)| self.schema.decode_array(index, array));
+        let index_array = self.range_index.as_ref().map(|RangeIndex { start, step, .. }| {
+            let labels = rows.clone().map(|row| start.wrapping_add(step.wrapping_mul(row as i64)));
+            Arc::new(Int64Array::from_iter_values(labels)) as ArrayRef
+        });
         let mut columns = Vec::new();
-        for (array, column) in batch.columns().iter().zip(&self.columns) {
-            check_conversion(array, column)?;
-            columns.push(Arc::new(convert_array(array, column, self.read_row_count)?));
+        for (array, column) in stored_arrays.chain(index_array).zip(&self.columns) {
+            check_conversion(&array, column)?;
+            columns.push(Arc::new(convert_array(&array, column, rows.start, &mut self.parser)?));
         }
-        self.read_row_count += batch.num_rows();
+        self.read_row_count = rows.end;
         Ok(Some(Batch::new(columns, batch.num_rows())))
     }
 

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cutwise_formats::{CopyEncoder, CopyEncoding, CsvOptions, DateOrder, FileReader};
+use cutwise_formats::{
+    CopyEncoder, CopyEncoding, DateOrder, DecimalSeparator, FileOptions, FileReader,
+};
 use cutwise_types::{ColumnSchema, DataType, TimeZone, quote_identifier};
 use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -30,29 +32,36 @@ pub struct Arguments {
     /// The CSV files have no header, and have the table's columns in order.
     #[arg(long)]
     no_header: bool,
-    /// Skip the CSV columns that the table lacks.
+    /// Skip the columns that the table lacks.
     #[arg(long)]
     ignore_extra_columns: bool,
-    /// CSV numbers are written as 1.234,5.
+    /// Numbers in text are written as 1.234,5.
     #[arg(long)]
     decimal_comma: bool,
-    /// How to read a CSV date such as 01/02/2024: dmy or mdy.
+    /// Numbers in text are written as 1,234.5.
+    #[arg(long, conflicts_with = "decimal_comma")]
+    decimal_point: bool,
+    /// How to read a date such as 01/02/2024: dmy or mdy.
     #[arg(long, value_name = "ORDER", value_parser = parse_date_order)]
     date_order: Option<DateOrder>,
     /// How to read "" in a text column of a CSV file [default: text, unless every field is quoted].
     #[arg(long, value_name = "MEANING", value_parser = ["null", "text"])]
     quoted_empty: Option<String>,
-    /// CSV or .parquet files. Loading stops at the first one that fails.
+    /// CSV files, Parquet files or dataset directories. Loading stops at the first one that fails.
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let options = CsvOptions {
+    let options = FileOptions {
         delimiter: arguments.delimiter,
         is_headerless: arguments.no_header,
         ignores_extra_columns: arguments.ignore_extra_columns,
-        has_decimal_comma: arguments.decimal_comma,
+        decimal_separator: match (arguments.decimal_comma, arguments.decimal_point) {
+            (true, _) => Some(DecimalSeparator::Comma),
+            (_, true) => Some(DecimalSeparator::Point),
+            _ => None,
+        },
         date_order: arguments.date_order,
         is_quoted_empty_null: arguments.quoted_empty.as_ref().map(|meaning| meaning == "null"),
     };

@@ -41,6 +41,10 @@ fn invalid_bundle_is_rejected_with_its_cause() {
             "id\n1\n".into(),
             "column \"kwh\" of table \"readings\" is missing",
         ),
+        ("data/c/reading.csv", "id,kwh\n1,1\n".into(), "c/reading.csv names no table"),
+        ("data/z9/readings.csv", "id,kwh\n1,1\n".into(), "data/z9 names no node"),
+        ("data/readings.csv", "id,kwh\n1,1\n".into(), "is in no node's directory"),
+        ("data/c/readings.csv.gz", String::new(), "is not a .parquet or .csv file"),
         ("data/c/readings.parquet", "id,kwh\n".into(), "c/readings.parquet: cannot read"),
     ];
     for (name, content, expected_text) in cases {

@@ -1,4 +1,4 @@
-use cutwise_formats::{CsvOptions, DateOrder};
+use cutwise_formats::{DateOrder, DecimalSeparator, FileOptions};
 use cutwise_types::{DataType, Result};
 
 use crate::{assert_error, define_columns, read_file};
@@ -6,7 +6,7 @@ use crate::{assert_error, define_columns, read_file};
 const CLEAN: &str = "meter_id,name,day,kwh\n1,5\" pipe,2024-02-01,1234.5\n2,,2024-01-31,\n";
 const EXPECTED: [&str; 2] = ["1|5\" pipe|2024-02-01|1234.500", "2|NULL|2024-01-31|NULL"];
 
-fn read_csv(content: impl AsRef<[u8]>, options: CsvOptions) -> Result<Vec<String>> {
+fn read_csv(content: impl AsRef<[u8]>, options: FileOptions) -> Result<Vec<String>> {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("readings.csv");
     std::fs::write(&path, content).unwrap();
@@ -43,48 +43,48 @@ fn ordinary_spellings_give_the_same_rows() {
             .to_owned(),
     ];
     for variant in variants {
-        assert_eq!(read_csv(&variant, CsvOptions::default()).unwrap(), EXPECTED, "{variant:?}");
+        assert_eq!(read_csv(&variant, FileOptions::default()).unwrap(), EXPECTED, "{variant:?}");
     }
     let utf16: Vec<u8> =
         format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
-    assert_eq!(read_csv(utf16, CsvOptions::default()).unwrap(), EXPECTED);
+    assert_eq!(read_csv(utf16, FileOptions::default()).unwrap(), EXPECTED);
 }
 
 #[test]
 fn ambiguous_spellings_need_an_option() {
-    let defaults = CsvOptions::default();
+    let defaults = FileOptions::default();
     let cases = [
         (
             CLEAN.replace('\n', ",remark\n"),
             "\"remark\" is not in the table",
-            CsvOptions { ignores_extra_columns: true, ..defaults },
+            FileOptions { ignores_extra_columns: true, ..defaults },
         ),
         (
             CLEAN.replace("1234.5", "\"1234,5\""),
             "--decimal-comma",
-            CsvOptions { has_decimal_comma: true, ..defaults },
+            FileOptions { decimal_separator: Some(DecimalSeparator::Comma), ..defaults },
         ),
         (
             CLEAN.replace("1234.5", "\"1.234,5\""),
             "--decimal-comma",
-            CsvOptions { has_decimal_comma: true, ..defaults },
+            FileOptions { decimal_separator: Some(DecimalSeparator::Comma), ..defaults },
         ),
         (
             CLEAN.replace("2024-02-01", "01/02/2024"),
             "--date-order",
-            CsvOptions { date_order: Some(DateOrder::DayFirst), ..defaults },
+            FileOptions { date_order: Some(DateOrder::DayFirst), ..defaults },
         ),
         (
             CLEAN
                 .replace("meter_id,name,day,kwh", r#""meter_id","name","day","kwh""#)
                 .replace("2,,2024-01-31,", r#""2","","2024-01-31","""#),
             "--quoted-empty",
-            CsvOptions { is_quoted_empty_null: Some(true), ..defaults },
+            FileOptions { is_quoted_empty_null: Some(true), ..defaults },
         ),
         (
             CLEAN.split_once('\n').unwrap().1.to_owned(),
             "--no-header",
-            CsvOptions { is_headerless: true, ..defaults },
+            FileOptions { is_headerless: true, ..defaults },
         ),
     ];
     for (content, expected_text, options) in cases {
@@ -108,9 +108,9 @@ fn errors_name_the_file_line_column_and_value() {
         (String::new(), "the file is empty"),
     ];
     for (content, expected_text) in cases {
-        assert_error(read_csv(content, CsvOptions::default()), expected_text);
+        assert_error(read_csv(content, FileOptions::default()), expected_text);
     }
-    assert_error(read_csv(b"name\nS\xfcd\n", CsvOptions::default()), "is not UTF-8");
+    assert_error(read_csv(b"name\nS\xfcd\n", FileOptions::default()), "is not UTF-8");
 }
 
 #[test]
@@ -119,5 +119,38 @@ fn rows_that_span_read_buffers_are_complete() {
     let content: String =
         ["meter_id,name,day,kwh\r\n".to_owned()].into_iter().chain(lines).collect();
     let expected = (0..100_000).map(|id| format!("{id}|a\r\nb|NULL|NULL"));
-    assert!(read_csv(content, CsvOptions::default()).unwrap().into_iter().eq(expected));
+    assert!(read_csv(content, FileOptions::default()).unwrap().into_iter().eq(expected));
+}
+
+#[test]
+fn point_that_may_separate_thousands_needs_an_option_or_evidence() {
+    let read = |content: &str, decimal_separator| {
+        read_csv(content, FileOptions { decimal_separator, ..FileOptions::default() })
+    };
+    let semicolons = "meter_id;name;day;kwh\n1;a;2025-04-03;987\n2;b;2025-04-03;1.234\n";
+    let dotted_dates = semicolons.replace(';', "\t").replace("2025-04-03", "03.04.2025");
+    for content in [semicolons, &dotted_dates] {
+        assert_error(
+            read(content, None),
+            "line 3: column \"kwh\": the number \"1.234\" is ambiguous",
+        );
+        assert_eq!(
+            read(content, Some(DecimalSeparator::Comma)).unwrap()[1],
+            "2|b|2025-04-03|1234.000"
+        );
+        assert_eq!(
+            read(content, Some(DecimalSeparator::Point)).unwrap()[1],
+            "2|b|2025-04-03|1.234"
+        );
+        assert_eq!(
+            read(&content.replace("987", "0.987"), None).unwrap()[1],
+            "2|b|2025-04-03|1.234"
+        );
+    }
+    assert_eq!(read(&semicolons.replace(';', ","), None).unwrap()[1], "2|b|2025-04-03|1.234");
+    let grouped = semicolons.replace("1.234", "1,234");
+    assert_eq!(
+        read(&grouped, Some(DecimalSeparator::Point)).unwrap()[1],
+        "2|b|2025-04-03|1234.000"
+    );
 }

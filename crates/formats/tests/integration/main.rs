@@ -2,11 +2,13 @@
 
 mod copy;
 mod csv;
+mod dataset;
+mod dates;
 mod parquet;
 
 use std::path::Path;
 
-use cutwise_formats::{CsvOptions, FileReader};
+use cutwise_formats::{FileOptions, FileReader};
 use cutwise_types::{Batch, ColumnSchema, DataType, Result, format_value};
 
 fn define_columns<const N: usize>(columns: [(&str, DataType); N]) -> Vec<ColumnSchema> {
@@ -29,7 +31,7 @@ fn format_rows(batch: &Batch, columns: &[ColumnSchema]) -> Vec<String> {
     batch.to_rows().into_iter().map(format_row).collect()
 }
 
-fn read_file(path: &Path, columns: &[ColumnSchema], options: CsvOptions) -> Result<Vec<String>> {
+fn read_file(path: &Path, columns: &[ColumnSchema], options: FileOptions) -> Result<Vec<String>> {
     let batches = FileReader::open(path, columns, options)?.collect::<Result<Vec<_>>>()?;
     Ok(batches.iter().flat_map(|batch| format_rows(batch, columns)).collect())
 }

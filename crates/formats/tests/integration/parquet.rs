@@ -1,12 +1,14 @@
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow_array::types::{Int8Type, Int64Type};
 use arrow_array::{
-    Array, ArrayRef, Decimal128Array, DictionaryArray, Float64Array, Int32Array, Int64Array,
-    LargeListArray, NullArray, RecordBatch, StringViewArray, Time64NanosecondArray,
-    TimestampNanosecondArray, UInt64Array,
+    Array, ArrayRef, Date64Array, Decimal128Array, DictionaryArray, DurationSecondArray,
+    Float64Array, Int32Array, Int64Array, LargeListArray, NullArray, RecordBatch, StringViewArray,
+    Time32SecondArray, Time64NanosecondArray, TimestampNanosecondArray, TimestampSecondArray,
+    UInt64Array,
 };
-use cutwise_formats::CsvOptions;
+use cutwise_formats::FileOptions;
 use cutwise_types::{DataType, Result};
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::{Int96, Int96Type};
@@ -17,16 +19,31 @@ use crate::{assert_error, define_columns, read_file};
 
 const MONEY: DataType = DataType::Numeric(Some((6, 2)));
 
-fn convert(array: impl Array + 'static, data_type: DataType) -> Result<String> {
-    let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
+pub fn write_array(array: impl Array + 'static) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::with_suffix(".parq").unwrap();
     let batch =
         RecordBatch::try_from_iter_with_nullable([("Value", Arc::new(array) as ArrayRef, true)])
             .unwrap();
     let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();
     writer.close().unwrap();
-    Ok(read_file(file.path(), &define_columns([("value", data_type)]), CsvOptions::default())?
-        .join(" "))
+    file
+}
+
+fn convert(array: impl Array + 'static, data_type: DataType) -> Result<String> {
+    let columns = define_columns([("value", data_type)]);
+    Ok(read_file(write_array(array).path(), &columns, FileOptions::default())?.join(" "))
+}
+
+/// Reads one of the files that `files/generate.py` writes.
+fn read_fixture<const N: usize>(
+    name: &str,
+    columns: [(&str, DataType); N],
+    ignores_extra_columns: bool,
+) -> Result<Vec<String>> {
+    let path = Path::new("tests/integration/files").join(name);
+    let options = FileOptions { ignores_extra_columns, ..FileOptions::default() };
+    read_file(&path, &define_columns(columns), options)
 }
 
 fn build_decimals(mantissas: Vec<i128>, scale: i8) -> Decimal128Array {
@@ -116,7 +133,7 @@ fn int96_timestamps_outside_the_range_of_nanoseconds_are_exact() {
         ("several", DataType::Timestamp.to_array()),
     ]);
     assert_eq!(
-        read_file(file.path(), &columns, CsvOptions::default()).unwrap(),
+        read_file(file.path(), &columns, FileOptions::default()).unwrap(),
         ["9999-12-31 00:00:01.000001|{\"1600-01-01 00:00:01.000001\"}"]
     );
 }
@@ -128,11 +145,79 @@ fn page_that_fails_its_checksum_is_an_error() {
     let file = tempfile::NamedTempFile::with_suffix(".parquet").unwrap();
     let read_content = |content: &[u8]| {
         std::fs::write(file.path(), content).unwrap();
-        read_file(file.path(), &define_columns([("value", DataType::Text)]), CsvOptions::default())
+        read_file(file.path(), &define_columns([("value", DataType::Text)]), FileOptions::default())
     };
     let mut content = *include_bytes!("checksum.parquet");
     assert_eq!(read_content(&content).unwrap(), ["north"]);
     let offset = content.windows(5).position(|bytes| bytes == b"north").unwrap();
     content[offset] = b'f';
     assert_error(read_content(&content), "checksum");
+}
+
+#[test]
+fn temporal_values_stored_as_bare_integers_keep_their_meaning() {
+    let cases: [(ArrayRef, _, _); 4] = [
+        (Arc::new(DurationSecondArray::from(vec![900])), DataType::Interval, "00:15:00"),
+        (
+            Arc::new(TimestampSecondArray::from(vec![900])),
+            DataType::Timestamp,
+            "1970-01-01 00:15:00",
+        ),
+        (Arc::new(Time32SecondArray::from(vec![900])), DataType::Time, "00:15:00"),
+        (Arc::new(Date64Array::from(vec![86_400_000])), DataType::Date, "1970-01-02"),
+    ];
+    for (array, data_type, expected) in cases {
+        assert_error(convert(array.clone(), DataType::BigInt), "and bigint in the table");
+        assert_eq!(convert(array, data_type).unwrap(), expected);
+    }
+    assert_error(convert(StringViewArray::from(vec!["15"]), DataType::Interval), "add its unit");
+}
+
+#[test]
+fn durations_of_pandas_polars_and_duckdb_load_only_as_intervals() {
+    for (name, expected) in [
+        ("pandas.parquet", "00:15:00"),
+        ("polars.parquet", "00:15:00"),
+        ("duckdb.parquet", "1 year 2 mons 3 days 00:15:00"),
+    ] {
+        let read = |data_type| read_fixture(name, [("duration", data_type)], true);
+        assert_eq!(read(DataType::Interval).unwrap(), [expected, "NULL"], "{name}");
+        assert_error(read(DataType::BigInt), "and bigint in the table");
+    }
+    let read = |data_type: DataType| {
+        read_fixture("polars.parquet", [("durations", data_type.to_array())], true)
+    };
+    assert_eq!(read(DataType::Interval).unwrap(), ["{00:15:00}", "NULL"]);
+    assert_error(read(DataType::BigInt), "in the table");
+}
+
+#[test]
+fn pandas_period_is_an_error() {
+    let result = read_fixture("pandas.parquet", [("year", DataType::Integer)], true);
+    assert_error(result, "column \"year\" has type pandas.period");
+}
+
+#[test]
+fn uuid_and_half_precision_columns_load() {
+    assert_eq!(
+        read_fixture("duckdb.parquet", [("id", DataType::Text)], true).unwrap(),
+        ["00112233-4455-6677-8899-aabbccddeeff", "NULL"]
+    );
+    assert_eq!(
+        read_fixture("pandas.parquet", [("half", DataType::Real)], true).unwrap(),
+        ["1.5", "-0.25"]
+    );
+    assert_error(
+        read_fixture("pandas.parquet", [("half", DataType::Real)], false),
+        "--ignore-extra-columns",
+    );
+}
+
+#[test]
+fn pandas_index_loads_only_if_it_has_a_name() {
+    let rows = read_fixture("pandas_unnamed_index.parquet", [("kwh", DataType::BigInt)], false);
+    assert_eq!(rows.unwrap(), ["5", "6", "7"]);
+    let columns = [("meter_id", DataType::BigInt), ("kwh", DataType::BigInt)];
+    let rows = read_fixture("pandas_range_index.parquet", columns, false);
+    assert_eq!(rows.unwrap(), ["10|5", "12|6", "14|7"]);
 }

@@ -1,0 +1,91 @@
+//! Dataset directories as Spark, PyArrow, Polars and DuckDB write them: several files, below
+//! directories named `column=value`.
+
+use std::path::{Path, PathBuf};
+
+use cutwise_types::{ColumnSchema, Error, Result, SqlState, Value};
+use percent_encoding::percent_decode_str;
+
+use crate::column_match::{create_extra_column_error, find_column};
+use crate::copy_decoder::check_value;
+use crate::file::create_read_error;
+use crate::options::FileOptions;
+use crate::text_value::TextParser;
+
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+/// These formats keep obsolete data files beside the current ones.
+const TABLE_FORMAT_DIRECTORIES: [(&str, &str); 3] =
+    [("_delta_log", "Delta Lake"), (".hoodie", "Hudi"), ("metadata", "Iceberg")];
+
+/// Lists the data files at or below `path` in name order, without markers such as `_SUCCESS`.
+pub fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    if let Some((_, format)) =
+        TABLE_FORMAT_DIRECTORIES.iter().find(|(name, _)| path.join(name).is_dir())
+    {
+        return Err(create_read_error(format_args!(
+            "a {format} table also holds obsolete files; export its current rows to Parquet"
+        )));
+    }
+    let mut files = Vec::new();
+    for entry in path.read_dir().map_err(create_read_error)? {
+        let entry = entry.map_err(create_read_error)?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !(name.starts_with('.') || name.starts_with('_') && !name.contains('=')) {
+            files.extend(list_data_files(&entry.path())?);
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+/// Returns the column index and value of each `column=value` directory around the file at `path`.
+/// Below `root`, a column that the table lacks is an error.
+pub fn parse_partition_values(
+    root: &Path,
+    path: &Path,
+    columns: &[ColumnSchema],
+    stored_indexes: &[usize],
+    options: FileOptions,
+) -> Result<Vec<(usize, Value)>> {
+    let [root, path] =
+        [root, path].map(|path| std::path::absolute(path).map_err(create_read_error));
+    let (root, path) = (root?, path?);
+    let mut values: Vec<(usize, Value)> = Vec::new();
+    for directory in path.ancestors().skip(1) {
+        let is_below_root = directory != root && directory.starts_with(&root);
+        let Some((name, text)) =
+            directory.file_name().and_then(|name| name.to_str()?.split_once('='))
+        else {
+            if is_below_root {
+                continue;
+            }
+            break;
+        };
+        let [name, text] = [name, text]
+            .map(|part| percent_decode_str(part).decode_utf8().map_err(create_read_error));
+        let (name, text) = (name?, text?);
+        let Some(index) = find_column(&name, columns) else {
+            if is_below_root && !options.ignores_extra_columns {
+                return Err(create_extra_column_error(&name, columns));
+            }
+            continue;
+        };
+        if stored_indexes.contains(&index) {
+            continue;
+        }
+        if values.iter().any(|(other_index, _)| *other_index == index) {
+            let message = format!("column \"{name}\" appears more than once in the path");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let column = &columns[index];
+        let value = match &*text {
+            NULL_PARTITION => Ok(Value::Null),
+            text => TextParser::new(options).parse_text(text, &column.name, &column.data_type),
+        };
+        values.push((index, check_value(value, column)?));
+    }
+    Ok(values)
+}
