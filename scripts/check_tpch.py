@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Runs the 22 TPC-H queries on a shaped mesh and compares each answer with PostgreSQL's.
 
-Usage: scripts/with-postgres scripts/check_tpch.py --placement {colocated,pinned}
+Usage: scripts/with-postgres scripts/check_tpch.py --placement {colocated,independent,pinned}
 
-DuckDB only generates the data and the query text. Install it with:
+With --write-bundle, it only writes a bundle with DuckDB's answers, for
+benchmarks/generated/run.py --bundle. Install the requirements with:
 pip install duckdb==1.5.5 duckdb-extension-tpch==1.5.5 psycopg
 """
 
@@ -22,13 +23,23 @@ from pathlib import Path
 import duckdb
 import psycopg
 
-# For the colocated placement: the rows of each fragmented table, and the key that selects a node.
-FRAGMENT_KEYS = {
+# The rows of each fragmented table, and the key that selects a node.
+CUSTOMER_KEYS = {
     "customer": ("customer", "c_custkey"),
     "orders": ("orders", "o_custkey"),
     "lineitem": ("lineitem JOIN orders ON o_orderkey = l_orderkey", "o_custkey"),
 }
-TABLES = [*FRAGMENT_KEYS, "part", "partsupp", "supplier", "nation", "region"]
+PART_AND_SUPPLIER_KEYS = {
+    "part": ("part", "hash(p_partkey)"),
+    "partsupp": ("partsupp", "hash(ps_partkey)"),
+    "supplier": ("supplier", "hash(-s_suppkey)"),
+}
+PLACEMENTS = {
+    "colocated": CUSTOMER_KEYS,
+    "independent": CUSTOMER_KEYS | PART_AND_SUPPLIER_KEYS,
+    "pinned": {},
+}
+TABLES = [*CUSTOMER_KEYS, *PART_AND_SUPPLIER_KEYS, "nation", "region"]
 
 
 def generate_database(scale_factor: float) -> duckdb.DuckDBPyConnection:
@@ -63,7 +74,7 @@ def load_oracle(
     oracle.execute("CREATE INDEX ON lineitem (l_orderkey); ANALYZE")
 
 
-def write_bundle(
+def write_tables(
     database: duckdb.DuckDBPyConnection, bundle: Path, placement: str
 ) -> None:
     nodes = [
@@ -72,9 +83,11 @@ def write_bundle(
     ]
     statements = []
     for index, table in enumerate(TABLES):
-        if placement == "colocated" and table in FRAGMENT_KEYS:
-            rows, key = FRAGMENT_KEYS[table]
-            select = f"SELECT {table}.* FROM {rows} WHERE {key} % {len(nodes)} ="
+        if table in PLACEMENTS[placement]:
+            rows, key = PLACEMENTS[placement][table]
+            database.execute(f"""CREATE OR REPLACE TABLE placed AS
+                SELECT {table}.*, {key} % {len(nodes)} AS node FROM {rows} ORDER BY node, 1""")
+            select = "SELECT * EXCLUDE node FROM placed WHERE node ="
             fragments = {
                 node: f"{select} {position}" for position, node in enumerate(nodes)
             }
@@ -91,6 +104,31 @@ def write_bundle(
                 str(bundle / "data" / node / f"{table}.parquet")
             )
     (bundle / "schema.sql").write_text("\n".join(statements))
+
+
+def write_bundle(
+    database: duckdb.DuckDBPyConnection, bundle: Path, arguments: argparse.Namespace
+) -> None:
+    bundle.mkdir(parents=True, exist_ok=True)
+    topology = bundle / "topology.json"
+    generate = [arguments.binary, "generate", "topology", "--kind=mesh"]
+    subprocess.run(
+        [*generate, f"--nodes={arguments.nodes}", f"--output={topology}"], check=True
+    )
+    write_tables(database, bundle, arguments.placement)
+    client = json.loads(topology.read_text())["nodes"][0]["id"]
+    with (bundle / "queries.jsonl").open("w") as file:
+        for number, sql in database.sql("FROM tpch_queries()").fetchall():
+            query = {
+                "id": f"q{number}",
+                "class": "tpch",
+                "node": client,
+                "sql": " ".join(sql.split()),
+                "ordered": False,
+                "expected": database.sql(sql).fetchall(),
+                "refusal_ok": False,
+            }
+            print(json.dumps(query, default=str), file=file)
 
 
 @contextlib.contextmanager
@@ -129,7 +167,8 @@ def check_query(
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--placement", choices=["colocated", "pinned"], required=True)
+    parser.add_argument("--placement", choices=PLACEMENTS, required=True)
+    parser.add_argument("--write-bundle", type=Path, metavar="DIRECTORY")
     parser.add_argument("--binary", default="target/release/cutwise")
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--scale-factor", type=float, default=0.1)
@@ -143,19 +182,13 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     arguments = parse_arguments()
     database = generate_database(arguments.scale_factor)
+    if arguments.write_bundle:
+        write_bundle(database, arguments.write_bundle, arguments)
+        return
     outcomes: set[str] = set()
     with contextlib.ExitStack() as stack:
         bundle = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        generate = [arguments.binary, "generate", "topology", "--kind=mesh"]
-        subprocess.run(
-            [
-                *generate,
-                f"--nodes={arguments.nodes}",
-                f"--output={bundle / 'topology.json'}",
-            ],
-            check=True,
-        )
-        write_bundle(database, bundle, arguments.placement)
+        write_bundle(database, bundle, arguments)
         oracle = stack.enter_context(
             psycopg.connect(os.environ["POSTGRES_DSN"], autocommit=True)
         )

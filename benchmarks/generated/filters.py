@@ -1,0 +1,91 @@
+"""Draws filters. A template belongs to a query's shape, and its literals to one submission."""
+
+import math
+from dataclasses import dataclass
+from datetime import date
+from random import Random
+from typing import Any
+
+from query import Query
+from schema import draw_log_uniform
+
+Row = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class FilterTemplate:
+    atom: int
+    kind: str
+    columns: list[str]
+    # The fraction of rows that a range keeps.
+    fraction: float
+
+
+def draw_templates(random: Random, query: Query) -> list[FilterTemplate]:
+    """One atom keeps from one row to all. Others keep more, so that most answers have rows."""
+    templates = []
+    selective_atom = random.randrange(len(query.tables))
+    for atom, table in enumerate(query.tables):
+        if random.random() > (0.9 if atom == selective_atom else 0.3):
+            continue
+        choices = [
+            ("range", [name])
+            for name in ["event_date", "event_date", "amount", "price"]
+        ]
+        choices += [("equal", ["category"]), ("equal", ["category", "grade"])]
+        choices += [(random.choice(["prefix", "substring"]), ["label"])]
+        choices += [
+            random.choice(
+                [("unequal", ["category"]), ("either", ["category", "label"])]
+            )
+        ]
+        if atom == selective_atom:
+            choices += [
+                ("equal", random.choice(table.keys).list_columns()),
+                ("equal", ["code"]),
+            ]
+            choices += [
+                ("list", [random.choice(["code", "label"])]),
+                ("equal", ["event_date", "category"]),
+            ]
+        minimum = 1 / table.row_count if atom == selective_atom else 0.05
+        templates.append(
+            FilterTemplate(
+                atom, *random.choice(choices), draw_log_uniform(random, minimum, 1)
+            )
+        )
+    return templates
+
+
+def format_literal(value: object) -> str:
+    if isinstance(value, date):
+        return f"DATE '{value}'"
+    return f"'{value}'" if isinstance(value, str) else str(value)
+
+
+def draw_predicate(random: Random, template: FilterTemplate, sample: list[Row]) -> str:
+    """Takes the literals from `sample`, so frequent values are drawn more often."""
+    row, name = random.choice(sample), template.columns[0]
+    column = f"t{template.atom}.{name}"
+    match template.kind:
+        case "range":
+            values = sorted(row[name] for row in sample)
+            length = math.ceil(template.fraction * len(values))
+            start = random.randint(0, len(values) - length)
+            return f"{column} BETWEEN {format_literal(values[start])} AND {format_literal(values[start + length - 1])}"
+        case "list":
+            return f"{column} IN ({', '.join(format_literal(row[name]) for row in random.choices(sample, k=4))})"
+        case "prefix":
+            return f"{column} LIKE '{row[name].split()[0]}%'"
+        case "substring":
+            return f"{column} LIKE '% {row[name].split()[1]} %'"
+        case "unequal":
+            return f"{column} <> {format_literal(row[name])}"
+    terms = [
+        f"t{template.atom}.{name} "
+        + ("IS NULL" if row[name] is None else f"= {format_literal(row[name])}")
+        for name in template.columns
+    ]
+    return (
+        f"({' OR '.join(terms)})" if template.kind == "either" else " AND ".join(terms)
+    )

@@ -1,0 +1,128 @@
+"""Submits queries, checks their answers and records what they cost."""
+
+import contextlib
+import math
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import psycopg
+from answers import are_rows_equal
+from cluster import Cluster
+from reference import Record
+
+
+@dataclass
+class Measurement:
+    query: Record
+    # "exact", "WRONG", or an error's SQLSTATE and message.
+    outcome: str
+    elapsed_seconds: float
+    busiest_node: str = ""
+    cpu_seconds: float = math.nan
+    rounds: float = math.nan
+    attempt_count: int = 0
+    predicted_seconds: float = math.nan
+    bound_rounds: float = math.nan
+    plan: str = ""
+
+    def get_latency(self) -> float:
+        """A refusal, a timeout or a wrong answer is an infinite wait."""
+        return self.elapsed_seconds if self.outcome == "exact" else math.inf
+
+    def get_ratio(self) -> float:
+        """For a bundle without reference times, this is the latency in seconds."""
+        return self.get_latency() / float(self.query.get("reference_seconds", 1))
+
+
+def submit_query(
+    connection: psycopg.Connection, query: Record, scheduled_time: float
+) -> tuple[psycopg.Cursor | psycopg.Error, float]:
+    """Returns the result, and the seconds from `scheduled_time` until its last row arrived."""
+    time.sleep(max(0, scheduled_time - time.monotonic()))
+    try:
+        return connection.execute(query["sql"]), time.monotonic() - scheduled_time
+    except psycopg.Error as error:
+        return error, time.monotonic() - scheduled_time
+
+
+def check_result(
+    query: Record, result: psycopg.Cursor | psycopg.Error, seconds: float
+) -> Measurement:
+    if isinstance(result, psycopg.Error):
+        return Measurement(query, f"{result.sqlstate}: {result}", seconds)
+    is_exact = are_rows_equal(result.fetchall(), query["expected"], query["ordered"])
+    return Measurement(query, "exact" if is_exact else "WRONG", seconds)
+
+
+def fetch_plan(connection: psycopg.Connection, command: str, query: Record) -> str:
+    try:
+        return "\n".join(
+            row[0] for row in connection.execute(f"{command} {query['sql']}")
+        )
+    except psycopg.Error as error:
+        return f"{command} failed: {error}"
+
+
+def find_number(pattern: str, text: str) -> float:
+    match = re.search(pattern, text)
+    return float(match[1]) if match else math.nan
+
+
+def measure_alone(cluster: Cluster, query: Record) -> Measurement:
+    with cluster.connect_to_node(query["node"]) as connection:
+        start_cpu = cluster.read_cpu_seconds()
+        result = submit_query(connection, query, time.monotonic())
+        usage = [
+            (seconds - start_cpu[node], node)
+            for node, seconds in cluster.read_cpu_seconds().items()
+        ]
+        measurement = check_result(query, *result)
+        measurement.cpu_seconds, measurement.busiest_node = max(usage)
+        if measurement.outcome == "exact":
+            history = "SELECT rounds, attempt_count FROM cutwise.queries WHERE NOT is_running ORDER BY started_at DESC LIMIT 1"
+            measurement.rounds, measurement.attempt_count = connection.execute(
+                history
+            ).fetchone() or (math.nan, 0)
+        measurement.plan = fetch_plan(connection, "EXPLAIN", query)
+    measurement.predicted_seconds = (
+        find_number(r"([\d.]+) ms with CPU time", measurement.plan) / 1000
+    )
+    measurement.bound_rounds = find_number(r"Lower bound: ([\d.]+)", measurement.plan)
+    return measurement
+
+
+def measure_schedule(
+    cluster: Cluster, queries: list[Record], offsets: list[float]
+) -> list[Measurement]:
+    """Submits each query at its offset in seconds, whether or not the earlier ones have finished."""
+    with (
+        contextlib.ExitStack() as stack,
+        ThreadPoolExecutor(max(1, len(queries))) as threads,
+    ):
+        connections = [
+            stack.enter_context(cluster.connect_to_node(query["node"]))
+            for query in queries
+        ]
+        start_time = time.monotonic() + 0.1
+        results = list(
+            threads.map(
+                submit_query,
+                connections,
+                queries,
+                [start_time + offset for offset in offsets],
+            )
+        )
+        return [
+            check_result(query, *result)
+            for query, result in zip(queries, results, strict=True)
+        ]
+
+
+def analyze_query(cluster: Cluster, query: Record) -> str:
+    with cluster.connect_to_node(query["node"]) as connection:
+        # Otherwise an exact repeat shows only cache hits. Older releases lack the setting.
+        with contextlib.suppress(psycopg.Error):
+            connection.execute("SET cutwise.content_cache = off")
+        return fetch_plan(connection, "EXPLAIN ANALYZE", query)

@@ -1,0 +1,58 @@
+"""Distances and cuts of a topology.json."""
+
+import json
+from pathlib import Path
+from typing import TypeAlias
+
+import networkx
+import numpy as np
+from numpy.typing import NDArray
+
+Integers: TypeAlias = NDArray[np.int64]
+Booleans: TypeAlias = NDArray[np.bool_]
+# The nodes on one side, and the bytes per second in each direction.
+Cut = tuple[Booleans, float]
+
+BALANCED_CUT_COUNT = 2
+
+
+class Mesh:
+    def __init__(self, path: Path) -> None:
+        topology = json.loads(path.read_text())
+        self.names: list[str] = [node["id"] for node in topology["nodes"]]
+        self.node_count = len(self.names)
+        self.graph = networkx.empty_graph(self.node_count)
+        for link in topology["links"]:
+            self.graph.add_edge(
+                self.names.index(link["source"]),
+                self.names.index(link["target"]),
+                capacity=link["bandwidth_bps"] // 8,
+                latency=link["latency_ms"] / 1000,
+            )
+        self.latencies = networkx.floyd_warshall_numpy(self.graph, weight="latency")
+        self.capacities = networkx.to_numpy_array(self.graph, weight="capacity")
+        self.node_capacities = self.capacities.sum(axis=1)
+        self.balanced_cuts = self.find_balanced_cuts()
+        self.minimum_cuts: dict[tuple[int, int], Cut] = {}
+
+    def measure_cut(self, nodes: list[int]) -> Cut:
+        side = np.isin(np.arange(self.node_count), nodes)
+        return side, float(side @ self.capacities @ ~side)
+
+    def find_minimum_cut(self, source: int, target: int) -> Cut:
+        if (source, target) not in self.minimum_cuts:
+            _, (side, _) = networkx.minimum_cut(self.graph, source, target)
+            self.minimum_cuts[source, target] = self.measure_cut(list(side))
+        return self.minimum_cuts[source, target]
+
+    def find_balanced_cuts(self) -> list[Cut]:
+        """Returns the sparsest cut along each of the Laplacian's first eigenvectors."""
+        _, vectors = np.linalg.eigh(np.diag(self.node_capacities) - self.capacities)
+        cuts = []
+        for vector in vectors.T[1 : 1 + BALANCED_CUT_COUNT]:
+            order = np.argsort(vector).tolist()
+            sweep = (self.measure_cut(order[:size]) for size in range(1, len(order)))
+            cuts.append(
+                min(sweep, key=lambda cut: cut[1] / cut[0].sum() / (~cut[0]).sum())
+            )
+        return cuts
