@@ -25,6 +25,7 @@ class Measurement:
     attempt_count: int = 0
     predicted_seconds: float = math.nan
     bound_rounds: float = math.nan
+    explain_seconds: float = math.nan
     plan: str = ""
 
     def get_latency(self) -> float:
@@ -72,6 +73,10 @@ def find_number(pattern: str, text: str) -> float:
 
 def measure_alone(cluster: Cluster, query: Record) -> Measurement:
     with cluster.connect_to_node(query["node"]) as connection:
+        # EXPLAIN builds the plan's missing indexes, and runs no part of the query.
+        start_time = time.monotonic()
+        plan = fetch_plan(connection, "EXPLAIN", query)
+        explain_seconds = time.monotonic() - start_time
         start_cpu = cluster.read_cpu_seconds()
         result = submit_query(connection, query, time.monotonic())
         usage = [
@@ -85,7 +90,7 @@ def measure_alone(cluster: Cluster, query: Record) -> Measurement:
             measurement.rounds, measurement.attempt_count = connection.execute(
                 history
             ).fetchone() or (math.nan, 0)
-        measurement.plan = fetch_plan(connection, "EXPLAIN", query)
+    measurement.plan, measurement.explain_seconds = plan, explain_seconds
     measurement.predicted_seconds = (
         find_number(r"([\d.]+) ms with CPU time", measurement.plan) / 1000
     )

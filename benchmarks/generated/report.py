@@ -40,7 +40,7 @@ def format_line(item: Measurement) -> str:
         text += f" {item.get_ratio():6.1f}x (network {query['network_seconds']:.2f} + DuckDB {query['duckdb_seconds']:.2f})"
     return (
         f"{text} cpu {item.cpu_seconds:.2f} on {item.busiest_node}, predicted {item.predicted_seconds:.2f},"
-        f" rounds {item.rounds:.0f}, attempts {item.attempt_count}: {item.outcome[:100]}"
+        f" explain {item.explain_seconds:.2f}, rounds {item.rounds:.0f}, attempts {item.attempt_count}: {item.outcome[:100]}"
     )
 
 
@@ -86,6 +86,7 @@ def summarize_phase(items: list[Measurement]) -> list[str]:
     )
     return [
         *lines,
+        f"planning and index builds in seconds: {format_distribution(item.explain_seconds for item in items)}",
         f"predicted over measured time: {format_distribution(filter(math.isfinite, ratios))}",
         f"predictions within {MAX_PREDICTION_FACTOR}x: {accurate_count} of {len(ratios)}",
         f"printed bounds above the measured rounds: {sum(item.bound_rounds > item.rounds + BOUND_ROUNDING for item in answered)}",
