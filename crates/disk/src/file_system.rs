@@ -1,9 +1,9 @@
 //! A [`Disk`] that is one directory of the file system.
 
 use std::collections::HashMap;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,7 +15,10 @@ use crate::Disk;
 
 /// The error number of an unreadable sector, which has no stable `ErrorKind`.
 const EIO: i32 = 5;
-const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Names the product, because the directory may also hold files of other programs.
+const TEMPORARY_SUFFIX: &str = ".cutwise-tmp";
+/// The files hold the rows and the password verifiers.
+const FILE_MODE: u32 = 0o600;
 
 /// Smaller files are copied, because a process has a limited number of mappings.
 const MIN_MAPPED_BYTES: u64 = 16 * 1024;
@@ -48,11 +51,9 @@ impl FileSystemDisk {
 impl Disk for FileSystemDisk {
     fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path.join(name);
-        allow_missing(fs::read(&path).map(Bytes::from)).map_err(|error| {
-            match error.raw_os_error() {
-                Some(EIO) => Error::corrupted(format!("cannot read {}: {error}", path.display())),
-                _ => convert_error("read", &path)(error),
-            }
+        allow_missing(read_path(&path)).map_err(|error| match error.raw_os_error() {
+            Some(EIO) => Error::corrupted(format!("cannot read {}: {error}", path.display())),
+            _ => convert_error("read", &path)(error),
         })
     }
 
@@ -70,7 +71,7 @@ impl Disk for FileSystemDisk {
         let path = self.path.join(name);
         let temporary_path = self.path.join(format!("{name}{TEMPORARY_SUFFIX}"));
         self.append_handles.lock().remove(name);
-        let result = File::create(&temporary_path).and_then(|mut file| {
+        let result = create_private_file(&temporary_path).and_then(|mut file| {
             file.write_all(content)?;
             file.sync_data()?;
             fs::rename(&temporary_path, &path)
@@ -129,7 +130,6 @@ fn lock_directory(path: &Path) -> io::Result<File> {
 fn create_directory(path: &Path) -> io::Result<()> {
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    // The files hold the rows and the password verifiers.
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     // Whoever created an existing directory may not have synced its parent.
     let mut parents = path.ancestors().skip(1).take(missing_count.max(1));
@@ -138,6 +138,20 @@ fn create_directory(path: &Path) -> io::Result<()> {
 
 fn list_directory(path: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+fn create_private_file(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(true).mode(FILE_MODE).open(path)
+}
+
+/// A starting node reads each of its files, so this also restricts the mode of restored files.
+fn read_path(path: &Path) -> io::Result<Bytes> {
+    let content = fs::read(path)?;
+    if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+        // This fails for a file of another user, which is readable nevertheless.
+        let _ = fs::set_permissions(path, Permissions::from_mode(FILE_MODE));
+    }
+    Ok(content.into())
 }
 
 fn map_path(path: &Path) -> io::Result<Bytes> {
@@ -172,8 +186,6 @@ pub(crate) fn convert_error(action: &str, path: &Path) -> impl FnOnce(io::Error)
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     #[test]
@@ -188,10 +200,32 @@ mod tests {
     fn interrupted_replacement_leaves_the_old_content_and_no_temporary_file() {
         let directory = tempfile::tempdir().unwrap();
         fs::write(directory.path().join("log"), "old").unwrap();
-        fs::write(directory.path().join("log.tmp"), "ne").unwrap();
+        fs::write(directory.path().join("log.cutwise-tmp"), "ne").unwrap();
         let disk = FileSystemDisk::open(directory.path()).unwrap();
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "old");
         assert_eq!(list_directory(directory.path()).unwrap(), ["log"]);
+    }
+
+    #[test]
+    fn files_of_other_programs_are_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("notes.tmp"), "text").unwrap();
+        FileSystemDisk::open(directory.path()).unwrap().replace_file("notes", b"").unwrap();
+        assert_eq!(fs::read(directory.path().join("notes.tmp")).unwrap(), b"text");
+    }
+
+    #[test]
+    fn written_and_restored_files_are_accessible_to_their_owner_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let [written, restored] = ["written", "restored"].map(|name| directory.path().join(name));
+        fs::write(&restored, "rows").unwrap();
+        fs::set_permissions(&restored, Permissions::from_mode(0o644)).unwrap();
+        let disk = FileSystemDisk::open(directory.path()).unwrap();
+        disk.replace_file("written", b"rows").unwrap();
+        disk.read_file("restored").unwrap();
+        for path in [written, restored] {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        }
     }
 
     #[test]

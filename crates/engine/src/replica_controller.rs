@@ -264,12 +264,14 @@ impl Controller {
             catalog.topology.get_neighbours(status.home).contains(&node)
                 && self.get_outage_time(node).is_none_or(|time| time < OUTAGE_DELAY)
         });
-        if let (Some(_), &[_, second]) = (returned, candidates.as_slice())
+        let is_complete = |node| {
+            let mut replicas = status.replicas.iter();
+            replicas.any(|replica| replica.node == node && replica.missing_row_count == 0)
+        };
+        if let (Some(_), &[first, second]) = (returned, candidates.as_slice())
             && !original.contains(&second)
-            && status
-                .replicas
-                .iter()
-                .any(|replica| replica.node == second && replica.missing_row_count > 0)
+            && is_complete(first)
+            && !is_complete(second)
         {
             candidates.pop();
         }

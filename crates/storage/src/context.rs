@@ -105,6 +105,12 @@ impl Context {
             .collect()
     }
 
+    /// Returns no node for a `node` that this node's topology lacks.
+    pub fn list_neighbours(&self, node: NodeId) -> Vec<NodeId> {
+        let topology = self.mesh.get_topology();
+        if topology.contains(node) { topology.get_neighbours(node).to_vec() } else { Vec::new() }
+    }
+
     pub fn format_names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
         let topology = self.mesh.get_topology();
         let get_name = |node: NodeId| match node.index() < topology.get_index_count() {

@@ -17,6 +17,7 @@ mod seal;
 mod seeder;
 mod status;
 mod store;
+mod survey;
 mod write;
 
 pub use bulk::{BulkLoad, StagedRows};

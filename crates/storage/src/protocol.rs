@@ -45,8 +45,8 @@ pub(crate) enum Request {
     ReadSegment { id: SegmentId, offset: usize },
     /// From a candidate that is not reconciled: asks the home for a session. Has no reply.
     SolicitSession,
-    /// From a former candidate. Returns whether the home has enough complete copies without it.
-    CheckObsolete,
+    /// Returns a [`CopyReport`](crate::survey::CopyReport), also if the receiver has no copy.
+    Describe,
     /// From the home to its witness. Returns once the position is durable.
     RecordWatermark(Position),
 }

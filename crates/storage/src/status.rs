@@ -49,7 +49,11 @@ impl CopyStatus {
             node: peer.node,
             is_connected: peer.is_connected,
             lag_entry_count: last_sequence.saturating_sub(peer.acknowledged.sequence),
-            missing_row_count: peer.missing_row_count,
+            // A candidate may lack every row until it has reported otherwise.
+            missing_row_count: match peer.acknowledged == Position::default() {
+                true => state.fragment.tables.values().map(|table| table.count_live_rows()).sum(),
+                false => peer.missing_row_count,
+            },
         });
         Self {
             home: copy.home,

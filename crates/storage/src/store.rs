@@ -30,6 +30,7 @@ use crate::local::state::CopyState;
 use crate::protocol::Request;
 use crate::replica::handlers;
 use crate::seal::record_seals;
+use crate::survey::CopyReport;
 use crate::{BulkLoad, CopyStatus, Pin, Position, StoreConfiguration, WriteGuard, home, replica};
 
 /// Further requests wait in the mesh's bounded queue.
@@ -180,6 +181,19 @@ impl Store {
         copies.iter().map(|copy| CopyStatus::from_copy(copy)).filter(is_copy).collect()
     }
 
+    /// Fails if the loss of this node's disk would leave a home, of which it is a former candidate,
+    /// with fewer than two complete copies.
+    pub async fn check_former_copies(&self) -> Result<()> {
+        let context = &self.shared.context;
+        let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
+        for copy in copies {
+            if copy.home != context.node {
+                replica::check_former_copy(context, &copy).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Watches whether every table of the own fragment can be pinned on this node.
     pub fn watch_readable(&self) -> watch::Receiver<bool> {
         self.shared.is_readable.subscribe()
@@ -279,6 +293,9 @@ impl Store {
     async fn handle_request(&self, source: NodeId, payload: &[u8]) -> Result<Bytes> {
         let context = &self.shared.context;
         let (home, request): (NodeId, Request) = decode_message(payload)?;
+        if let Request::Describe = request {
+            return encode_reply(CopyReport::new(context, self.find_copy(home).ok().as_deref()));
+        }
         let (is_from_home, is_to_home) = (source == home, context.node == home);
         let may_create = is_from_home && !matches!(request, Request::Inspect { .. });
         let copy = &if may_create { self.open_copy(home) } else { self.find_copy(home)? };
@@ -316,9 +333,6 @@ impl Store {
             Request::SolicitSession => {
                 copy.update_state(|state| state.home.request_probe(source));
                 encode_reply(())
-            }
-            Request::CheckObsolete if is_to_home => {
-                encode_reply(home::is_copy_obsolete(&copy.lock_state(), source))
             }
             Request::RecordWatermark(position) if is_from_home => {
                 copy.update_state(|state| state.log.raise_watermark(position));

@@ -89,6 +89,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<()> {
         }
         Request::CheckReplicas { candidates } => wait_for_full_replica(node, &candidates).await,
         Request::Leave { topology_version } => {
+            node.store.check_former_copies().await?;
             let guard = lock_empty_fragments(node).await?;
             node.spawn_task(block_writes_until_settled(node.clone(), guard, topology_version));
             Ok(())

@@ -8,6 +8,7 @@ mod harness;
 mod membership;
 mod outages;
 mod overload;
+mod replica_changes;
 mod roles;
 mod sessions;
 mod system_tables;

@@ -271,14 +271,3 @@ pub(crate) async fn wait_until_writable(context: &Context, copy: &LocalCopy) -> 
         .await
         .or_else(|_| check_writable(context, &copy.lock_state()))
 }
-
-/// Returns whether `node` is no candidate, and the home and all candidates have every row.
-pub(crate) fn is_copy_obsolete(state: &CopyState, node: NodeId) -> bool {
-    let is_complete_replacement = |peer: &Peer| {
-        let has_replied = peer.acknowledged > Position::default();
-        peer.node != node && peer.is_connected && has_replied && peer.missing_row_count == 0
-    };
-    state.is_reconciled
-        && state.fragment.count_missing_rows() == 0
-        && state.home.peers.iter().all(is_complete_replacement)
-}

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
 use super::segment_files::HeldSegment;
+use super::sources::SourceSearch;
 use super::state::CopyState;
 use crate::context::{Backoff, Context, create_refusal};
 use crate::fragment::compaction::count_columns;
@@ -30,9 +31,12 @@ const SLICE_BYTES: usize = 128 << 10;
 /// So few missing rows are fetched at write priority, because a query may be waiting for them.
 const MAX_URGENT_ROW_COUNT: u64 = 10_000;
 const URGENT_TIMEOUT: Duration = Duration::from_millis(750);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RowRequest {
+    /// Copies that were seeded from different files have different values under equal row ids.
+    seed_checksum: u64,
     table: TableId,
     row_id: u64,
     /// The row ids around `row_id` that are in none of the requester's parts.
@@ -46,25 +50,21 @@ pub(crate) struct SegmentChunk {
 }
 
 pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
-    let mut backoff = Backoff::new(Duration::from_secs(2));
-    loop {
-        let (request, class, sources) =
+    let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
+    'rows: loop {
+        let (request, class, candidates) =
             copy.wait_until(|state| plan_fetch(&context, copy.home, state).into()).await;
-        let mut has_progress = false;
-        for source in sources {
+        for source in search.list_sources(&context, copy.home, &candidates) {
             match fetch_rows(&context, &copy, source, &request, class).await {
-                Ok(()) => has_progress = true,
+                Ok(()) => {
+                    search.record_success(source);
+                    backoff.reset_delay();
+                    continue 'rows;
+                }
                 Err(error) => tracing::debug!(%error, ?source, "cannot fetch missing rows"),
             }
-            if has_progress {
-                break;
-            }
         }
-        if has_progress {
-            backoff.reset_delay();
-        } else {
-            backoff.wait_for_retry().await;
-        }
+        backoff.wait_for_retry().await;
     }
 }
 
@@ -95,17 +95,15 @@ fn plan_fetch(
     {
         return None;
     }
-    let mut sources = vec![home];
-    sources.extend(context.list_known_candidates(home, &state.fragment));
-    sources.retain(|&source| source != context.node);
-
+    let candidates = context.list_known_candidates(home, &state.fragment);
     let row_id = table.missing.get_first_id()?;
     let (earlier, later) = table.parts.split_at(table.find_part_index(row_id));
     let gap = earlier.last().map_or(0, |stored| stored.part.next_row_id())
         ..later.first().map_or(table.next_row_id, |stored| stored.part.first_row_id);
     let is_urgent = table.missing.count_ids() <= MAX_URGENT_ROW_COUNT;
     let class = if is_urgent { Class::Write } else { Class::Background };
-    Some((RowRequest { table: table_id, row_id, gap }, class, sources))
+    let seed_checksum = state.fragment.seed_checksum;
+    Some((RowRequest { seed_checksum, table: table_id, row_id, gap }, class, candidates))
 }
 
 async fn fetch_rows(
@@ -125,9 +123,11 @@ async fn fetch_rows(
     let part = image.restore_part(&|id| copy.segments.find_segment(id))?;
     copy.update_state(|state| {
         let table = state.fragment.get_table_mut(request.table);
+        let previous_missing_count = table.missing.count_ids();
         if !part.is_ok_and(|part| table.install_part(part)) {
             return Err(create_refusal("the fetched rows no longer fit this copy"));
         }
+        state.log.add_fetched_rows(previous_missing_count - table.missing.count_ids());
         if held_segment.is_some() || table.missing.is_empty() {
             state.log.request_checkpoint();
         }
@@ -179,8 +179,12 @@ pub(crate) fn read_segment_chunk(
 
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
 pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
-    let RowRequest { table, row_id, gap } = request;
-    let table = copy.lock_state().get_latest_fragment()?.get_table(table);
+    let RowRequest { seed_checksum, table, row_id, gap } = request;
+    let fragment = copy.lock_state().get_latest_fragment()?;
+    if fragment.seed_checksum != seed_checksum {
+        return Err(create_refusal("this copy was seeded with other rows"));
+    }
+    let table = fragment.get_table(table);
     let stored = table.parts.get(table.find_part_index(row_id));
     let stored =
         stored.filter(|stored| stored.part.first_row_id <= row_id && gap.contains(&row_id));

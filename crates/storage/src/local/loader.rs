@@ -10,7 +10,7 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Result, SqlState};
 
 use super::log_format::{Record, decode_records, get_log_name};
-use super::segment_files::{get_segment_name, get_segment_prefix};
+use super::segment_files::{get_segment_name, is_segment_name};
 use super::state::CopyState;
 
 /// Fills the empty `state` from the files of `home`. Blocking.
@@ -79,9 +79,8 @@ fn load_segments(
             Err(error) => tracing::warn!(%error, "a segment will be fetched from another copy"),
         }
     }
-    let prefix = get_segment_prefix(home);
     for name in disk.list_files()? {
-        if name.starts_with(&prefix) && !loaded_names.contains(&name) {
+        if is_segment_name(home, &name) && !loaded_names.contains(&name) {
             state.segments.remove_file(&name);
         }
     }

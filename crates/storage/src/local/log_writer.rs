@@ -28,6 +28,8 @@ pub(crate) struct LogState {
     pub synced_sequence: u64,
     /// The failure of the last write, if no write has succeeded since.
     pub error: Option<Error>,
+    /// The fetched rows that no durable checkpoint holds yet.
+    pub unsynced_row_count: u64,
     unwritten: Vec<Arc<Entry>>,
     evidence: Evidence,
     has_unwritten_evidence: bool,
@@ -39,6 +41,8 @@ pub(crate) struct LogState {
 
 struct LogBatch {
     checkpoint: Option<Fragment>,
+    /// The fetched rows that become durable if there is a checkpoint.
+    fetched_row_count: u64,
     entries: Vec<Arc<Entry>>,
     evidence: Option<Evidence>,
     confirmed_sequence: u64,
@@ -73,6 +77,10 @@ impl LogState {
     pub fn push_entry(&mut self, entry: Arc<Entry>) {
         self.unwritten.push(entry);
         self.generation += 1;
+    }
+
+    pub fn add_fetched_rows(&mut self, row_count: u64) {
+        self.unsynced_row_count += row_count;
     }
 
     pub fn request_checkpoint(&mut self) {
@@ -118,6 +126,10 @@ pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
 
 fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
     let log = &mut state.log;
+    // A deletion may have removed the last missing rows.
+    if log.unsynced_row_count > 0 && state.fragment.count_missing_rows() == 0 {
+        log.request_checkpoint();
+    }
     if log.is_synced() {
         return None;
     }
@@ -132,6 +144,7 @@ fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
     let needs_evidence = std::mem::take(&mut log.has_unwritten_evidence) || needs_checkpoint;
     Some(LogBatch {
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
+        fetched_row_count: log.unsynced_row_count,
         entries,
         evidence: needs_evidence.then_some(log.evidence),
         confirmed_sequence,
@@ -167,6 +180,7 @@ fn record_result(log: &mut LogState, batch: &LogBatch, result: Result<usize>) {
             log.appended_bytes += byte_count;
             if batch.checkpoint.is_some() {
                 (log.checkpoint_bytes, log.appended_bytes) = (byte_count, 0);
+                log.unsynced_row_count -= batch.fetched_row_count;
             }
             log.synced_generation = batch.generation;
             log.synced_sequence = batch.last_sequence;

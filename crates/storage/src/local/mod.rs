@@ -8,6 +8,7 @@ pub(crate) mod log_format;
 pub(crate) mod log_writer;
 pub(crate) mod scrubber;
 pub(crate) mod segment_files;
+pub(crate) mod sources;
 pub(crate) mod state;
 
 use std::pin::pin;

@@ -25,12 +25,13 @@ pub(crate) struct SegmentFiles {
     pub download_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-pub(crate) fn get_segment_prefix(home: NodeId) -> String {
-    format!("fragment-{}-", home.0)
+pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
+    format!("fragment-{}-{id}.segment", home.0)
 }
 
-pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
-    format!("{}{id}.segment", get_segment_prefix(home))
+pub(crate) fn is_segment_name(home: NodeId, name: &str) -> bool {
+    let hash = name.split(['-', '.']).nth(2).and_then(|hash| u128::from_str_radix(hash, 16).ok());
+    hash.is_some_and(|hash| name == get_segment_name(home, SegmentId(hash)))
 }
 
 /// Writes an encoded segment, and returns it backed by its file. `write_file` is a method of `disk`.

@@ -99,6 +99,11 @@ impl CopyState {
         Ok(latest)
     }
 
+    /// Counts the rows that this copy would lack after a restart.
+    pub fn count_undurable_rows(&self) -> u64 {
+        self.fragment.count_missing_rows() + self.log.unsynced_row_count
+    }
+
     pub fn count_pending_bytes(&self) -> usize {
         self.pending.iter().map(|pending| pending.entry.encoded_bytes).sum()
     }

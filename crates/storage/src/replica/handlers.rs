@@ -85,7 +85,7 @@ pub(crate) async fn append_entries(
                     .fences
                     .forgotten_expiry
                     .saturating_duration_since(Instant::now()),
-                missing_row_count: state.fragment.count_missing_rows(),
+                missing_row_count: state.count_undurable_rows(),
             }),
         };
     Ok(copy.wait_until(create_reply).await)

@@ -10,15 +10,16 @@ use std::time::Duration;
 use cutwise_runtime::encode_message;
 use cutwise_segment::SegmentId;
 use cutwise_transport::{Class, Service};
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
 use crate::Position;
-use crate::context::{Backoff, CALL_TIMEOUT, Context};
+use crate::context::{Backoff, Context};
 use crate::local::segment_files::HeldSegment;
 use crate::local::state::{CopyState, Transfer};
 use crate::local::{LocalCopy, Readiness};
 use crate::protocol::{Request, SessionId};
+use crate::survey::{MIN_COMPLETE_COPY_COUNT, inspect_replacements};
 
 /// Staged segments are kept for this long after the home last asked for one.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -135,24 +136,44 @@ async fn expire_staged_segments(copy: &LocalCopy) {
 /// Frees the rows of a copy that has been replaced. The position and the candidate list remain,
 /// because they may be what leads a home with an old disk to its current candidates.
 async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
-    let has_former_rows = |state: &CopyState| {
-        !context.get_configuration().get_candidates(copy.home).contains(&context.node)
-            && state.fragment.tables.values().any(|table| !table.parts.is_empty())
-    };
+    let has_former_rows = |state: &CopyState| has_former_rows(context, copy.home, state);
     loop {
         copy.wait_until(|state| has_former_rows(state).into()).await;
         sleep(OBSOLETE_CHECK_INTERVAL).await;
         let position = copy.lock_state().fragment.position;
-        let request = Request::CheckObsolete;
-        let reply =
-            context.call_peer(copy.home, copy.home, request, Class::Write, CALL_TIMEOUT).await;
+        let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished;
         copy.update_state(|state| {
-            if reply == Ok(true) && state.fragment.position == position && has_former_rows(state) {
+            if is_obsolete && state.fragment.position == position && has_former_rows(state) {
                 state.fragment = state.fragment.strip_rows();
                 state.log.request_checkpoint();
             }
         });
     }
+}
+
+/// Fails if this node is a former candidate, and too few other copies have its rows.
+pub(crate) async fn check_former_copy(context: &Context, copy: &LocalCopy) -> Result<()> {
+    let position = copy.lock_state().fragment.position;
+    if !has_former_rows(context, copy.home, &copy.lock_state())
+        || !context.mesh.get_topology().contains(copy.home)
+    {
+        return Ok(());
+    }
+    let complete_count = inspect_replacements(context, copy.home, position).await.complete_count;
+    if complete_count >= MIN_COMPLETE_COPY_COUNT {
+        return Ok(());
+    }
+    let message = format!(
+        "it holds rows of node {}, which have {complete_count} other complete copies, expected \
+         {MIN_COMPLETE_COPY_COUNT}",
+        context.format_names([copy.home])
+    );
+    Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
+}
+
+fn has_former_rows(context: &Context, home: NodeId, state: &CopyState) -> bool {
+    !context.get_configuration().get_candidates(home).contains(&context.node)
+        && state.fragment.tables.values().any(|table| !table.parts.is_empty())
 }
 
 fn is_candidate(context: &Context, home: NodeId, state: &CopyState) -> bool {

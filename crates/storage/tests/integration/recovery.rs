@@ -179,3 +179,13 @@ async fn transient_read_error_discards_no_segment() {
     assert_state(cluster.start_process(HOME).await, SqlState::IO_ERROR);
     assert_eq!(find_segment_name(cluster.get_disk(HOME)), name);
 }
+
+#[tokio::test(start_paused = true)]
+async fn start_keeps_files_whose_names_resemble_a_segment() {
+    let mut cluster = Cluster::start_seeded(2, 0..5000).await;
+    let name = format!("{}.backup", find_segment_name(cluster.get_disk(HOME)));
+    cluster.get_disk(HOME).replace_file(&name, b"text").unwrap();
+    cluster.crash_node(HOME).await;
+    cluster.start_node(HOME).await;
+    assert_eq!(cluster.get_disk(HOME).read_file(&name).unwrap().unwrap(), "text");
+}
