@@ -3,8 +3,14 @@
 //! The *domain* is the set of distinct values of the outer columns that a subquery references. It
 //! is joined to the subquery's leaves, and every operator above them carries the domain columns
 //! and treats each domain row separately. The result joins the outer rows on those columns.
+//!
+//! The subquery can distinguish values that compare equal, such as `'1 month'` and `'30 days'`, so
+//! the domain also has the representation key of each column with such values.
 
-use cutwise_algebra::{Aggregate, Join, JoinKind, Plan, RelationId, pass_fields, rename_columns};
+use cutwise_algebra::{
+    Aggregate, Join, JoinKey, JoinKind, Plan, RelationId, build_representation_key, pass_fields,
+    rename_columns,
+};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, Result};
 
@@ -45,22 +51,35 @@ fn join_on_domain(
     let source = find_domain_source(&mut left, &outer_columns);
     let mut outer_fields = source.get_fields();
     outer_fields.retain(|field| outer_columns.contains(&field.id));
+    let mut group_by = pass_fields(outer_fields);
+    let representation_keys =
+        factory.assign_ids(group_by.iter().filter_map(|(_, key)| build_representation_key(key)));
     // A second evaluation of the source must not miss a value of the first.
+    let may_vary = depends_on_row_order(source)
+        || !representation_keys.is_empty() && source.contains_operator(&chooses_representatives);
+    group_by.extend(representation_keys);
     let mut shared_source = None;
-    if depends_on_row_order(source) && !is_correlated(source) {
+    if may_vary && !is_correlated(source) {
         let id = factory.allocate_relation();
         shared_source = Some((id, Box::new(factory.copy_plan(source)?)));
         *source = Plan::Reference { id, fields: source.get_fields() };
     }
-    let plan = source.clone().aggregate(pass_fields(outer_fields.clone()), Vec::new());
+    let plan = source.clone().aggregate(group_by.clone(), Vec::new());
     let mut domain = Domain { factory, plan, outer_columns, extended_relations: Vec::new() };
     let (right, domain_fields) = push(&mut domain, right)?;
-    let keys = build_null_safe_keys(&outer_fields, &domain_fields);
-    let join = left.join(kind, right, keys, build_conjunction(conditions));
+    let keys = group_by.into_iter().zip(&domain_fields);
+    let keys =
+        keys.map(|((_, left), field)| JoinKey { left, right: field.to_expr(), nulls_equal: true });
+    let join = left.join(kind, right, keys.collect(), build_conjunction(conditions));
     Ok(match shared_source {
         Some((id, value)) => Plan::Let { id, value, body: Box::new(join) },
         None => join,
     })
+}
+
+/// Whether `operator` outputs any one of several equal values.
+fn chooses_representatives(operator: &Plan) -> bool {
+    matches!(operator, Plan::Aggregate(_) | Plan::Recursive(_))
 }
 
 /// Skips joins that add no values to `columns`, such as those of earlier subqueries.
@@ -80,7 +99,7 @@ type Pushed = (Plan, Vec<Field>);
 
 struct Domain<'a> {
     factory: &'a mut PlanFactory,
-    /// Outputs `outer_columns`.
+    /// Outputs `outer_columns` and their representation keys.
     plan: Plan,
     outer_columns: ColumnSet,
     /// The `Let` and `Recursive` relations whose rows end with the domain columns.
