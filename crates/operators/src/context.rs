@@ -8,7 +8,7 @@ use cutwise_algebra::RelationId;
 use cutwise_segment::TableSnapshot;
 use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 
-use crate::{MemoryBudget, PartialCache, Relation};
+use crate::{MemoryBudget, PartialCache, Relation, Reservation};
 
 const DEFAULT_MEMORY_BYTES: usize = 1536 << 20;
 const DEFAULT_CACHE_BYTES: usize = 384 << 20;
@@ -51,8 +51,9 @@ pub struct LocalContext {
 }
 
 impl LocalContext {
-    /// Returns a context without tables or relations.
-    pub fn new(rank: NodeId, rank_name: impl Into<Arc<str>>, resources: NodeResources) -> Self {
+    /// Returns a context with its own memory account, and without tables or relations.
+    pub fn new(rank: NodeId, rank_name: impl Into<Arc<str>>, mut resources: NodeResources) -> Self {
+        resources.memory = resources.memory.open_subaccount();
         Self {
             rank,
             rank_name: rank_name.into(),
@@ -60,6 +61,25 @@ impl LocalContext {
             relations: BTreeMap::new(),
             resources,
             is_cancelled: Arc::default(),
+        }
+    }
+
+    /// Waits for other queries to release memory before it fails with SQLSTATE 53200.
+    pub fn reserve_memory(&self, byte_count: usize) -> Result<Reservation> {
+        let mut reservation = self.resources.memory.create_reservation();
+        self.resize_reservation(&mut reservation, byte_count)?;
+        Ok(reservation)
+    }
+
+    /// Waits as [`Self::reserve_memory`] does.
+    pub fn resize_reservation(
+        &self,
+        reservation: &mut Reservation,
+        byte_count: usize,
+    ) -> Result<()> {
+        match byte_count.checked_sub(reservation.get_byte_count()) {
+            Some(growth @ 1..) => reservation.grow_or_wait(growth, &|| self.check_cancellation()),
+            _ => reservation.resize(byte_count),
         }
     }
 

@@ -3,7 +3,7 @@
 //! `Aggregate`, `Window` and a `Sort` with keys compute their whole output. Every other operator
 //! streams, so a limit stops the operators below it early.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use cutwise_algebra::{Aggregate, Combine, Plan, Recursive, RelationId};
 use cutwise_expression::{Field, evaluate_predicate};
@@ -22,7 +22,22 @@ use crate::{LocalContext, Relation, Reservation, RowSet};
 
 /// Runs a subtree without `Exchange`, `Lookup` or `Marginals`, whose root is active on the rank.
 pub fn execute_local(plan: &Plan, context: &LocalContext) -> Result<Relation> {
-    Ok(Relation::new(plan.get_fields(), Input::Plan(plan).compute(context, &[])?))
+    if let Plan::Reference { id, fields } = plan
+        && let Some(relation) = context.relations.get(id)
+    {
+        return Ok(Relation { fields: fields.clone(), ..relation.clone() });
+    }
+    let batch = Input::Plan(plan).compute(context, &[])?;
+    Relation::reserve(plan.get_fields(), batch, &context.resources.memory)
+}
+
+/// As [`execute_local`], but pushes nonempty chunks into `sink` until that returns `Break`.
+pub fn stream_local(
+    plan: &Plan,
+    context: &LocalContext,
+    sink: &mut dyn FnMut(Batch) -> Result<ControlFlow<()>>,
+) -> Result<ControlFlow<()>> {
+    Input::Plan(plan).stream(context, &[], sink)
 }
 
 /// Runs only the root operator of `plan` (`Filter`, `Project`, `Join`, `Aggregate`, `Window`,
@@ -34,7 +49,8 @@ pub fn apply_operator(
 ) -> Result<Relation> {
     assert_eq!(inputs.len(), plan.list_children().len(), "each child needs one input");
     let inputs: Vec<Input<'_>> = inputs.iter().map(Input::Computed).collect();
-    Ok(Relation::new(plan.get_fields(), compute_operator(plan, &inputs, context, &[])?))
+    let batch = compute_operator(plan, &inputs, context, &[])?;
+    Relation::reserve(plan.get_fields(), batch, &context.resources.memory)
 }
 
 /// Reduces the `batches` that meet on a node during an exchange. Each has the columns `fields`, or

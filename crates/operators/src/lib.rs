@@ -19,7 +19,7 @@ mod window;
 
 pub use context::{LocalContext, NodeResources};
 pub use cutwise_runtime::{MemoryBudget, Reservation};
-pub use execute::{apply_operator, combine_batches, execute_local};
+pub use execute::{apply_operator, combine_batches, execute_local, stream_local};
 pub use keys::RowSet;
 pub use relation::Relation;
 pub use scan::{CacheStatistics, PartialCache};

@@ -1,26 +1,38 @@
 //! Materialized rows with the plan's names for their columns.
 
 use std::borrow::Borrow;
+use std::sync::Arc;
 
 use cutwise_expression::{ColumnId, Expr, Field, evaluate};
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
-/// Cloning shares the columns.
+use crate::{MemoryBudget, Reservation};
+
+/// Cloning shares the columns and the reservation.
 #[derive(Clone, Debug, Default)]
 pub struct Relation {
     pub fields: Vec<Field>,
     pub batch: Batch,
+    /// Covers `batch` until the last clone is dropped.
+    pub reservation: Option<Arc<Reservation>>,
 }
 
 impl Relation {
+    /// Returns a relation that no reservation covers.
     pub fn new(fields: Vec<Field>, batch: Batch) -> Self {
         assert_eq!(fields.len(), batch.columns.len(), "each column needs one field");
-        Self { fields, batch }
+        Self { fields, batch, reservation: None }
+    }
+
+    /// Returns a relation whose rows are charged to `memory`.
+    pub fn reserve(fields: Vec<Field>, batch: Batch, memory: &MemoryBudget) -> Result<Self> {
+        let reservation = Some(Arc::new(memory.reserve(batch.estimate_bytes())?));
+        Ok(Self { reservation, ..Self::new(fields, batch) })
     }
 
     pub fn empty(fields: Vec<Field>) -> Self {
-        Self { batch: Batch::empty(fields.len()), fields }
+        Self { batch: Batch::empty(fields.len()), fields, reservation: None }
     }
 
     pub fn row_count(&self) -> usize {

@@ -1,9 +1,16 @@
 //! The memory that a node's queries, uncommitted writes and queued messages share.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
+
+use crate::compute::can_block_thread;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One account of a limit that several accounts may share. Clones are the same account.
 #[derive(Clone, Debug)]
@@ -12,6 +19,8 @@ pub struct MemoryBudget(Arc<Account>);
 #[derive(Debug)]
 struct Account {
     pool: Arc<Pool>,
+    /// Also counts this account's bytes.
+    parent: Option<MemoryBudget>,
     used_bytes: AtomicUsize,
 }
 
@@ -19,7 +28,22 @@ struct Account {
 struct Pool {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
-    cache: OnceLock<Weak<dyn EvictableCache>>,
+    /// The bytes of the accounts that are waiting for memory, and so release none.
+    blocked_bytes: AtomicUsize,
+    caches: Mutex<Vec<Weak<dyn EvictableCache>>>,
+}
+
+impl Pool {
+    /// Evicts from the caches in turn. Returns false if all are empty.
+    fn evict_entry(&self) -> bool {
+        let caches: Vec<_> = {
+            let mut caches = self.caches.lock();
+            let shift = caches.len().min(1);
+            caches.rotate_left(shift);
+            caches.iter().filter_map(Weak::upgrade).collect()
+        };
+        caches.iter().any(|cache| cache.evict_entry())
+    }
 }
 
 /// A cache whose entries hold reservations, and give way to other uses of the budget.
@@ -31,26 +55,39 @@ pub trait EvictableCache: Send + Sync {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Self {
-        let pool = Arc::new(Pool { limit_bytes, used_bytes: 0.into(), cache: OnceLock::new() });
-        Self(Arc::new(Account { pool, used_bytes: 0.into() }))
+        let pool = Pool {
+            limit_bytes,
+            used_bytes: 0.into(),
+            blocked_bytes: 0.into(),
+            caches: Mutex::default(),
+        };
+        Self(Arc::new(Account { pool: Arc::new(pool), parent: None, used_bytes: 0.into() }))
+    }
+
+    /// Returns an account whose bytes also count as this one's, such as that of one query.
+    pub fn open_subaccount(&self) -> Self {
+        let (pool, parent) = (self.0.pool.clone(), Some(self.clone()));
+        Self(Arc::new(Account { pool, parent, used_bytes: 0.into() }))
     }
 
     /// Returns a budget that shares this one's limit, and counts its own bytes.
     pub fn open_account(&self) -> Self {
-        Self(Arc::new(Account { pool: self.0.pool.clone(), used_bytes: 0.into() }))
+        Self(Arc::new(Account { pool: self.0.pool.clone(), parent: None, used_bytes: 0.into() }))
     }
 
     pub fn unlimited() -> Self {
         Self::new(usize::MAX)
     }
 
-    /// # Panics
-    /// If the budget already has a cache.
     pub fn register_cache(&self, cache: Weak<dyn EvictableCache>) {
-        self.0.pool.cache.set(cache).expect("a budget has one cache");
+        self.0.pool.caches.lock().push(cache);
     }
 
-    /// Returns the bytes of this account only.
+    pub fn get_limit_bytes(&self) -> usize {
+        self.0.pool.limit_bytes
+    }
+
+    /// Returns the bytes of this account and its subaccounts.
     pub fn get_used_bytes(&self) -> usize {
         self.0.used_bytes.load(Ordering::Relaxed)
     }
@@ -66,6 +103,11 @@ impl MemoryBudget {
         reservation.grow(byte_count)?;
         Ok(reservation)
     }
+
+    fn list_counters(&self) -> impl Iterator<Item = &AtomicUsize> {
+        std::iter::successors(Some(self), |budget| budget.0.parent.as_ref())
+            .map(|budget| &budget.0.used_bytes)
+    }
 }
 
 /// Bytes of a [`MemoryBudget`], which are released on drop.
@@ -77,11 +119,10 @@ pub struct Reservation {
 
 impl Reservation {
     pub fn grow(&mut self, byte_count: usize) -> Result<()> {
-        let Pool { limit_bytes, used_bytes, cache } = &*self.budget.0.pool;
+        let Pool { limit_bytes, used_bytes, .. } = &*self.budget.0.pool;
         let add = |used: usize| used.checked_add(byte_count).filter(|total| total <= limit_bytes);
         while let Err(used) = used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add) {
-            let cache = cache.get().and_then(Weak::upgrade);
-            if byte_count <= *limit_bytes && cache.is_some_and(|cache| cache.evict_entry()) {
+            if byte_count <= *limit_bytes && self.budget.0.pool.evict_entry() {
                 continue;
             }
             let message = format!(
@@ -94,6 +135,32 @@ impl Reservation {
         Ok(())
     }
 
+    /// As [`Self::grow`], but a computation on its own thread first waits for other accounts to
+    /// release memory. It does not wait for its own account or for accounts that are waiting too.
+    pub fn grow_or_wait(
+        &mut self,
+        byte_count: usize,
+        check_cancellation: &dyn Fn() -> Result<()>,
+    ) -> Result<()> {
+        let mut result = self.grow(byte_count);
+        if result.is_ok() || !can_block_thread() {
+            return result;
+        }
+        let (pool, own_bytes) = (self.budget.0.pool.clone(), self.budget.get_used_bytes());
+        let blocked_bytes = pool.blocked_bytes.fetch_add(own_bytes, Ordering::Relaxed) + own_bytes;
+        if blocked_bytes.saturating_add(byte_count) <= pool.limit_bytes {
+            for _ in 0..WAIT_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
+                std::thread::sleep(POLL_INTERVAL);
+                result = check_cancellation().and_then(|()| self.grow(byte_count));
+                if !result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
+                    break;
+                }
+            }
+        }
+        pool.blocked_bytes.fetch_sub(own_bytes, Ordering::Relaxed);
+        result
+    }
+
     /// Grows even beyond the limit, for memory that has a bound of its own and must not fail because
     /// of a query. Other reservations then fail sooner.
     pub fn grow_unconditionally(&mut self, byte_count: usize) {
@@ -102,14 +169,18 @@ impl Reservation {
     }
 
     fn record_growth(&mut self, byte_count: usize) {
-        self.budget.0.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        for counter in self.budget.list_counters() {
+            counter.fetch_add(byte_count, Ordering::Relaxed);
+        }
         self.byte_count += byte_count;
     }
 
     pub fn shrink(&mut self, byte_count: usize) {
         self.byte_count -= byte_count;
         self.budget.0.pool.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
-        self.budget.0.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        for counter in self.budget.list_counters() {
+            counter.fetch_sub(byte_count, Ordering::Relaxed);
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -128,5 +199,42 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.shrink(self.byte_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::run_compute;
+
+    impl EvictableCache for Mutex<Vec<Reservation>> {
+        fn evict_entry(&self) -> bool {
+            self.lock().pop().is_some()
+        }
+    }
+
+    #[test]
+    fn a_reservation_evicts_from_every_cache() {
+        let budget = MemoryBudget::new(100);
+        let caches =
+            [40, 40].map(|bytes| Arc::new(Mutex::new(vec![budget.reserve(bytes).unwrap()])));
+        caches.iter().for_each(|cache| budget.register_cache(Arc::downgrade(cache) as _));
+        let _reservation = budget.open_subaccount().reserve(90).unwrap();
+        assert_eq!(budget.get_used_bytes(), 90);
+    }
+
+    #[tokio::test]
+    async fn a_computation_waits_only_for_memory_of_other_accounts() {
+        let budget = MemoryBudget::new(100);
+        let other = Mutex::new(Some(budget.open_subaccount().reserve(60).unwrap()));
+        let result = run_compute(move || {
+            let mut reservation = budget.open_subaccount().create_reservation();
+            reservation.grow_or_wait(70, &|| {
+                other.lock().take();
+                Ok(())
+            })?;
+            Ok(reservation.grow_or_wait(70, &|| panic!("waited for its own account")))
+        });
+        assert_eq!(result.await.unwrap().unwrap_err().state, SqlState::OUT_OF_MEMORY);
     }
 }

@@ -47,7 +47,7 @@ impl Interpreter<'_> {
             true => exchange.estimated_bytes.saturating_mul(SIZE_TOLERANCE).max(MIN_BYTE_LIMIT),
             false => u64::MAX,
         };
-        let Relation { fields, batch: rows } = input;
+        let Relation { fields, batch: rows, .. } = input;
         let stage = Stage {
             interpreter: self,
             fields: &fields,

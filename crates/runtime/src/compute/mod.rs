@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::cores::{CoreQueue, Priority};
 use self::preemption::PreemptionSwitch;
+pub(crate) use self::preemption::can_block_thread;
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
 use crate::blocking::{join_task, runs_inline};
 

@@ -50,6 +50,11 @@ pub fn yield_if_preempted() {
     });
 }
 
+/// Whether this thread runs only one computation, which holds no lock that others wait for.
+pub(crate) fn can_block_thread() -> bool {
+    CURRENT_STATE.with_borrow(Option::is_some)
+}
+
 /// Runs `work`, which holds a lock that other computations may wait for, without yielding.
 pub fn run_without_preemption<T>(work: impl FnOnce() -> T) -> T {
     run_with_state(None, work)
