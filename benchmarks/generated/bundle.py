@@ -39,9 +39,12 @@ class BundleOptions:
     max_rows: int
     fragmented_rows: int
     shape_count: int
+    # Whether there are phases after the first.
+    has_repeats: bool = True
 
     def get_name(self) -> str:
-        return f"v{GENERATOR_VERSION}-seed{self.seed}-{self.node_count}n-{self.max_rows}r-{self.fragmented_rows}f-{self.shape_count}q"
+        suffix = "" if self.has_repeats else "-first"
+        return f"v{GENERATOR_VERSION}-seed{self.seed}-{self.node_count}n-{self.max_rows}r-{self.fragmented_rows}f-{self.shape_count}q{suffix}"
 
 
 def start_worker(
@@ -63,7 +66,7 @@ def draw_record(identifier: tuple[int, int]) -> Record:
     return worker_generator.draw_record(*identifier)
 
 
-def draw_records(pool: Executor, shape_count: int) -> list[Record]:
+def draw_records(pool: Executor, shape_count: int, has_repeats: bool) -> list[Record]:
     """Draws every phase. No SQL text occurs twice."""
     records: dict[str, Record] = {}
 
@@ -92,6 +95,8 @@ def draw_records(pool: Executor, shape_count: int) -> list[Record]:
         shape_count,
         MAX_REFERENCE_SECONDS,
     )
+    if not has_repeats:
+        return list(records.values())
     draw_phase(
         "new_literals",
         ((record["shape_index"], 1) for record in shapes),
@@ -163,7 +168,7 @@ def write_bundle(
             start_worker,
             (options, schema, mesh, database_path),
         ) as pool:
-            records = draw_records(pool, options.shape_count)
+            records = draw_records(pool, options.shape_count, options.has_repeats)
         for name, is_excluded in (("excluded.jsonl", True), ("queries.jsonl", False)):
             lines = [
                 json.dumps(record) + "\n"

@@ -13,6 +13,7 @@ import os
 import signal
 import sys
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
@@ -86,6 +87,9 @@ def prepare_bundle(arguments: argparse.Namespace) -> Path:
         arguments.shapes,
     )
     bundle = Path(arguments.cache) / options.get_name()
+    if not (bundle / "queries.jsonl").exists() and arguments.phases == ["first"]:
+        options = replace(options, has_repeats=False)
+        bundle = bundle.with_name(options.get_name())
     if not (bundle / "queries.jsonl").exists():
         write_bundle(options, arguments.binary, bundle, arguments.jobs)
     return bundle

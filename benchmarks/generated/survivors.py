@@ -47,11 +47,16 @@ def compute_key_bits(entity: Entity, key_count: int) -> float:
 
 
 def list_holders(keys: Integers, nodes: Integers, null_ordinal: int) -> Holders:
-    pairs = keys.astype(np.int64) << NODE_BITS | nodes
+    pairs = keys.astype(np.int64)
+    pairs <<= NODE_BITS
+    pairs |= nodes
     pairs.sort()
     pairs = pairs[: np.searchsorted(pairs, null_ordinal << NODE_BITS)]
-    pairs = pairs[np.diff(pairs, prepend=-1) != 0]
-    return Holders(pairs >> NODE_BITS, pairs & ((1 << NODE_BITS) - 1))
+    pairs = np.append(pairs[:1], pairs[1:][pairs[1:] != pairs[:-1]])
+    return Holders(
+        (pairs >> NODE_BITS).astype(np.int32),
+        pairs.astype(np.int16) & ((1 << NODE_BITS) - 1),
+    )
 
 
 def build_bitmap(keys: Integers, entity: Entity) -> Booleans:
@@ -156,17 +161,17 @@ class Survivors:
             self.get_stored_holders(sender, receiver),
             self.get_stored_holders(receiver, sender),
         )
-        starts = np.searchsorted(needed.keys, sent.keys, side="left")
-        ends = np.searchsorted(needed.keys, sent.keys, side="right")
-        is_needed = starts < ends
-        return max(
-            float(
-                self.mesh.latencies[
-                    sent.nodes[is_needed], needed.nodes[indexes[is_needed]]
-                ].max(initial=0)
+        key_count = self.query.get_key(sender, receiver).entity.key_count
+        node_count, latency = self.mesh.node_count, 0.0
+        # The last index stands for a key that no receiver has.
+        latencies = np.pad(self.mesh.latencies.astype(np.float32), (0, 1))
+        for step in (1, -1):
+            holder = np.full(key_count, node_count, np.int16)
+            holder[needed.keys[::step]] = np.ascontiguousarray(needed.nodes[::step])
+            latency = max(
+                latency, float(latencies[sent.nodes, holder[sent.keys]].max(initial=0))
             )
-            for indexes in (starts, ends - 1)
-        )
+        return latency
 
     def list_surviving_holders(self, state: State, neighbour: int) -> Holders:
         homes = self.query.tables[state.atom].list_homes()
