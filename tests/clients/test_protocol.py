@@ -117,6 +117,47 @@ CASES = {
             "ROLLBACK, ready T, (2), suspended, ready T"
         ),
     ),
+    "portal ends with a rollback to an earlier savepoint": (
+        [
+            f"Q|BEGIN; SAVEPOINT s; {INSERT}; SAVEPOINT t",
+            f"P||{COUNT}",
+            "B|p|",
+            "Q|RELEASE t; ROLLBACK TO s",
+            "E|p|0",
+            "S",
+        ],
+        (
+            "BEGIN, SAVEPOINT, INSERT 0 1, SAVEPOINT, ready T, "
+            "RELEASE, ROLLBACK, ready T, 34000, ready E"
+        ),
+    ),
+    "snapshot of a query dates from Bind": (
+        [f"P||{COUNT}", "B|p|", *list_steps(INSERT), "E|p|0", "S"],
+        "INSERT 0 1, (0), SELECT 1, ready I",
+    ),
+    "error of a bound query waits for Execute": (
+        [
+            f"Q|BEGIN; {INSERT}",
+            "P||SELECT 1 / (id - 1) FROM wire",
+            "B|p|",
+            "S",
+            f"Q|{COUNT}",
+            "E|p|0",
+            "S",
+        ],
+        "BEGIN, INSERT 0 1, ready T, ready T, (1), SELECT 1, ready T, 22012, ready E",
+    ),
+    "literal keeps the time zone of Parse": (
+        [
+            "Q|SET TIME ZONE 'UTC'",
+            "P|a|SELECT timestamptz '2025-01-01 00:00'",
+            "Q|SET TIME ZONE 'Asia/Tokyo'",
+            "B||a",
+            "E||0",
+            "S",
+        ],
+        "SET, ready I, SET, ready I, (2025-01-01 09:00:00+09), SELECT 1, ready I",
+    ),
     "simple query closes the unnamed statement": (
         [f"P||{INSERT}", "Q|", "B||", "S"],
         "empty, ready I, 26000, ready I",

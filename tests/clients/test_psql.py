@@ -40,6 +40,8 @@ def test_describe_commands_show_tables_and_views(dsn):
     assert "rating|numeric(6,2)||not null|1.5\ntags|text[]|||\n" in description
     assert '"meters_pkey" PRIMARY KEY' in description
     assert "FOREIGN KEY (feeder_id) REFERENCES feeders(id)" in description
+    assert 'TABLE "meters" CONSTRAINT' in run_psql(dsn, r"\d feeders")
+    assert "public|meters_pkey|index|cutwise|meters" in run_psql(dsn, r"\di")
     assert "Options: nodes=a,b" in run_psql(dsn, r"\d+ meters")
     assert "rating|numeric(6,2)" in run_psql(dsn, r"\d+ ratings")
 

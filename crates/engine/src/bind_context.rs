@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
-use cutwise_sql::{BindContext, CatalogRelation, Description, OutputColumn, ParsedStatement};
+use cutwise_sql::{
+    BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
+    OutputColumn, ParsedStatement,
+};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 
@@ -13,7 +16,9 @@ use crate::Node;
 use crate::cursors::create_missing_cursor_error;
 use crate::prepared::PreparedStatements;
 use crate::settings::{SCOPE, Settings};
-use crate::system_tables::{read_system_table, resolve_catalog_function};
+use crate::system_tables::{
+    CATALOG_FUNCTIONS, build_internal_call, list_objects, read_system_table,
+};
 
 /// Owns its data, so that binding can run on another thread.
 #[derive(Clone)]
@@ -120,8 +125,16 @@ impl BindContext for SessionContext {
         self.cursor_columns.get(name).cloned().ok_or_else(|| create_missing_cursor_error(name))
     }
 
-    fn resolve_catalog_function(&self, name: &str, arguments: &[Expr]) -> Option<Result<Expr>> {
-        resolve_catalog_function(self, name, arguments)
+    fn list_catalog_functions(&self) -> &[CatalogFunction] {
+        &CATALOG_FUNCTIONS
+    }
+
+    fn build_internal_call(&self, name: &str, arguments: &[Expr]) -> Result<Expr> {
+        build_internal_call(self, name, arguments)
+    }
+
+    fn list_objects(&self, kind: ObjectKind) -> Vec<CatalogObject> {
+        list_objects(&self.catalog, kind)
     }
 
     fn get_setting(&self, name: &str) -> Option<String> {

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_runtime::{run_blocking, run_compute};
 use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement};
-use cutwise_types::{Result, truncate_text};
+use cutwise_types::{Result, TimeZone, truncate_text};
 use tokio::runtime::Handle;
-
-use crate::system_tables::rewrite_client_query;
 
 /// Parsing shorter text costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
@@ -52,7 +50,13 @@ impl Command {
         Self { statement, request: self.request.clone(), description: None }
     }
 
-    pub(crate) fn with_description(self, description: Arc<Description>) -> Self {
+    pub fn is_query(&self) -> bool {
+        self.statement.is_query()
+    }
+
+    /// Returns the command as it is prepared in the session time zone `zone`.
+    pub(crate) fn into_prepared(mut self, description: Arc<Description>, zone: &TimeZone) -> Self {
+        self.statement.fix_literal_zone(zone);
         Self { description: Some(description), ..self }
     }
 
@@ -91,7 +95,6 @@ fn estimate_memory(text: &str) -> usize {
 }
 
 fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<Command>> {
-    let text = rewrite_client_query(text);
     let statements = cutwise_sql::parse(&text)?;
     let start = truncate_text(&text, MAX_LOGGED_CHARACTERS);
     let summary =

@@ -13,8 +13,8 @@ pub struct Cursor {
     position: i64,
     /// Whether the cursor outlives a commit.
     is_holdable: bool,
-    /// The number of savepoints before the declaration, or `None` once that is committed.
-    savepoint_count: Option<usize>,
+    /// The id of the latest savepoint at the declaration, or `None` once that is committed.
+    savepoint_id: Option<u64>,
 }
 
 impl Cursor {
@@ -64,8 +64,8 @@ impl Session {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
         let rows = self.run_query(query).await?;
-        let savepoint_count = Some(self.transaction.savepoints.len());
-        self.cursors.insert(name, Cursor { rows, position: 0, is_holdable, savepoint_count });
+        let savepoint_id = Some(self.latest_savepoint_id);
+        self.cursors.insert(name, Cursor { rows, position: 0, is_holdable, savepoint_id });
         Ok(StatementResult::from_tag("DECLARE CURSOR"))
     }
 
@@ -101,19 +101,12 @@ impl Session {
 
     pub(crate) fn commit_cursors(&mut self) {
         self.cursors.retain(|_, cursor| cursor.is_holdable);
-        self.cursors.values_mut().for_each(|cursor| cursor.savepoint_count = None);
+        self.cursors.values_mut().for_each(|cursor| cursor.savepoint_id = None);
     }
 
-    /// Closes the uncommitted cursors that were declared after `savepoint_count` savepoints or more.
-    pub(crate) fn roll_back_cursors(&mut self, savepoint_count: usize) {
-        self.cursors.retain(|_, cursor| cursor.savepoint_count < Some(savepoint_count));
-    }
-
-    /// Records that only the first `savepoint_count` savepoints remain.
-    pub(crate) fn release_cursors(&mut self, savepoint_count: usize) {
-        for cursor in self.cursors.values_mut() {
-            cursor.savepoint_count = cursor.savepoint_count.min(Some(savepoint_count));
-        }
+    /// Closes the uncommitted cursors that were declared after the savepoint `savepoint_id`.
+    pub(crate) fn roll_back_cursors(&mut self, savepoint_id: u64) {
+        self.cursors.retain(|_, cursor| cursor.savepoint_id < Some(savepoint_id));
     }
 }
 

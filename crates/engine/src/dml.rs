@@ -17,7 +17,10 @@ const SPILL_BYTES: usize = 16 << 20;
 
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
-        let rows = self.evaluate_plan(insert.source).await?;
+        let mut rows = self.evaluate_plan(insert.source).await?;
+        if let Some(homes) = rows.columns.pop_if(|_| insert.has_home_column) {
+            self.check_row_homes(&homes)?;
+        }
         let rows = self.insert_rows(&insert.table, rows, insert.on_conflict).await?;
         self.build_result("INSERT 0", rows, insert.returning).await
     }

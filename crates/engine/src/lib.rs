@@ -18,6 +18,7 @@ mod replica_controller;
 mod result;
 mod retention;
 mod roles;
+mod row_homes;
 mod session;
 mod settings;
 mod system_tables;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_sql::Description;
-use cutwise_types::{DataType, Error, Result, SqlState};
+use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
 
 use crate::{Command, Session, StatementResult};
 
@@ -37,6 +37,7 @@ impl PreparedStatements {
         name: String,
         command: Option<Command>,
         description: Description,
+        zone: &TimeZone,
     ) -> Result<()> {
         if self.0.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
@@ -48,7 +49,7 @@ impl PreparedStatements {
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
         let description = Arc::new(description);
-        let command = command.map(|command| command.with_description(description.clone()));
+        let command = command.map(|command| command.into_prepared(description.clone(), zone));
         Arc::make_mut(&mut self.0)
             .insert(name, Arc::new(PreparedStatement { command, description }));
         Ok(())
@@ -82,7 +83,8 @@ impl Session {
             }
             None => Description { parameter_types: Vec::new(), columns: None },
         };
-        self.prepared_statements.add_statement(name, command, description)
+        let zone = self.get_time_zone();
+        self.prepared_statements.add_statement(name, command, description, &zone)
     }
 
     /// Removes the statement `name`, or all statements if it is `None`.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_sql::{CopyIn, OutputColumn};
-use cutwise_types::{Batch, DataType, Result, TimeZone, Value, format_value_in_zone};
+use cutwise_types::{Batch, DataType, Error, Result, TimeZone, Value, format_value_in_zone};
 
 use crate::CopyOut;
 
@@ -31,6 +31,15 @@ pub struct ResultSet {
     pub time_zone: TimeZone,
     /// Counts the rows against the memory limit while a slow client reads them.
     _reservation: Option<Arc<Reservation>>,
+}
+
+impl Outcome {
+    pub fn into_result(self) -> Result<StatementResult> {
+        match self {
+            Self::Complete(result) => Ok(result),
+            _ => Err(Error::unsupported("COPY without a client connection")),
+        }
+    }
 }
 
 impl StatementResult {

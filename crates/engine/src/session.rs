@@ -18,9 +18,7 @@ use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
 use crate::result::check_local_times;
-use crate::settings::{
-    CLIENT_MIN_MESSAGES, READ_ONLY, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings,
-};
+use crate::settings::{CLIENT_MIN_MESSAGES, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings};
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
@@ -50,6 +48,8 @@ pub struct Session {
     pub(crate) initial_settings: Settings,
     pub(crate) committed_settings: Settings,
     pub(crate) transaction: Transaction,
+    /// Savepoints have increasing ids, from 1.
+    pub(crate) latest_savepoint_id: u64,
     pub(crate) notices: Vec<String>,
     pub(crate) statement_text: Arc<str>,
     /// The catalog that the current statement was bound against.
@@ -72,6 +72,7 @@ impl Session {
             initial_settings: Settings::default(),
             committed_settings: Settings::default(),
             transaction: Transaction::default(),
+            latest_savepoint_id: 0,
             notices: Vec::new(),
             statement_text: "".into(),
             statement_deadline: None,
@@ -85,14 +86,8 @@ impl Session {
         let commands = self.parse_commands(text.to_owned()).await?;
         let mut last_result = StatementResult::from_tag("");
         for (index, command) in commands.iter().enumerate() {
-            last_result =
-                match self.execute_command(command, &[], index + 1 == commands.len()).await? {
-                    Outcome::Complete(result) => result,
-                    Outcome::CopyIn(_) | Outcome::CopyOut { .. } => {
-                        self.fail_transaction();
-                        return Err(Error::unsupported("COPY without a client connection"));
-                    }
-                };
+            let outcome = self.execute_command(command, &[], index + 1 == commands.len()).await?;
+            last_result = outcome.into_result().inspect_err(|_| self.fail_transaction())?;
         }
         Ok(last_result)
     }
@@ -104,6 +99,17 @@ impl Session {
 
     /// Runs `command`. If it `is_last` in an implicit transaction, also commits that.
     pub async fn execute_command(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_last: bool,
+    ) -> Result<Outcome> {
+        let outcome = self.try_command(command, parameters, is_last).await;
+        outcome.inspect_err(|_| self.fail_transaction())
+    }
+
+    /// Like [`Self::execute_command`], but the caller fails the transaction when it reports an error.
+    pub async fn try_command(
         &mut self,
         command: &Command,
         parameters: &[Parameter],
@@ -129,7 +135,7 @@ impl Session {
                         Transaction { settings: settings.clone(), ..Transaction::default() };
                     attempt_count += 1;
                 }
-                outcome => return outcome.inspect_err(|_| self.fail_transaction()),
+                outcome => return outcome,
             }
         }
     }
@@ -196,6 +202,7 @@ impl Session {
             Some(login) => login.find_role(&self.node.catalog.get_snapshot())?.is_read_only,
             None => false,
         };
+        self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
                 let rows = self.run_query(query).await?;
@@ -233,10 +240,12 @@ impl Session {
             Statement::Show(name) => self.show_settings(name.as_deref())?,
             Statement::ShowTopology => self.show_topology(),
             Statement::Prepare { name, statement, description } => {
+                let zone = self.get_time_zone();
                 self.prepared_statements.add_statement(
                     name,
                     Some(command.with_statement(statement)),
                     description,
+                    &zone,
                 )?;
                 StatementResult::from_tag("PREPARE")
             }
@@ -248,6 +257,7 @@ impl Session {
                 self.fetch_rows(&name, direction, columns.is_some())?
             }
             Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
+            Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
             _ if is_read_only_role => {
                 let message =
@@ -259,7 +269,7 @@ impl Session {
     }
 
     async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
-        if self.get_settings().has_value(READ_ONLY, "on") {
+        if self.is_read_only() {
             let message = "cannot write in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }

@@ -42,6 +42,10 @@ pub struct Transaction {
     pub has_upsert: bool,
     pub settings: SettingChanges,
     pub savepoints: Vec<Savepoint>,
+    /// The savepoint of the latest `ROLLBACK TO`, until the client protocol has closed its portals.
+    pub restored_savepoint_id: Option<u64>,
+    /// Whether a statement has run for which PostgreSQL takes a snapshot.
+    pub has_snapshot: bool,
 }
 
 /// `None` where the transaction changed nothing.
@@ -53,6 +57,7 @@ pub struct SettingChanges {
 }
 
 pub struct Savepoint {
+    id: u64,
     name: String,
     writes: WriteSet,
     settings: SettingChanges,
@@ -129,14 +134,19 @@ impl Session {
                 format!("a transaction may have at most {MAX_SAVEPOINT_COUNT} open savepoints");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        savepoints.push(Savepoint { name, writes: writes.clone(), settings: settings.clone() });
+        self.latest_savepoint_id += 1;
+        let id = self.latest_savepoint_id;
+        savepoints.push(Savepoint { id, name, writes: writes.clone(), settings: settings.clone() });
         Ok(StatementResult::from_tag("SAVEPOINT"))
     }
 
     pub(crate) fn release_savepoint(&mut self, name: &str) -> Result<StatementResult> {
         let index = self.find_savepoint(name)?;
+        // As in PostgreSQL, a change of the access mode ends with its subtransaction.
+        let settings = self.transaction.savepoints[index].settings.current.as_ref();
+        let is_read_only = settings.unwrap_or(&self.committed_settings).has_value(READ_ONLY, "on");
         self.transaction.savepoints.truncate(index);
-        self.release_cursors(index);
+        self.store_access_mode(is_read_only)?;
         Ok(StatementResult::from_tag("RELEASE"))
     }
 
@@ -147,8 +157,19 @@ impl Session {
         transaction.writes = transaction.savepoints[index].writes.clone();
         transaction.settings = transaction.savepoints[index].settings.clone();
         transaction.status = TransactionStatus::Active;
-        self.roll_back_cursors(index + 1);
+        let id = transaction.savepoints[index].id;
+        transaction.restored_savepoint_id = Some(id);
+        self.roll_back_cursors(id);
         Ok(StatementResult::from_tag("ROLLBACK"))
+    }
+
+    pub fn get_latest_savepoint_id(&self) -> u64 {
+        self.latest_savepoint_id
+    }
+
+    /// Returns the id of the savepoint that was restored since the last call, if any.
+    pub fn take_restored_savepoint_id(&mut self) -> Option<u64> {
+        self.transaction.restored_savepoint_id.take()
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize> {
@@ -195,23 +216,60 @@ impl Session {
         is_local: bool,
     ) -> Result<StatementResult> {
         let value = value.unwrap_or(self.initial_settings.get_value(name)?);
+        if name == READ_ONLY {
+            let mut changed = Settings::default();
+            changed.set_value(name, value)?;
+            self.change_access_mode(changed.has_value(name, "on"))?;
+            return Ok(StatementResult::from_tag("SET"));
+        }
+        let is_read_only = self.is_read_only();
         let apply = |settings: &mut Option<Settings>| {
             settings.get_or_insert_with(|| self.committed_settings.clone()).set_value(name, value)
         };
         apply(&mut self.transaction.settings.current)?;
-        if !is_local && name != READ_ONLY {
+        if !is_local {
             apply(&mut self.transaction.settings.after_commit)?;
         }
+        self.store_access_mode(is_read_only)?;
         Ok(StatementResult::from_tag("SET"))
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.get_settings().has_value(READ_ONLY, "on")
+    }
+
+    fn change_access_mode(&mut self, is_read_only: bool) -> Result<()> {
+        let message = match &self.transaction {
+            _ if is_read_only || !self.is_read_only() => None,
+            Transaction { savepoints, .. } if !savepoints.is_empty() => {
+                Some("cannot set transaction read-write mode inside a read-only transaction")
+            }
+            Transaction { has_snapshot, .. } => {
+                has_snapshot.then_some("transaction read-write mode must be set before any query")
+            }
+        };
+        match message {
+            Some(message) => Err(Error::new(SqlState::ACTIVE_TRANSACTION, message)),
+            None => self.store_access_mode(is_read_only),
+        }
+    }
+
+    /// Sets the transaction's access mode, which then no longer follows the session's default.
+    fn store_access_mode(&mut self, is_read_only: bool) -> Result<()> {
+        let current = &mut self.transaction.settings.current;
+        let current = current.get_or_insert_with(|| self.committed_settings.clone());
+        current.set_value(READ_ONLY, format_boolean(is_read_only))
     }
 
     pub(crate) fn reset_settings(&mut self, name: Option<&str>) -> Result<StatementResult> {
         if let Some(name) = name {
             self.change_setting(name, None, false)?;
         } else {
+            let is_read_only = self.is_read_only();
             let initial = Some(self.initial_settings.clone());
             self.transaction.settings =
                 SettingChanges { current: initial.clone(), after_commit: initial };
+            self.store_access_mode(is_read_only)?;
         }
         Ok(StatementResult::from_tag("RESET"))
     }

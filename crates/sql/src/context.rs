@@ -8,7 +8,7 @@ use cutwise_types::{
     ViewEnvironment,
 };
 
-use crate::{OutputColumn, ParsedStatement, Statement};
+use crate::{CatalogFunction, OutputColumn, ParsedStatement, Statement};
 
 pub trait BindContext {
     /// Looks up `schema.name`. Both are already case-folded, and `schema` is `None` for an
@@ -52,9 +52,41 @@ pub trait BindContext {
         None
     }
 
-    /// Resolves a function that is not built in, such as `format_type` or `pg_get_userbyid`.
-    fn resolve_catalog_function(&self, _name: &str, _arguments: &[Expr]) -> Option<Result<Expr>> {
-        None
+    /// Returns the functions of PostgreSQL's catalog, such as `format_type`.
+    fn list_catalog_functions(&self) -> &[CatalogFunction] {
+        &[]
+    }
+
+    /// Returns the body of a catalog function that is declared as `LANGUAGE internal`.
+    fn build_internal_call(&self, name: &str, _arguments: &[Expr]) -> Result<Expr> {
+        Err(Error::unsupported(format_args!("function {name} without a session")))
+    }
+
+    /// Returns the objects that a cast such as `::regclass` can name. The binder knows the types.
+    fn list_objects(&self, _kind: ObjectKind) -> Vec<CatalogObject> {
+        Vec::new()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    Relation,
+    Type,
+    Schema,
+    Role,
+}
+
+pub struct CatalogObject {
+    pub oid: i64,
+    /// `None` for a schema or a role.
+    pub schema: Option<&'static str>,
+    pub name: String,
+}
+
+impl CatalogObject {
+    /// Whether the object's name needs no schema.
+    pub(crate) fn is_visible(&self) -> bool {
+        matches!(self.schema, None | Some("public" | "pg_catalog"))
     }
 }
 

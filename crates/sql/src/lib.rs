@@ -6,6 +6,7 @@
 mod binder;
 mod context;
 mod decorrelate;
+mod identifier;
 mod normalize;
 mod parser;
 mod plan_factory;
@@ -13,9 +14,15 @@ mod predicate;
 mod properties;
 mod statement;
 
-pub use binder::{HOME_COLUMN_NAME, bind, describe};
-pub use context::{BindContext, CatalogRelation, Description, Parameter};
-pub use parser::{MAX_STATEMENT_BYTES, ParsedStatement, parse, truncate_name};
+pub use binder::{HOME_COLUMN_NAME, bind, build_lookup, describe, get_json_type};
+pub use context::{
+    BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,
+};
+pub use identifier::format_identifier;
+pub use parser::{
+    CatalogFunction, MAX_STATEMENT_BYTES, ParsedStatement, parse, parse_catalog_functions,
+    truncate_name,
+};
 pub use statement::{
     CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
     OnConflict, OutputColumn, Query, Returning, RoleOptions, Statement, TransactionModes,

@@ -115,6 +115,8 @@ pub enum Statement {
     },
     CloseCursor(Option<String>),
     DiscardAll,
+    /// Has no effect, because there is no `LISTEN`.
+    Unlisten,
     /// Refreshes the statistics of every table, whichever tables the statement lists.
     Analyze,
     /// Compaction is automatic, so only the statistics are refreshed, if `is_analyze`.
@@ -147,6 +149,8 @@ pub struct Insert {
     /// Outputs every column of `table`, in order and with its declared type. A constant `VALUES`
     /// list is a `Plan::Values`.
     pub source: Plan,
+    /// Whether `source` has one more column, with the name of each row's home.
+    pub has_home_column: bool,
     pub on_conflict: Option<OnConflict>,
     pub returning: Option<Returning>,
 }
@@ -245,6 +249,26 @@ pub enum FetchDirection {
 }
 
 impl Statement {
+    /// Whether PostgreSQL takes a snapshot for the statement, which fixes the transaction's modes.
+    pub fn takes_snapshot(&self) -> bool {
+        use Statement::*;
+        !matches!(
+            self,
+            Begin(_)
+                | Commit
+                | Rollback
+                | Savepoint(_)
+                | ReleaseSavepoint(_)
+                | RollbackToSavepoint(_)
+                | SetTransaction { .. }
+                | Set { .. }
+                | Reset(_)
+                | Show(_)
+                | Fetch { .. }
+                | Unlisten
+        )
+    }
+
     /// Returns the result columns, or `None` if the statement returns no rows.
     pub fn get_columns(&self) -> Option<Vec<OutputColumn>> {
         let create_text_columns = |names: &[&str]| {

@@ -13,27 +13,45 @@ CREATE VIEW pg_catalog.pg_roles AS
 SELECT role_name AS rolname, false AS rolsuper, true AS rolinherit,
     NOT is_read_only AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin,
     -1 AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
-    false AS rolbypassrls
+    false AS rolbypassrls, oid
 FROM cutwise.roles;
 
 CREATE VIEW pg_catalog.pg_class AS
-SELECT oid, table_name AS relname, 2200 AS relnamespace, 10 AS relowner,
-    CASE WHEN view_definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
-    string_to_array(nullif(concat_ws('|', 'nodes=' || nodes,
-        'retention_column=' || retention_column, 'retention=' || retention), ''), '|') AS reloptions,
+SELECT *, 2200 AS relnamespace, 10 AS relowner,
     -- psql looks for keys and foreign keys only if these are true.
-    view_definition IS NULL AS relhasindex, view_definition IS NULL AS relhastriggers,
+    relkind = 'r' AS relhasindex, relkind = 'r' AS relhastriggers,
     'p' AS relpersistence, 'd' AS relreplident, 0 AS relam, 0 AS relchecks, 0 AS reloftype,
-    0 AS reltablespace, 0 AS reltoastrelid, false AS relhasrules, false AS relrowsecurity,
-    false AS relforcerowsecurity, false AS relispartition
-FROM cutwise.tables;
+    0 AS reltype, 0 AS reltablespace, 0 AS reltoastrelid, false AS relhasrules,
+    false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
+    NULL::text AS relpartbound
+FROM (
+    SELECT oid, table_name AS relname,
+        CASE WHEN view_definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
+        string_to_array(nullif(concat_ws('|', 'nodes=' || nodes,
+            'retention_column=' || retention_column, 'retention=' || retention), ''), '|') AS reloptions
+    FROM cutwise.tables
+    UNION ALL
+    SELECT oid, constraint_name, 'i', NULL FROM cutwise.constraints WHERE referenced_oid IS NULL
+) AS relations;
+
+-- Clients find a primary key through its index.
+CREATE VIEW pg_catalog.pg_index AS
+SELECT oid AS indexrelid, table_oid AS indrelid, column_positions::smallint[] AS indkey,
+    cardinality(column_positions) AS indnatts, cardinality(column_positions) AS indnkeyatts,
+    string_to_array(repeat('0', cardinality(column_positions)), NULL)::bigint[] AS indclass,
+    string_to_array(repeat('0', cardinality(column_positions)), NULL)::smallint[] AS indoption,
+    true AS indisprimary, true AS indisunique, true AS indisvalid, false AS indisclustered,
+    false AS indisreplident, false AS indnullsnotdistinct, NULL::text AS indexprs,
+    NULL::text AS indpred
+FROM cutwise.constraints
+WHERE referenced_oid IS NULL;
 
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT table_oid AS attrelid, column_name AS attname, ordinal_position AS attnum,
     type_oid AS atttypid, type_modifier AS atttypmod, type_length AS attlen,
     NOT is_nullable AS attnotnull, column_default IS NOT NULL AS atthasdef,
     false AS attisdropped, 0 AS attcollation, '' AS attidentity, '' AS attgenerated,
-    'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
+    'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, NULL::text[] AS attacl
 FROM cutwise.columns;
 
 CREATE VIEW pg_catalog.pg_attrdef AS
@@ -44,16 +62,20 @@ WHERE column_default IS NOT NULL;
 CREATE VIEW pg_catalog.pg_constraint AS
 SELECT oid, constraint_name AS conname, table_oid AS conrelid,
     CASE WHEN referenced_oid IS NULL THEN 'p' ELSE 'f' END AS contype,
-    coalesce(referenced_oid, 0) AS confrelid, 2200 AS connamespace, 0 AS conparentid
+    coalesce(referenced_oid, 0) AS confrelid, 2200 AS connamespace, 0 AS conparentid,
+    CASE WHEN referenced_oid IS NULL THEN oid ELSE 0 END AS conindid,
+    column_positions::smallint[] AS conkey, nullif(referenced_positions, '{}')::smallint[] AS confkey,
+    false AS condeferrable, false AS condeferred
 FROM cutwise.constraints;
 
 CREATE VIEW pg_catalog.pg_type AS
 SELECT *, 11 AS typnamespace, 'b' AS typtype, ',' AS typdelim, false AS typnotnull,
     0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, 0 AS typrelid, NULL::text AS typdefault
 FROM (
-    SELECT oid, short_name AS typname, 0 AS typelem, array_oid AS typarray FROM cutwise.types
+    SELECT oid, short_name AS typname, 0 AS typelem, array_oid AS typarray, type_length AS typlen
+    FROM cutwise.types
     UNION ALL
-    SELECT array_oid, '_' || short_name, oid, 0 FROM cutwise.types
+    SELECT array_oid, '_' || short_name, oid, 0, -1 FROM cutwise.types
 ) AS types;
 
 CREATE VIEW pg_catalog.pg_tables AS
@@ -71,6 +93,9 @@ WHERE view_definition IS NOT NULL;
 CREATE VIEW pg_catalog.pg_am AS
 SELECT 0 AS oid, '' AS amname WHERE false;
 
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT 0 AS roleid, 0 AS member, 0 AS grantor, false AS admin_option WHERE false;
+
 CREATE VIEW pg_catalog.pg_collation AS
 SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
 
@@ -81,13 +106,41 @@ CREATE VIEW pg_catalog.pg_enum AS
 SELECT 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
 
 CREATE VIEW pg_catalog.pg_inherits AS
-SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno WHERE false;
+SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false;
 
 CREATE VIEW pg_catalog.pg_opclass AS
 SELECT 0 AS oid, '' AS opcname, false AS opcdefault WHERE false;
 
+CREATE VIEW pg_catalog.pg_policy AS
+SELECT 0 AS oid, '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive,
+    '{}'::bigint[] AS polroles, '' AS polqual, '' AS polwithcheck WHERE false;
+
+CREATE VIEW pg_catalog.pg_publication AS
+SELECT 0 AS oid, '' AS pubname, false AS puballtables WHERE false;
+
+CREATE VIEW pg_catalog.pg_publication_namespace AS
+SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
+
+CREATE VIEW pg_catalog.pg_publication_rel AS
+SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid, '' AS prqual, '{}'::bigint[] AS prattrs WHERE false;
+
+CREATE VIEW pg_catalog.pg_rewrite AS
+SELECT 0 AS oid, '' AS rulename, 0 AS ev_class, '' AS ev_enabled WHERE false;
+
+CREATE VIEW pg_catalog.pg_sequence AS
+SELECT 0 AS seqrelid, 0 AS seqtypid, 0 AS seqstart, 0 AS seqincrement, 0 AS seqmax, 0 AS seqmin,
+    0 AS seqcache, false AS seqcycle WHERE false;
+
+CREATE VIEW pg_catalog.pg_statistic_ext AS
+SELECT 0 AS oid, 0 AS stxrelid, '' AS stxname, 0 AS stxnamespace, 0 AS stxstattarget,
+    '{}'::text[] AS stxkind WHERE false;
+
 CREATE VIEW pg_catalog.pg_tablespace AS
 SELECT 0 AS oid, '' AS spcname WHERE false;
+
+CREATE VIEW pg_catalog.pg_trigger AS
+SELECT 0 AS oid, 0 AS tgrelid, 0 AS tgparentid, '' AS tgname, '' AS tgenabled,
+    false AS tgisinternal, 0 AS tgconstraint WHERE false;
 
 CREATE VIEW information_schema.tables AS
 SELECT 'cutwise' AS table_catalog, 'public' AS table_schema, table_name,

@@ -1,74 +1,86 @@
-//! The catalog functions that PostgreSQL clients call.
+//! The catalog functions that PostgreSQL clients call. functions.sql declares them.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::{Expr, Function, Resolver, evaluate_constant};
-use cutwise_types::{DataType, POSTGRES_TYPES, Result};
+use cutwise_sql::{CatalogFunction, build_lookup, format_identifier, parse_catalog_functions};
+use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, Value};
 
-use super::schema::{compute_oid, describe_columns, describe_constraints};
-use crate::DATABASE_NAME;
+use super::objects::{compute_oid, list_roles};
+use super::schema::{describe_columns, describe_constraints, format_names};
 use crate::bind_context::SessionContext;
 
-pub fn resolve_catalog_function(
+pub static CATALOG_FUNCTIONS: LazyLock<Vec<CatalogFunction>> = LazyLock::new(|| {
+    parse_catalog_functions(include_str!("functions.sql")).expect("functions.sql is valid")
+});
+
+/// Builds the call of a function that is declared as `LANGUAGE internal`.
+pub fn build_internal_call(
     context: &SessionContext,
     name: &str,
     arguments: &[Expr],
-) -> Option<Result<Expr>> {
-    let catalog = &context.catalog;
-    Some(match (name, arguments) {
-        ("pg_table_is_visible" | "pg_type_is_visible", [_]) => Ok(Expr::boolean(true)),
-        ("pg_is_in_recovery", []) => Ok(Expr::boolean(false)),
-        ("version", []) => context
-            .settings
-            .get_value("server_version")
-            .map(|version| Expr::text(&format!("PostgreSQL {version}"))),
-        // Objects belong to the database, not to a role.
-        ("pg_get_userbyid", [_]) => Ok(Expr::text(DATABASE_NAME)),
-        ("pg_encoding_to_char", [encoding]) => build_lookup(encoding, [(6, "UTF8".to_owned())]),
-        ("obj_description" | "col_description" | "shobj_description", [_, ..]) => {
-            Ok(Expr::null(DataType::Text))
+) -> Result<Expr> {
+    let catalog = &*context.catalog;
+    match (name, arguments) {
+        ("pg_get_userbyid", [oid]) => {
+            build_oid_lookup(oid, list_roles(catalog).map(|role| (role.oid, role.name)))
         }
-        // Defaults are stored as text.
-        ("pg_get_expr", [expression, ..]) => Ok(expression.clone()),
-        ("pg_get_viewdef", [oid, ..]) => build_lookup(
+        ("pg_get_viewdef", [oid, _]) => build_oid_lookup(
             oid,
             catalog.views.values().map(|view| (compute_oid(&view.name), view.query_sql.clone())),
         ),
-        ("pg_get_constraintdef", [oid, ..]) => {
-            let constraints =
-                catalog.tables.values().flat_map(|table| describe_constraints(catalog, table));
-            build_lookup(
-                oid,
-                constraints
-                    .map(|constraint| (compute_oid(&constraint.name), constraint.definition)),
-            )
+        ("pg_get_constraintdef", [oid, _]) => build_oid_lookup(
+            oid,
+            describe_constraints(catalog).map(|constraint| (constraint.oid, constraint.definition)),
+        ),
+        ("pg_get_indexdef", [oid, column_number, _]) => {
+            build_pair_lookup(oid, column_number, list_index_definitions(catalog))
         }
         ("format_type", [oid, modifier]) => build_type_name(context, oid, modifier),
-        ("to_regtype", [name]) if name.is_constant() => find_type_oid(name),
-        _ => return None,
-    })
-}
-
-/// Returns a `CASE` that maps the integer `key` to its text in `entries`, or to NULL.
-fn build_lookup(key: &Expr, entries: impl IntoIterator<Item = (i64, String)>) -> Result<Expr> {
-    build_case(
-        entries.into_iter().map(|(candidate, text)| Ok((build_equality(key, candidate)?, text))),
-    )
-}
-
-fn build_equality(expr: &Expr, value: i64) -> Result<Expr> {
-    Resolver::default()
-        .resolve_call("=", vec![expr.clone().cast_to(DataType::BigInt), Expr::bigint(value)])
-}
-
-fn build_case(branches: impl Iterator<Item = Result<(Expr, String)>>) -> Result<Expr> {
-    let mut arguments = Vec::new();
-    for branch in branches {
-        let (condition, text) = branch?;
-        arguments.extend([condition, Expr::text(&text)]);
+        ("json_build_object", _) => build_json_object(arguments),
+        _ => Err(Error::internal(format!("the internal function {name} is not implemented"))),
     }
-    arguments.push(Expr::null(DataType::Text));
-    Ok(Expr::call(Function::Case, arguments, DataType::Text))
+}
+
+fn build_call(name: &str, arguments: Vec<Expr>) -> Result<Expr> {
+    Resolver::default().resolve_call(name, arguments)
+}
+
+fn build_oid_lookup(oid: &Expr, entries: impl Iterator<Item = (i64, String)>) -> Result<Expr> {
+    let entries = entries.map(|(oid, text)| (Value::Integer(oid), text.into()));
+    build_lookup(oid.clone(), &DataType::Text, entries)
+}
+
+fn build_pair_lookup(
+    first: &Expr,
+    second: &Expr,
+    entries: impl IntoIterator<Item = (i64, i64, String)>,
+) -> Result<Expr> {
+    let key = build_call("concat", vec![first.clone(), Expr::text(" "), second.clone()])?;
+    let entries = entries.into_iter();
+    let entries =
+        entries.map(|(first, second, text)| (format!("{first} {second}").into(), text.into()));
+    build_lookup(key, &DataType::Text, entries)
+}
+
+/// Returns the definition of each primary key's index as column 0, followed by its columns.
+fn list_index_definitions(catalog: &CatalogSnapshot) -> Vec<(i64, i64, String)> {
+    let mut entries = Vec::new();
+    for key in describe_constraints(catalog).filter(|key| key.referenced_table.is_none()) {
+        let definition = format!(
+            "CREATE UNIQUE INDEX {} ON public.{} USING cutwise ({})",
+            format_identifier(&key.name),
+            format_identifier(&key.table_name),
+            format_names(&key.column_names)
+        );
+        entries.push((key.oid, 0, definition));
+        for (number, name) in (1..).zip(&key.column_names) {
+            entries.push((key.oid, number, format_identifier(name)));
+        }
+    }
+    entries
 }
 
 /// Covers the types without a modifier, and those that a column has.
@@ -80,22 +92,44 @@ fn build_type_name(context: &SessionContext, oid: &Expr, modifier: &Expr) -> Res
             .iter()
             .flat_map(|entry| [entry.data_type.clone(), entry.data_type.to_array()]),
     );
-    let modifier = vec![modifier.clone().cast_to(DataType::BigInt), Expr::bigint(-1)];
+    let modifier = vec![modifier.clone(), Expr::bigint(-1)];
     let modifier = Expr::call(Function::Coalesce, modifier, DataType::BigInt);
-    build_case(data_types.into_iter().map(|data_type| {
-        let conditions = [
-            build_equality(oid, data_type.get_oid().into())?,
-            build_equality(&modifier, data_type.get_modifier().into())?,
-        ];
-        Ok((Expr::join_conjuncts(conditions), data_type.to_string()))
-    }))
+    let entries = data_types.into_iter().map(|data_type| {
+        (data_type.get_oid().into(), data_type.get_modifier().into(), data_type.to_string())
+    });
+    build_pair_lookup(oid, &modifier, entries)
 }
 
-fn find_type_oid(name: &Expr) -> Result<Expr> {
-    let name = evaluate_constant(name)?;
-    let name = name.as_text().unwrap_or_default().to_lowercase();
-    let entry = POSTGRES_TYPES
-        .iter()
-        .find(|entry| entry.name == name || entry.data_type.to_string() == name);
-    Ok(entry.map_or(Expr::null(DataType::BigInt), |entry| Expr::bigint(entry.oid.into())))
+/// Returns the text of the object, because there is no JSON type.
+fn build_json_object(arguments: &[Expr]) -> Result<Expr> {
+    let (members, []) = arguments.as_chunks() else {
+        return Err(Error::invalid_parameter("argument list must have even number of elements"));
+    };
+    let mut parts = vec![Expr::text("{")];
+    for (index, [key, value]) in members.iter().enumerate() {
+        if !key.is_constant() || evaluate_constant(key)?.as_text().is_none() {
+            return Err(Error::unsupported("a key of json_build_object other than constant text"));
+        }
+        parts.push(Expr::text(if index == 0 { "" } else { ", " }));
+        parts.extend([build_json_value(key)?, Expr::text(" : "), build_json_value(value)?]);
+    }
+    parts.push(Expr::text("}"));
+    Ok(build_call("concat", parts)?.cast_to(cutwise_sql::get_json_type()))
+}
+
+fn build_json_value(value: &Expr) -> Result<Expr> {
+    let data_type = value.get_type();
+    let mut text = value.clone().cast_to(DataType::Text);
+    if data_type.is_text() && *data_type != cutwise_sql::get_json_type() {
+        for character in ['\\', '"'].into_iter().chain('\x01'..' ') {
+            let literal = serde_json::Value::from(character.to_string()).to_string();
+            let escape = Expr::text(&literal[1..literal.len() - 1]);
+            text = build_call("replace", vec![text, Expr::text(&character.to_string()), escape])?;
+        }
+        text = build_call("||", vec![Expr::text("\""), text])?;
+        text = build_call("||", vec![text, Expr::text("\"")])?;
+    } else if !data_type.is_text() && !data_type.is_integer() && *data_type != DataType::Boolean {
+        return Err(Error::unsupported(format_args!("type {data_type} in json_build_object")));
+    }
+    build_call("coalesce", vec![text, Expr::text("null")])
 }

@@ -3,19 +3,30 @@
 //! The tables of the `cutwise` schema are built from memory and cause no traffic. Those of
 //! `pg_catalog` and `information_schema` are views of them.
 
-mod client_queries;
 mod functions;
+mod objects;
 mod operations;
 mod schema;
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use cutwise_sql::{CatalogRelation, OutputColumn};
 use cutwise_types::{DataType, Value};
 
-pub use self::client_queries::rewrite_client_query;
-pub use self::functions::resolve_catalog_function;
+pub use self::functions::{CATALOG_FUNCTIONS, build_internal_call};
+pub use self::objects::list_objects;
 use crate::bind_context::SessionContext;
 
-const COMPATIBILITY_VIEWS: &str = include_str!("compatibility_views.sql");
+/// The query of each view, by schema and name.
+static COMPATIBILITY_VIEWS: LazyLock<BTreeMap<(&str, &str), &str>> = LazyLock::new(|| {
+    let statements = include_str!("compatibility_views.sql").split("CREATE VIEW ").skip(1);
+    let parse_view = |statement: &'static str| {
+        let (name, query) = statement.split_once(" AS\n")?;
+        Some((name.split_once('.')?, query.split_once(";\n")?.0))
+    };
+    statements.map(|statement| parse_view(statement).expect("the view is valid")).collect()
+});
 
 pub fn read_system_table(
     context: &SessionContext,
@@ -23,9 +34,10 @@ pub fn read_system_table(
     name: &str,
 ) -> Option<CatalogRelation> {
     if schema != "cutwise" {
-        let (_, definition) =
-            COMPATIBILITY_VIEWS.split_once(&format!("CREATE VIEW {schema}.{name} AS"))?;
-        return Some(CatalogRelation::View(definition.split_once(';')?.0.to_owned(), None));
+        return Some(CatalogRelation::View(
+            COMPATIBILITY_VIEWS.get(&(schema, name))?.to_string(),
+            None,
+        ));
     }
     let node = context.node.as_ref()?;
     Some(match name {
@@ -98,6 +110,9 @@ implement_sql_value!(f64, DataType::Double, Value::Float);
 implement_sql_value!(String, DataType::Text, Value::from);
 implement_sql_value!(Vec<String>, DataType::Text.to_array(), |texts: Self| Value::Array(
     texts.into_iter().map(Value::from).collect()
+));
+implement_sql_value!(Vec<i64>, DataType::BigInt.to_array(), |numbers: Self| Value::Array(
+    numbers.into_iter().map(Value::Integer).collect()
 ));
 implement_sql_value!(Timestamp, DataType::TimestampTz, |Timestamp(microseconds)| Value::Integer(
     microseconds

@@ -1,30 +1,27 @@
 //! The system tables of relations, columns, constraints, roles and types.
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_sql::CatalogRelation;
+use cutwise_sql::{CatalogRelation, format_identifier};
 use cutwise_types::{
-    ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, hash_text,
-    quote_identifier,
+    ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, quote_identifier,
 };
 
 use super::TableBuilder;
+use super::objects::compute_oid;
 use super::operations::join_names;
 use crate::bind_context::SessionContext;
 
-/// PostgreSQL's built-in objects have lower identifiers.
-const FIRST_USER_OID: u64 = 16_384;
-
 pub struct Constraint {
+    /// Also that of a primary key's index.
+    pub oid: i64,
     pub name: String,
     pub definition: String,
-    table_name: String,
-    column_names: Vec<String>,
-    referenced_table: Option<String>,
-}
-
-/// Derives an object identifier from a name, so that it is stable under other changes.
-pub fn compute_oid(name: &str) -> i64 {
-    (FIRST_USER_OID + hash_text(name) % (i32::MAX as u64 - FIRST_USER_OID)) as i64
+    pub table_name: String,
+    pub column_names: Vec<String>,
+    /// `None` for a primary key.
+    pub referenced_table: Option<String>,
+    column_indexes: Vec<usize>,
+    referenced_indexes: Vec<usize>,
 }
 
 pub fn list_tables(catalog: &CatalogSnapshot) -> CatalogRelation {
@@ -102,50 +99,69 @@ fn describe_view(context: &SessionContext, name: &str) -> Option<Vec<ColumnSchem
 }
 
 pub fn list_constraints(catalog: &CatalogSnapshot) -> CatalogRelation {
-    TableBuilder::new(
-        catalog.tables.values().flat_map(|table| describe_constraints(catalog, table)),
-    )
-    .add_column("table_name", |constraint| constraint.table_name.clone())
-    .add_column("constraint_name", |constraint| constraint.name.clone())
-    .add_column("column_names", |constraint| constraint.column_names.clone())
-    .add_column("definition", |constraint| constraint.definition.clone())
-    .add_column("oid", |constraint| compute_oid(&constraint.name))
-    .add_column("table_oid", |constraint| compute_oid(&constraint.table_name))
-    .add_column("referenced_oid", |constraint| {
-        constraint.referenced_table.as_deref().map(compute_oid)
-    })
-    .build()
+    let list_positions =
+        |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&index| index as i64 + 1));
+    TableBuilder::new(describe_constraints(catalog))
+        .add_column("table_name", |constraint| constraint.table_name.clone())
+        .add_column("constraint_name", |constraint| constraint.name.clone())
+        .add_column("column_names", |constraint| constraint.column_names.clone())
+        .add_column("definition", |constraint| constraint.definition.clone())
+        .add_column("oid", |constraint| constraint.oid)
+        .add_column("table_oid", |constraint| compute_oid(&constraint.table_name))
+        .add_column("referenced_oid", |constraint| {
+            constraint.referenced_table.as_deref().map(compute_oid)
+        })
+        .add_column("column_positions", |constraint| list_positions(&constraint.column_indexes))
+        .add_column("referenced_positions", |constraint| {
+            list_positions(&constraint.referenced_indexes)
+        })
+        .build()
 }
 
-pub fn describe_constraints(catalog: &CatalogSnapshot, table: &TableSchema) -> Vec<Constraint> {
-    let mut constraints = Vec::new();
-    if !table.primary_key.is_empty() {
-        let column_names = list_column_names(table, &table.primary_key);
-        constraints.push(Constraint {
+pub fn describe_constraints(catalog: &CatalogSnapshot) -> impl Iterator<Item = Constraint> {
+    catalog.tables.values().flat_map(|table| describe_table_constraints(catalog, table))
+}
+
+fn describe_table_constraints(catalog: &CatalogSnapshot, table: &TableSchema) -> Vec<Constraint> {
+    let describe_key = |index: usize, column_indexes: &[usize]| {
+        let column_names = list_column_names(table, column_indexes);
+        Constraint {
+            // No name contains a zero byte.
+            oid: compute_oid(&format!("{}\0{index}", table.name)),
             name: format!("{}_pkey", table.name),
-            definition: format!("PRIMARY KEY ({})", column_names.join(", ")),
+            definition: format!("PRIMARY KEY ({})", format_names(&column_names)),
             table_name: table.name.clone(),
             column_names,
             referenced_table: None,
-        });
+            column_indexes: column_indexes.into(),
+            referenced_indexes: Vec::new(),
+        }
+    };
+    let mut constraints = Vec::new();
+    if !table.primary_key.is_empty() {
+        constraints.push(describe_key(0, &table.primary_key));
     }
-    for key in &table.foreign_keys {
+    for (index, key) in (1..).zip(&table.foreign_keys) {
         let Some(referenced) = catalog.get_table(&key.referenced_table) else { continue };
-        let column_names = list_column_names(table, &key.columns);
-        let referenced_names = list_column_names(referenced, &key.referenced_columns).join(", ");
+        let constraint = describe_key(index, &key.columns);
         constraints.push(Constraint {
-            name: format!("{}_{}_fkey", table.name, column_names.join("_")),
+            name: format!("{}_{}_fkey", table.name, constraint.column_names.join("_")),
             definition: format!(
-                "FOREIGN KEY ({}) REFERENCES {}({referenced_names})",
-                column_names.join(", "),
-                referenced.name
+                "FOREIGN KEY ({}) REFERENCES {}({})",
+                format_names(&constraint.column_names),
+                format_identifier(&referenced.name),
+                format_names(&list_column_names(referenced, &key.referenced_columns))
             ),
-            table_name: table.name.clone(),
-            column_names,
             referenced_table: Some(referenced.name.clone()),
+            referenced_indexes: key.referenced_columns.clone(),
+            ..constraint
         });
     }
     constraints
+}
+
+pub fn format_names(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|name| format_identifier(name))).join(", ")
 }
 
 fn list_column_names(table: &TableSchema, columns: &[usize]) -> Vec<String> {
@@ -156,6 +172,7 @@ pub fn list_roles(catalog: &CatalogSnapshot) -> CatalogRelation {
     TableBuilder::new(catalog.roles.values())
         .add_column("role_name", |role| role.name.clone())
         .add_column("is_read_only", |role| role.is_read_only)
+        .add_column("oid", |role| compute_oid(&role.name))
         .build()
 }
 
@@ -165,5 +182,6 @@ pub fn list_types() -> CatalogRelation {
         .add_column("short_name", |entry| entry.name.to_owned())
         .add_column("oid", |entry| i64::from(entry.oid))
         .add_column("array_oid", |entry| i64::from(entry.array_oid))
+        .add_column("type_length", |entry| i64::from(entry.length))
         .build()
 }

@@ -130,3 +130,13 @@ async fn cancellation_ends_an_export_but_not_the_commit_of_an_earlier_command() 
     session.get_cancel_handle().cancel_statement();
     assert_eq!(copy.batches.try_next().await.unwrap_err().state, SqlState::CANCELLED);
 }
+
+#[tokio::test(start_paused = true)]
+async fn prepared_literal_keeps_the_time_zone_of_its_preparation() {
+    check_on_new_cluster(
+        "0: PREPARE cutoff AS SELECT timestamptz '2025-01-01 00:00', '2025-01-01'::text::timestamptz, $1::timestamptz => PREPARE
+         0: SET TIME ZONE 'Asia/Tokyo' => SET
+         0: EXECUTE cutoff('2025-01-01') => [2025-01-01 09:00:00+09|2025-01-01 00:00:00+09|2025-01-01 00:00:00+09]",
+    )
+    .await;
+}

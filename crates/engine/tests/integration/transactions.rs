@@ -12,7 +12,7 @@ async fn writes_are_visible_to_their_transaction_until_commit_and_then_to_all() 
          0: BEGIN => BEGIN
          0: INSERT INTO counters VALUES (3, 30), (4, 40) => INSERT 0 2
          0: DELETE FROM counters WHERE id IN (1, 3) AND cutwise_node = current_node() => DELETE 2
-         0: INSERT INTO counters VALUES (1, 11), (4, 1) ON CONFLICT (id) DO UPDATE SET total = 41 => INSERT 0 2
+         0: INSERT INTO counters (id, total, cutwise_node) VALUES (1, 11, 's000'), (4, 1, 's000') ON CONFLICT (id) DO UPDATE SET total = 41 => INSERT 0 2
          0: SELECT total FROM counters ORDER BY id => [11, 20, 41, 90]
          0b: SELECT total FROM counters ORDER BY id => [10, 20, 90]
          0: COMMIT => COMMIT
@@ -139,4 +139,27 @@ async fn transaction_modes_are_honoured_or_refused() {
          0: ROLLBACK; INSERT INTO counters VALUES (1, 1) => INSERT 0 1",
     )
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_transaction_stays_read_only_after_a_query() {
+    let mut script = String::new();
+    for statement in [
+        "SET TRANSACTION READ WRITE",
+        "SET transaction_read_only = off",
+        "RESET transaction_read_only",
+        "BEGIN READ WRITE",
+    ] {
+        script += &format!(
+            "0: BEGIN READ ONLY; SELECT 1; {statement} => 25001 before any query
+             0: ROLLBACK; BEGIN READ ONLY; SAVEPOINT first; {statement} => 25001 inside a read-only
+             0: ROLLBACK; BEGIN READ ONLY; {statement}; INSERT INTO counters VALUES (1) => INSERT 0 1
+             0: ROLLBACK => ROLLBACK\n"
+        );
+    }
+    script += "0: BEGIN READ ONLY; RESET ALL; INSERT INTO counters VALUES (1) => 25006
+        0: ROLLBACK; SET default_transaction_read_only = on => SET
+        0: BEGIN; SET default_transaction_read_only = off; INSERT INTO counters VALUES (1) => 25006
+        1: BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; RELEASE first; SHOW transaction_read_only => [off]";
+    check_on_new_cluster(&script).await;
 }

@@ -41,12 +41,28 @@ async fn update_and_delete_are_confined_to_the_connected_node() {
 #[tokio::test(start_paused = true)]
 async fn on_conflict_skips_or_updates_existing_keys() {
     check_on_new_cluster(
-        "0: INSERT INTO counters VALUES (1, 10), (1, 11), (2, 20) ON CONFLICT DO NOTHING => INSERT 0 2
+        "0: SET cutwise.scope = 'local' => SET
+         0: INSERT INTO counters VALUES (1, 10), (1, 11), (2, 20) ON CONFLICT DO NOTHING => INSERT 0 2
          0: INSERT INTO counters VALUES (1, 12) ON CONFLICT DO NOTHING => INSERT 0 0
          0: INSERT INTO counters VALUES (1, 1), (2, 1), (3, 1) ON CONFLICT (id) DO UPDATE SET total = counters.total + excluded.total WHERE counters.total > 10 RETURNING * => [2|21, 3|1]
          0: INSERT INTO counters VALUES (4, 1), (4, 2) ON CONFLICT (id) DO UPDATE SET total = 0 => 21000
          0: INSERT INTO counters VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET id = 2 => 23505
          1: SELECT * FROM counters ORDER BY id => [1|10, 2|21, 3|1]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn upsert_on_a_table_with_several_homes_must_name_its_fragment() {
+    check_on_new_cluster(
+        "0: INSERT INTO counters VALUES (1, 10) => INSERT 0 1
+         1: INSERT INTO counters VALUES (1, 11) ON CONFLICT (id) DO UPDATE SET total = 11 => 0A000 cutwise_node, or SET cutwise.scope
+         1: INSERT INTO counters (cutwise_node, id) VALUES ('s001', 2), ('s000', 1) ON CONFLICT (id) DO UPDATE SET total = 11 => 0A000 \"s000\"
+         0: INSERT INTO counters (cutwise_node, id) VALUES (NULL, 1) ON CONFLICT (id) DO UPDATE SET total = 11 => 23502 cutwise_node
+         0: INSERT INTO counters (cutwise_node, id) SELECT cutwise_node, id FROM counters ON CONFLICT (id) DO UPDATE SET total = 12 RETURNING * => [1|12]
+         2: SELECT cutwise_node, * FROM counters => [s000|1|12]
+         1: CREATE TABLE pinned (id INTEGER PRIMARY KEY) WITH (nodes = 's001') => CREATE TABLE
+         1: INSERT INTO pinned VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2 => INSERT 0 1",
     )
     .await;
 }
@@ -58,7 +74,7 @@ async fn concurrent_increments_are_neither_lost_nor_refused() {
     for _ in 0..20 {
         let mut session = cluster.open_session(NodeId(0));
         clients.spawn(async move {
-            let upsert = "INSERT INTO counters VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET total = counters.total + 1";
+            let upsert = "INSERT INTO counters (cutwise_node, id, total) VALUES (current_node(), 1, 1) ON CONFLICT (id) DO UPDATE SET total = counters.total + 1";
             assert_eq!(run_statement(&mut session, upsert).await, "INSERT 0 1");
             let update = "UPDATE counters SET total = total + 100 WHERE cutwise_node = current_node()";
             assert_eq!(run_statement(&mut session, update).await, "UPDATE 1");

@@ -5,7 +5,9 @@ use std::io;
 use std::ops::Range;
 use std::pin::pin;
 
-use cutwise_engine::{Command, Outcome, ResultSet, Session, StatementResult, TransactionStatus};
+use cutwise_engine::{
+    CancelHandle, Command, Outcome, ResultSet, Session, StatementResult, TransactionStatus,
+};
 use cutwise_formats::{ValueFormat, encode_tuple};
 use cutwise_sql::Parameter;
 use cutwise_types::{Error, SqlState};
@@ -17,7 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use super::cancel::Registration;
-use super::extended::Portal;
+use super::portal::Portal;
 use super::wire::{
     Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, get_format,
 };
@@ -27,6 +29,8 @@ pub struct Connection {
     pub writer: MessageWriter,
     pub session: Session,
     pub portals: HashMap<String, Portal>,
+    /// The portal of a query that the previous `Bind` created, until it runs.
+    pub pending_query: Option<String>,
     /// After an error in the extended protocol, messages are discarded until `Sync`.
     is_awaiting_sync: bool,
     _guards: (Registration, OwnedSemaphorePermit),
@@ -44,6 +48,7 @@ impl Connection {
             writer,
             session,
             portals: HashMap::new(),
+            pending_query: None,
             is_awaiting_sync: false,
             _guards: guards,
         }
@@ -81,6 +86,7 @@ impl Connection {
     }
 
     async fn handle_message(&mut self, message: Frontend) -> WireResult {
+        self.run_pending_query(&message).await;
         match message {
             Frontend::Query(query) => self.handle_query(query.query).await,
             Frontend::Parse(parse) => self.handle_parse(parse).await,
@@ -127,7 +133,9 @@ impl Connection {
         parameters: &[Parameter],
         is_last: bool,
     ) -> WireResult<StatementResult> {
-        let outcome = self.execute_until_disconnect(command, parameters, is_last).await;
+        let cancel_handle = self.session.get_cancel_handle();
+        let execution = self.session.execute_command(command, parameters, is_last);
+        let outcome = run_until_disconnect(&mut self.reader, cancel_handle, execution).await;
         if command.ends_transaction() {
             self.close_expired_portals();
         }
@@ -136,24 +144,6 @@ impl Connection {
             Outcome::Complete(result) => Ok(result),
             Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
             Outcome::CopyOut(copy) => self.send_copy(copy).await,
-        }
-    }
-
-    async fn execute_until_disconnect(
-        &mut self,
-        command: &Command,
-        parameters: &[Parameter],
-        is_last: bool,
-    ) -> Result<Outcome, Error> {
-        let cancel_handle = self.session.get_cancel_handle();
-        let mut execution = pin!(self.session.execute_command(command, parameters, is_last));
-        tokio::select! {
-            biased;
-            outcome = &mut execution => outcome,
-            () = self.reader.wait_for_disconnect() => {
-                cancel_handle.cancel_statement();
-                execution.await
-            }
         }
     }
 
@@ -176,13 +166,6 @@ impl Connection {
         Ok(())
     }
 
-    /// Portals end with their transaction.
-    fn close_expired_portals(&mut self) {
-        if self.session.get_transaction_status() == TransactionStatus::Idle {
-            self.portals.clear();
-        }
-    }
-
     fn queue_notices(&mut self) -> io::Result<()> {
         self.session.take_notices().iter().try_for_each(|notice| self.writer.queue_notice(notice))
     }
@@ -201,5 +184,22 @@ impl Connection {
         self.close_expired_portals();
         self.writer.queue_message(Backend::ReadyForQuery(ReadyForQuery::new(status)))?;
         self.writer.flush().await
+    }
+}
+
+/// Awaits `execution`, and cancels its statement if the client disconnects.
+pub async fn run_until_disconnect<T>(
+    reader: &mut MessageReader,
+    cancel_handle: CancelHandle,
+    execution: impl Future<Output = T>,
+) -> T {
+    let mut execution = pin!(execution);
+    tokio::select! {
+        biased;
+        outcome = &mut execution => outcome,
+        () = reader.wait_for_disconnect() => {
+            cancel_handle.cancel_statement();
+            execution.await
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cutwise_engine::{PreparedStatement, StatementResult};
+use cutwise_engine::{Command, PreparedStatement, StatementResult};
 use cutwise_formats::{ValueFormat, decode_binary_value, decode_text_value};
 use cutwise_sql::{Description, Parameter};
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
@@ -16,19 +16,11 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
+use super::portal::Portal;
 use super::wire::{WireResult, create_protocol_error, get_format};
 
 const MAX_PORTAL_COUNT: usize = 64;
 const UNKNOWN_OID: u32 = 705;
-
-pub struct Portal {
-    statement: Arc<PreparedStatement>,
-    parameters: Vec<Parameter>,
-    result_formats: Vec<ValueFormat>,
-    /// Set by the first `Execute`, so that the statement runs once.
-    result: Option<StatementResult>,
-    sent_row_count: usize,
-}
 
 impl Connection {
     pub async fn handle_parse(&mut self, message: Parse) -> WireResult {
@@ -41,6 +33,9 @@ impl Connection {
 
     pub fn handle_bind(&mut self, message: Bind) -> WireResult {
         let statement = self.get_statement(&message.statement_name.unwrap_or_default())?;
+        if !statement.command.as_ref().is_some_and(Command::ends_transaction) {
+            self.session.check_transaction_status()?;
+        }
         let Description { parameter_types, columns } = &*statement.description;
         if message.parameters.len() != parameter_types.len() {
             return Err(create_protocol_error(format!(
@@ -63,9 +58,19 @@ impl Connection {
         if let Some(name) = &message.portal_name {
             self.check_portal_name(name)?;
         }
-        let portal =
-            Portal { statement, parameters, result_formats, result: None, sent_row_count: 0 };
-        self.portals.insert(message.portal_name.unwrap_or_default(), portal);
+        let name = message.portal_name.unwrap_or_default();
+        let is_query = statement.command.as_ref().is_some_and(Command::is_query);
+        self.pending_query = is_query.then(|| name.clone());
+        let savepoint_id = self.session.get_latest_savepoint_id();
+        let portal = Portal {
+            statement,
+            parameters,
+            result_formats,
+            result: None,
+            sent_row_count: 0,
+            savepoint_id,
+        };
+        self.portals.insert(name, portal);
         Ok(self.writer.queue_message(Backend::BindComplete(BindComplete::new()))?)
     }
 
@@ -107,17 +112,28 @@ impl Connection {
                 .writer
                 .queue_message(Backend::EmptyQueryResponse(EmptyQueryResponse::new()))?);
         };
-        let result = match portal.result.take() {
-            Some(StatementResult { rows: None, .. }) => {
+        let mut result = match portal.result.take() {
+            Some(Ok(StatementResult { rows: None, .. })) => {
                 let message = "the portal has already run; bind the statement again";
                 return Err(Error::new(SqlState::INVALID_OBJECT_STATE, message).into());
             }
-            Some(result) => result,
+            Some(result) => result?,
             None => {
                 self.run_command(command, &portal.parameters, self.reader.is_sync_next()).await?
             }
         };
-        let StatementResult { tag, rows } = portal.result.insert(result);
+        self.send_portal_rows(portal, &mut result, max_row_count).await?;
+        portal.result = Some(Ok(result));
+        Ok(())
+    }
+
+    async fn send_portal_rows(
+        &mut self,
+        portal: &mut Portal,
+        result: &mut StatementResult,
+        max_row_count: usize,
+    ) -> WireResult {
+        let StatementResult { tag, rows } = result;
         if let Some(rows) = rows {
             let start = portal.sent_row_count;
             let row_count = max_row_count.min(rows.batch.row_count - start);

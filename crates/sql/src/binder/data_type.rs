@@ -6,7 +6,7 @@ use sqlparser::ast::{self, ArrayElemTypeDef, CharacterLength, ExactNumberInfo, T
 use super::naming::get_unqualified_name;
 
 const MAX_NUMERIC_PRECISION: u64 = 1000;
-const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
+pub const MAX_VARCHAR_LENGTH: u64 = 10 << 20;
 
 pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
     use ast::DataType as Syntax;

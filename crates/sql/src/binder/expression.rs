@@ -5,11 +5,13 @@ use cutwise_types::{DataType, Error, Interval, Result, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
+use super::catalog_type::CatalogType;
 use super::data_type::{bind_cast_type, bind_data_type};
 use super::literal::{bind_number, build_integer};
 use super::naming::{get_trim_function, get_unqualified_name};
 use super::precedence::check_precedence;
 use super::scope::Scope;
+use crate::parser::fold_identifier;
 use crate::predicate::{build_not, count_nodes};
 
 pub fn strip_parentheses(mut syntax: &ast::Expr) -> &ast::Expr {
@@ -88,8 +90,9 @@ impl Binder<'_> {
         &mut self,
         name: &str,
         arguments: &[&ast::Expr],
-        operands: Vec<Operand>,
+        mut operands: Vec<Operand>,
     ) -> Result<Expr> {
+        self.convert_compared_names(name, &mut operands)?;
         if self.is_describing() {
             let types: Vec<_> = operands.iter().map(Operand::get_type).collect();
             let signature = resolve_signature(name, &types)?;
@@ -136,6 +139,9 @@ impl Binder<'_> {
                 data_type,
                 format: None,
             } => {
+                if let Some(target) = CatalogType::from_syntax(data_type) {
+                    return self.bind_catalog_cast(expr, target);
+                }
                 let (data_type, precision) = bind_cast_type(data_type)?;
                 let cast = self.bind_cast(expr, &data_type)?;
                 match precision {
@@ -289,6 +295,9 @@ impl Binder<'_> {
         } else {
             self.bind_expr(root)?
         };
+        if let [ast::AccessExpr::Dot(ast::Expr::Identifier(field))] = chain {
+            return self.select_field(array, &fold_identifier(field));
+        }
         let mut bind_index = |index: Option<&ast::Expr>, default: i32| match index {
             Some(index) => self.bind_coerced(index, &DataType::Integer, Coercion::Assignment),
             None => Ok(build_integer(default.into())),

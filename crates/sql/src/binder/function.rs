@@ -1,9 +1,10 @@
 //! Function calls, and the functions that read the session.
 
-use cutwise_expression::{Coercion, Expr, Operand};
+use cutwise_expression::{Coercion, Expr};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
+use super::catalog_type::format_type_name;
 use super::naming::get_unqualified_name;
 use super::scope::Clause;
 use super::{Binder, reject_features};
@@ -119,6 +120,9 @@ impl Binder<'_> {
         if let Some(array) = self.bind_set_function(&call.name, &call.arguments)? {
             return self.add_set_function(array);
         }
+        if let Some(result) = self.bind_catalog_call(&call.name, &call.arguments, false)? {
+            return Ok(result);
+        }
         match (call.name.as_str(), &call.arguments[..]) {
             ("grouping", [_, ..]) => self.bind_grouping_call(&call.arguments),
             ("random" | "clock_timestamp" | "gen_random_uuid" | "nextval" | "pg_sleep", _) => {
@@ -128,9 +132,8 @@ impl Binder<'_> {
                 self.bind_current_setting(name, rest.first().copied())
             }
             ("pg_typeof", [operand]) => {
-                let data_type =
-                    self.bind_operand(operand)?.get_type().map(DataType::strip_modifiers);
-                Ok(Expr::text(&data_type.map_or("unknown".into(), |known| known.to_string())))
+                let name = self.bind_operand(operand)?.get_type().map(format_type_name);
+                Ok(Expr::text(name.as_deref().unwrap_or("unknown")))
             }
             ("age", [operand]) => {
                 let midnight = self.get_current_time(DataType::Date).cast_to(DataType::Timestamp);
@@ -149,10 +152,7 @@ impl Binder<'_> {
         if let ("nullif", [value, _]) = (name, &operands[..]) {
             self.copy_operand(value)?;
         }
-        self.resolve_bound_call(name, arguments, operands.clone()).or_else(|error| {
-            let exprs: Vec<Expr> = operands.into_iter().map(Operand::into_expr).collect();
-            self.context.resolve_catalog_function(name, &exprs).unwrap_or(Err(error))
-        })
+        self.resolve_bound_call(name, arguments, operands)
     }
 
     /// Binds the functions without parentheses that sqlparser reads as identifiers.

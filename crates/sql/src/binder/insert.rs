@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant, fold_constants};
-use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone};
+use cutwise_types::{ColumnSchema, DataType, Error, Result, SqlState, TableSchema, TimeZone};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::naming::get_unqualified_name;
 use super::query::count_values_columns;
 use super::scope::{Clause, Scope};
-use super::table::find_column_indexes;
+use super::table::{HOME_COLUMN_NAME, find_column_indexes};
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
@@ -30,6 +30,17 @@ fn list_target_columns(table: &TableSchema, names: &[String]) -> Result<Vec<usiz
     } else {
         find_column_indexes(table, names)
     }
+}
+
+fn add_home_column(table: &TableSchema) -> TableSchema {
+    let mut table = table.clone();
+    table.columns.push(ColumnSchema {
+        name: HOME_COLUMN_NAME.into(),
+        data_type: DataType::Text,
+        is_nullable: false,
+        default_sql: Some("current_node()".into()),
+    });
+    table
 }
 
 impl Binder<'_> {
@@ -56,8 +67,27 @@ impl Binder<'_> {
             Some(_) => return Err(Error::unsupported("ON DUPLICATE KEY UPDATE")),
         };
         let returning = self.bind_returning(&table, &alias, insert.returning.as_deref())?;
-        let source = self.bind_insert_source(&table, insert)?;
-        Ok(Insert { source: self.finish_plan(source)?, table, on_conflict, returning })
+        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
+        let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
+        let source = match has_home_column {
+            true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
+            false => self.bind_insert_source(&table, &names, insert)?,
+        };
+        if matches!(on_conflict, Some(OnConflict::DoUpdate { .. })) && !has_home_column {
+            self.check_upsert_confinement(&table)?;
+        }
+        let source = self.finish_plan(source)?;
+        Ok(Insert { table, source, has_home_column, on_conflict, returning })
+    }
+
+    /// A key is unique only within a fragment, so the row to update could be on another home.
+    fn check_upsert_confinement(&self, table: &TableSchema) -> Result<()> {
+        let homes = table.pinned_nodes.clone().unwrap_or_else(|| self.context.get_nodes());
+        if homes.len() == 1 || self.context.is_local_scope() || self.is_describing() {
+            return Ok(());
+        }
+        let remedy = "insert the row's home into the column cutwise_node";
+        Err(self.create_confinement_error("ON CONFLICT DO UPDATE", table, remedy))
     }
 
     fn find_local_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
@@ -76,9 +106,13 @@ impl Binder<'_> {
         Err(Error::new(SqlState::UNSUPPORTED, message))
     }
 
-    fn bind_insert_source(&mut self, table: &TableSchema, insert: &ast::Insert) -> Result<Plan> {
-        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
-        let targets = list_target_columns(table, &names)?;
+    fn bind_insert_source(
+        &mut self,
+        table: &TableSchema,
+        names: &[String],
+        insert: &ast::Insert,
+    ) -> Result<Plan> {
+        let targets = list_target_columns(table, names)?;
         let check_width = |width: usize| {
             if width > targets.len() || width < names.len() {
                 let message =

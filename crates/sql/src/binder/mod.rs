@@ -1,6 +1,8 @@
 //! Resolves names and types by PostgreSQL's rules, and builds plans.
 
 mod aggregate;
+mod catalog_function;
+mod catalog_type;
 mod comparison;
 mod cte;
 mod data_type;
@@ -37,6 +39,7 @@ use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::plan_factory::PlanFactory;
 use crate::properties::{NotNullColumns, measure_depth};
 use crate::{BindContext, Description, Parameter, ParsedStatement, Statement};
+pub use catalog_type::{build_lookup, get_json_type};
 use cte::Cte;
 use grouping::KeyDependency;
 use scope::Level;
@@ -54,7 +57,7 @@ pub fn bind(
     parameters: &[Parameter],
 ) -> Result<Statement> {
     let mut binder = Binder::new(context, Parameters::Values(parameters));
-    binder.descend(|binder| binder.bind_statement(&statement.syntax))
+    binder.bind_parsed_statement(statement)
 }
 
 /// Infers the result columns, and the types of the parameters that have no `declared_types`.
@@ -64,7 +67,7 @@ pub fn describe(
     declared_types: &[Option<DataType>],
 ) -> Result<Description> {
     let mut binder = Binder::new(context, Parameters::Types(declared_types.to_vec()));
-    let columns = binder.descend(|binder| binder.bind_statement(&statement.syntax))?.get_columns();
+    let columns = binder.bind_parsed_statement(statement)?.get_columns();
     let Parameters::Types(types) = binder.parameters else { unreachable!() };
     let parameter_types = types.into_iter().map(|data_type| data_type.unwrap_or(DataType::Text));
     Ok(Description { parameter_types: parameter_types.collect(), columns })

@@ -145,18 +145,27 @@ impl Binder<'_> {
         if !is_unconfined || self.is_describing() {
             return Ok(());
         }
+        let remedy = "add the predicate cutwise_node = current_node()";
+        Err(self.create_confinement_error(command, table, remedy))
+    }
+
+    pub(super) fn create_confinement_error(
+        &self,
+        command: &str,
+        table: &TableSchema,
+        remedy: &str,
+    ) -> Error {
         let homes = table
             .pinned_nodes
             .as_ref()
             .map_or("every node".into(), |homes| self.format_node_names(homes));
         let message = format!(
             "{command} must be confined to the fragment of the connected node {}, but table \"{}\" \
-             has fragments on {homes}: add the predicate cutwise_node = current_node(), or SET \
-             cutwise.scope = 'local'",
-            self.context.get_node_name(current_node),
+             has fragments on {homes}: {remedy}, or SET cutwise.scope = 'local'",
+            self.context.get_node_name(self.context.get_current_node()),
             table.name
         );
-        Err(Error::new(SqlState::UNSUPPORTED, message))
+        Error::new(SqlState::UNSUPPORTED, message)
     }
 
     /// Returns the new row. The level's scope starts with the columns of the old row.

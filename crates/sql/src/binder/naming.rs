@@ -3,6 +3,7 @@
 use cutwise_types::Result;
 use sqlparser::ast;
 
+use super::catalog_type::CatalogType;
 use super::create_syntax_error;
 use super::data_type::{bind_cast_type, get_catalog_name};
 use crate::parser::fold_identifier;
@@ -64,7 +65,8 @@ fn find_fallback_name(expr: &ast::Expr) -> Option<&'static str> {
         }
         ast::Expr::Cast { data_type, .. }
         | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            get_catalog_name(&bind_cast_type(data_type).ok()?.0)
+            (CatalogType::from_syntax(data_type).map(CatalogType::get_name))
+                .or_else(|| get_catalog_name(&bind_cast_type(data_type).ok()?.0))
         }
         ast::Expr::Interval(_) => Some("interval"),
         ast::Expr::Case { .. } => Some("case"),

@@ -1,6 +1,6 @@
 //! `PREPARE` and `EXECUTE`.
 
-use cutwise_types::Result;
+use cutwise_types::{Result, TimeZone};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -10,6 +10,16 @@ use crate::parser::Syntax;
 use crate::{Parameter, ParsedStatement, Statement};
 
 impl Binder<'_> {
+    pub(super) fn bind_parsed_statement(
+        &mut self,
+        statement: &ParsedStatement,
+    ) -> Result<Statement> {
+        if let Some(name) = &statement.literal_zone {
+            self.resolver.literal_zone = TimeZone::from_specification(name)?;
+        }
+        self.descend(|binder| binder.bind_statement(&statement.syntax))
+    }
+
     pub(super) fn bind_prepare(
         &self,
         name: &str,
@@ -48,7 +58,7 @@ impl Binder<'_> {
             true => Parameters::Types(types.iter().cloned().map(Some).collect()),
             false => Parameters::Values(&values),
         };
-        let statement = Binder::new(self.context, parameters).bind_statement(&statement.syntax)?;
+        let statement = Binder::new(self.context, parameters).bind_parsed_statement(statement)?;
         description.check_result_types(&statement)?;
         Ok(statement)
     }

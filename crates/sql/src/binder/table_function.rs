@@ -34,7 +34,7 @@ impl Binder<'_> {
                 let length = self.bind_call("array_length", arguments)?;
                 self.resolver.resolve_call("generate_series", vec![build_integer(1), length])?
             }
-            _ => return Ok(None),
+            _ => return self.bind_catalog_call(name, arguments, true),
         };
         if array.get_type().get_element_type().is_none() {
             let message = format!("function {name}({}) does not exist", array.get_type());

@@ -44,6 +44,11 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
     } else if consume_any_words(parser, &["deallocate prepare", "deallocate"]) {
         let is_all = consume_words(parser, "all");
         Statement::Deallocate(if is_all { None } else { Some(parse_name(parser)?) })
+    } else if consume_words(parser, "unlisten") {
+        if !parser.consume_token(&Token::Mul) {
+            parse_name(parser)?;
+        }
+        Statement::Unlisten
     } else if consume_words(parser, "discard all") {
         Statement::DiscardAll
     } else if consume_any_words(parser, &["analyze", "analyse"]) {

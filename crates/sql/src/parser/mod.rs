@@ -1,5 +1,6 @@
 //! Turns SQL text into syntax trees, within limits that bound memory and stack depth.
 
+mod catalog_function;
 mod command;
 mod copy;
 mod cursor;
@@ -9,7 +10,7 @@ mod tokens;
 
 use std::sync::Arc;
 
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{Error, Result, SqlState, TimeZone};
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
@@ -17,6 +18,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use crate::{FetchDirection, Statement};
+pub use catalog_function::{CatalogFunction, parse_catalog_functions};
 pub(crate) use copy::{Copy, CopySource};
 pub use limits::MAX_STATEMENT_BYTES;
 pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
@@ -26,6 +28,8 @@ const MAX_NAME_BYTES: usize = 63;
 #[derive(Clone, Debug, PartialEq)]
 pub struct ParsedStatement {
     pub(crate) syntax: Arc<Syntax>,
+    /// The name of the time zone of `TIMESTAMPTZ` literals, if it is not that of the session.
+    pub(crate) literal_zone: Option<Arc<str>>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -56,6 +60,31 @@ pub(crate) enum Syntax {
 }
 
 impl ParsedStatement {
+    fn new(syntax: Syntax) -> Self {
+        Self { syntax: Arc::new(syntax), literal_zone: None }
+    }
+
+    /// Keeps the statement's `TIMESTAMPTZ` literals in `zone`, the time zone in which it was
+    /// prepared. As in PostgreSQL, the literals of DDL and `COPY` are read at each execution.
+    pub fn fix_literal_zone(&mut self, zone: &TimeZone) {
+        use ast::Statement::{Delete, Explain, Insert, Query, Update};
+        let is_planned = match &*self.syntax {
+            Syntax::General(statement) => {
+                matches!(**statement, Query(_) | Insert(_) | Update(_) | Delete(_) | Explain { .. })
+            }
+            syntax => matches!(syntax, Syntax::DeclareCursor { .. }),
+        };
+        self.literal_zone = is_planned.then(|| zone.get_name().into());
+    }
+
+    /// Whether this is a `SELECT`, `VALUES` or `TABLE` statement.
+    pub fn is_query(&self) -> bool {
+        use ast::SetExpr::{Delete, Insert, Update};
+        let Syntax::General(statement) = &*self.syntax else { return false };
+        matches!(&**statement, ast::Statement::Query(query)
+            if !matches!(*query.body, Insert(_) | Update(_) | Delete(_)))
+    }
+
     /// Whether this is `COMMIT` or `ROLLBACK [TO]`, which a failed transaction still accepts.
     pub fn ends_transaction(&self) -> bool {
         matches!(&*self.syntax, Syntax::Command(command)
@@ -110,7 +139,7 @@ pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
             if is_at_statement_end(parser) {
                 return Ok(statements);
             }
-            statements.push(ParsedStatement { syntax: Arc::new(parse_statement(parser)?) });
+            statements.push(ParsedStatement::new(parse_statement(parser)?));
             if !is_at_statement_end(parser) {
                 parser.expected("end of statement", parser.peek_token())?
             }
@@ -142,6 +171,14 @@ pub(crate) fn parse_object_name(text: &str) -> Result<ast::ObjectName> {
         let name = parser.parse_object_name(false)?;
         parser.expect_token(&Token::EOF)?;
         Ok(name)
+    })
+}
+
+pub(crate) fn parse_data_type(text: &str) -> Result<ast::DataType> {
+    parse_text(text, |parser| {
+        let data_type = parser.parse_data_type()?;
+        parser.expect_token(&Token::EOF)?;
+        Ok(data_type)
     })
 }
 
@@ -244,7 +281,7 @@ fn parse_prepare(parser: &mut Parser) -> ParseResult<Syntax> {
     if !matches!(statement, Query(_) | Insert(_) | Update(_) | Delete(_)) {
         parser.expected("a query, INSERT, UPDATE or DELETE", first_token)?
     }
-    let statement = ParsedStatement { syntax: Arc::new(Syntax::General(Box::new(statement))) };
+    let statement = ParsedStatement::new(Syntax::General(Box::new(statement)));
     Ok(Syntax::Prepare { name, types, statement })
 }
 

@@ -1,0 +1,50 @@
+//! The OIDs of relations, schemas and roles.
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_sql::{CatalogObject, ObjectKind};
+use cutwise_types::hash_text;
+
+use super::COMPATIBILITY_VIEWS;
+use super::schema::describe_constraints;
+use crate::DATABASE_NAME;
+
+/// PostgreSQL's built-in objects have lower identifiers.
+const FIRST_USER_OID: u64 = 16_384;
+/// Objects belong to the database, which stands in for a role with this OID.
+const OWNER_OID: i64 = 10;
+const SCHEMAS: [(i64, &str); 2] = [(11, "pg_catalog"), (2200, "public")];
+
+/// Derives an object identifier from a name, so that it is stable under other changes.
+pub fn compute_oid(name: &str) -> i64 {
+    (FIRST_USER_OID + hash_text(name) % (i32::MAX as u64 - FIRST_USER_OID)) as i64
+}
+
+pub fn list_objects(catalog: &CatalogSnapshot, kind: ObjectKind) -> Vec<CatalogObject> {
+    match kind {
+        ObjectKind::Relation => list_relations(catalog).collect(),
+        ObjectKind::Role => list_roles(catalog).collect(),
+        ObjectKind::Schema => SCHEMAS.map(|(oid, name)| create_object(oid, None, name)).into(),
+        ObjectKind::Type => Vec::new(),
+    }
+}
+
+fn list_relations(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObject> {
+    let names = catalog.tables.keys().chain(catalog.views.keys());
+    let keys = describe_constraints(catalog).filter(|key| key.referenced_table.is_none());
+    let system_views = COMPATIBILITY_VIEWS.keys().map(|&(schema, name)| {
+        create_object(compute_oid(&format!("{schema}.{name}")), Some(schema), name)
+    });
+    names
+        .map(|name| create_object(compute_oid(name), Some("public"), name))
+        .chain(keys.map(|key| create_object(key.oid, Some("public"), &key.name)))
+        .chain(system_views)
+}
+
+pub fn list_roles(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObject> {
+    let roles = catalog.roles.keys().map(|name| create_object(compute_oid(name), None, name));
+    roles.chain([create_object(OWNER_OID, None, DATABASE_NAME)])
+}
+
+fn create_object(oid: i64, schema: Option<&'static str>, name: &str) -> CatalogObject {
+    CatalogObject { oid, schema, name: name.into() }
+}

@@ -1,0 +1,257 @@
+//! The types that only queries of PostgreSQL's catalog use, such as `regclass`.
+//!
+//! Only the binder knows them. An `oid` is a `BIGINT`. A value of another type is its text output,
+//! in a `VARCHAR` whose length identifies the type and is too large for a declaration. The binder
+//! converts a name to its OID where a cast, a comparison or a function needs that.
+
+use std::sync::Arc;
+
+use cutwise_expression::{Coercion, Expr, Operand, Resolver, evaluate_constant};
+use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Value};
+use sqlparser::ast;
+
+use super::Binder;
+use super::data_type::{MAX_VARCHAR_LENGTH, bind_data_type};
+use super::naming::{get_unqualified_name, split_object_name};
+use crate::parser::{parse_data_type, parse_object_name};
+use crate::predicate::{build_coalesce, count_nodes};
+use crate::{CatalogObject, ObjectKind, format_identifier};
+
+const COMPARISONS: [&str; 8] = ["=", "<>", "<", "<=", ">", ">=", "in", "is not distinct from"];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum CatalogType {
+    Oid,
+    ObjectName(ObjectKind),
+    /// The record `(x, n)` of `information_schema._pg_expandarray`.
+    ArrayEntry,
+    /// The result of `json_build_object`.
+    Json,
+}
+
+const CATALOG_TYPES: [(&str, CatalogType); 7] = [
+    ("oid", CatalogType::Oid),
+    ("regclass", CatalogType::ObjectName(ObjectKind::Relation)),
+    ("regtype", CatalogType::ObjectName(ObjectKind::Type)),
+    ("regnamespace", CatalogType::ObjectName(ObjectKind::Schema)),
+    ("regrole", CatalogType::ObjectName(ObjectKind::Role)),
+    ("_pg_array_entry", CatalogType::ArrayEntry),
+    ("json", CatalogType::Json),
+];
+
+impl CatalogType {
+    fn from_name(name: &str) -> Option<Self> {
+        CATALOG_TYPES.iter().find(|entry| entry.0 == name).map(|entry| entry.1)
+    }
+
+    pub fn from_syntax(syntax: &ast::DataType) -> Option<Self> {
+        match syntax {
+            ast::DataType::Regclass => Self::from_name("regclass"),
+            ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
+                Self::from_name(&get_unqualified_name(name).ok()?)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn from_data_type(data_type: &DataType) -> Option<Self> {
+        let &DataType::Varchar(Some(length)) = data_type else { return None };
+        let index = u64::from(length).checked_sub(MAX_VARCHAR_LENGTH + 1)?;
+        Some(CATALOG_TYPES.get(index as usize)?.1)
+    }
+
+    fn get_index(self) -> usize {
+        CATALOG_TYPES.iter().position(|entry| entry.1 == self).expect("every type is listed")
+    }
+
+    pub fn get_name(self) -> &'static str {
+        CATALOG_TYPES[self.get_index()].0
+    }
+
+    pub fn to_data_type(self) -> DataType {
+        match self {
+            Self::Oid => DataType::BigInt,
+            _ => DataType::Varchar(Some(MAX_VARCHAR_LENGTH as u32 + 1 + self.get_index() as u32)),
+        }
+    }
+}
+
+pub fn get_json_type() -> DataType {
+    CatalogType::Json.to_data_type()
+}
+
+/// Returns the result of `pg_typeof`.
+pub fn format_type_name(data_type: &DataType) -> String {
+    match CatalogType::from_data_type(data_type) {
+        Some(catalog_type) => catalog_type.get_name().into(),
+        None => data_type.strip_modifiers().to_string(),
+    }
+}
+
+fn get_object_kind(operand: &Operand) -> Option<ObjectKind> {
+    match CatalogType::from_data_type(operand.get_type()?)? {
+        CatalogType::ObjectName(kind) => Some(kind),
+        _ => None,
+    }
+}
+
+/// Returns an expression that maps `key` to its value in `entries`, or to NULL.
+pub fn build_lookup(
+    key: Expr,
+    value_type: &DataType,
+    entries: impl IntoIterator<Item = (Value, Value)>,
+) -> Result<Expr> {
+    let (keys, values): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+    let keys = Expr::literal(Value::Array(keys.into()), key.get_type().to_array());
+    let values = Expr::literal(Value::Array(values.into()), value_type.to_array());
+    let resolver = Resolver::default();
+    let position = resolver.resolve_call("array_position", vec![keys, key])?;
+    resolver.resolve_call("[]", vec![values, position])
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_catalog_cast(
+        &mut self,
+        operand: &ast::Expr,
+        target: CatalogType,
+    ) -> Result<Expr> {
+        let value = match target {
+            CatalogType::Oid => {
+                // The cast to `INTEGER` fails outside the unsigned 32-bit range.
+                let bias = Expr::bigint(1 << 31);
+                let operands = vec![self.bind_oid(operand, None)?, bias.clone()];
+                let biased = self.resolver.resolve_call("-", operands)?;
+                self.resolver.resolve_call("+", vec![biased.cast_to(DataType::Integer), bias])?
+            }
+            CatalogType::ObjectName(kind) => {
+                let oid = self.bind_oid(operand, Some(kind))?;
+                self.convert_to_name(oid, kind)?
+            }
+            CatalogType::Json => return Err(Error::unsupported("type json")),
+            CatalogType::ArrayEntry => {
+                self.bind_coerced(operand, &DataType::Text, Coercion::Implicit)?
+            }
+        };
+        Ok(value.cast_to(target.to_data_type()))
+    }
+
+    /// Binds `to_regclass` and its variants. Returns `None` for another function.
+    pub(super) fn bind_name_lookup(
+        &mut self,
+        function: &str,
+        arguments: &[&ast::Expr],
+    ) -> Result<Option<Expr>> {
+        let target = function.strip_prefix("to_").and_then(CatalogType::from_name);
+        let (Some(target @ CatalogType::ObjectName(kind)), [name]) = (target, arguments) else {
+            return Ok(None);
+        };
+        let name = self.bind_coerced(name, &DataType::Text, Coercion::Implicit)?;
+        if !name.is_constant() {
+            return Err(Error::unsupported(format_args!("{function} of a column")));
+        }
+        let oid = evaluate_constant(&name)?.as_text().and_then(|name| self.find_oid(kind, name));
+        let oid = oid.map_or(Expr::null(DataType::BigInt), Expr::bigint);
+        Ok(Some(self.convert_to_name(oid, kind)?.cast_to(target.to_data_type())))
+    }
+
+    /// Binds an integer, a value such as a `regclass`, or text that names an object of `kind`.
+    pub(super) fn bind_oid(
+        &mut self,
+        syntax: &ast::Expr,
+        kind: Option<ObjectKind>,
+    ) -> Result<Expr> {
+        let operand = self.bind_operand(syntax)?;
+        let is_text = operand.get_type().is_none_or(DataType::is_text);
+        if let Some(kind) = get_object_kind(&operand).or(kind.filter(|_| is_text)) {
+            return self.convert_to_oid(operand.into_expr(), kind);
+        }
+        self.infer_parameter_type(syntax, &DataType::BigInt);
+        let coercion = if is_text { Coercion::Explicit } else { Coercion::Implicit };
+        self.resolver.coerce(operand, &DataType::BigInt, coercion)
+    }
+
+    /// Replaces the object names in a comparison with OIDs, unless they are compared with text.
+    pub(super) fn convert_compared_names(
+        &mut self,
+        operator: &str,
+        operands: &mut [Operand],
+    ) -> Result<()> {
+        let is_plain_text = |operand: &Operand| {
+            operand.get_type().is_some_and(DataType::is_text) && get_object_kind(operand).is_none()
+        };
+        if !COMPARISONS.contains(&operator) || operands.iter().any(is_plain_text) {
+            return Ok(());
+        }
+        for operand in operands {
+            if let Some(kind) = get_object_kind(operand) {
+                *operand = self.convert_to_oid(operand.clone().into_expr(), kind)?.into();
+            }
+        }
+        Ok(())
+    }
+
+    /// As in PostgreSQL, the name of an unknown OID is its number.
+    fn convert_to_name(&mut self, oid: Expr, kind: ObjectKind) -> Result<Expr> {
+        let names = self.list_object_names(kind);
+        self.factory.record_copy(count_nodes(&oid) + names.len())?;
+        let name = build_lookup(oid.clone(), &DataType::Text, names)?;
+        Ok(build_coalesce(name, oid.cast_to(DataType::Text)))
+    }
+
+    fn convert_to_oid(&mut self, name: Expr, kind: ObjectKind) -> Result<Expr> {
+        let name = name.cast_to(DataType::Text);
+        if !name.is_constant() {
+            let oids = self.list_object_names(kind).into_iter().map(|(oid, name)| (name, oid));
+            self.factory.record_copy(count_nodes(&name) + oids.len())?;
+            let oid = build_lookup(name.clone(), &DataType::BigInt, oids)?;
+            return Ok(build_coalesce(oid, name.cast_to(DataType::BigInt)));
+        }
+        let Value::Text(name) = evaluate_constant(&name)? else {
+            return Ok(Expr::null(DataType::BigInt));
+        };
+        let oid = name.parse::<u32>().ok().map(i64::from).or_else(|| self.find_oid(kind, &name));
+        oid.map(Expr::bigint).ok_or_else(|| create_missing_object_error(kind, name))
+    }
+
+    fn find_oid(&self, kind: ObjectKind, name: &str) -> Option<i64> {
+        if kind == ObjectKind::Type {
+            return Some(bind_data_type(&parse_data_type(name).ok()?).ok()?.get_oid().into());
+        }
+        let (schema, name) = split_object_name(&parse_object_name(name).ok()?).ok()?;
+        let is_in_schema = |object: &CatalogObject| match &schema {
+            None => object.is_visible(),
+            Some(schema) => object.schema == Some(schema),
+        };
+        let mut objects = self.context.list_objects(kind).into_iter();
+        Some(objects.find(|object| object.name == name && is_in_schema(object))?.oid)
+    }
+
+    /// Returns the OID and the text output of each object.
+    fn list_object_names(&self, kind: ObjectKind) -> Vec<(Value, Value)> {
+        let build_entry = |oid: i64, name: String| (Value::Integer(oid), name.into());
+        if kind == ObjectKind::Type {
+            return (POSTGRES_TYPES.iter())
+                .flat_map(|entry| [entry.data_type.clone(), entry.data_type.to_array()])
+                .map(|data_type| build_entry(data_type.get_oid().into(), data_type.to_string()))
+                .collect();
+        }
+        let format_name = |object: &CatalogObject| match object.schema {
+            Some(schema) if !object.is_visible() => {
+                format!("{schema}.{}", format_identifier(&object.name))
+            }
+            _ => format_identifier(&object.name),
+        };
+        let objects = self.context.list_objects(kind);
+        objects.iter().map(|object| build_entry(object.oid, format_name(object))).collect()
+    }
+}
+
+fn create_missing_object_error(kind: ObjectKind, name: Arc<str>) -> Error {
+    let (state, noun) = match kind {
+        ObjectKind::Relation => (SqlState::UNDEFINED_TABLE, "relation"),
+        ObjectKind::Type => (SqlState::UNDEFINED_OBJECT, "type"),
+        ObjectKind::Schema => (SqlState::UNDEFINED_OBJECT, "schema"),
+        ObjectKind::Role => (SqlState::UNDEFINED_OBJECT, "role"),
+    };
+    Error::new(state, format!("{noun} \"{name}\" does not exist"))
+}
