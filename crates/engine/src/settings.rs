@@ -110,7 +110,6 @@ const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
     ("cutwise.duplex_join", "on", |options| &mut options.duplex_join),
     ("cutwise.threshold_top_k", "on", |options| &mut options.threshold_top_k),
     ("cutwise.tree_packing", "on", |options| &mut options.tree_packing),
-    ("cutwise.exhaustive_search", "off", |options| &mut options.exhaustive_search),
 ];
 
 pub fn list_definitions() -> impl Iterator<Item = Definition> {

@@ -151,12 +151,14 @@ impl<'a> BlockSearch<'a> {
         let space: JoinSpace = enumerate_joins(&self.block, &summaries);
         // A subset precedes its supersets in the order of `AtomSet`.
         for (&atoms, right_inputs) in &space {
-            let joins = right_inputs
-                .iter()
-                .flat_map(|&right| self.join_sets(atoms.difference(right), right, &sub_plans));
-            let mut joins = joins.collect_vec();
+            let mut joins = Vec::new();
+            for &right in right_inputs {
+                self.planner.check_limits()?;
+                joins.extend(self.join_sets(atoms.difference(right), right, &sub_plans));
+                joins = self.prune(joins);
+            }
             if atoms != self.block.get_all_atoms() {
-                joins = self.eliminate_columns(self.prune(joins), atoms);
+                joins = self.eliminate_columns(joins, atoms);
             }
             sub_plans.insert(atoms, self.prune(joins));
         }

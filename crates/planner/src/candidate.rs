@@ -10,17 +10,19 @@ use cutwise_algebra::{
     AggregateCall, ColumnAllocator, Combine, Join, Plan, RelationId, Scan, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, NodeId, NodeSet};
+use cutwise_types::{DataType, Error, NodeId, NodeSet, Result, SqlState};
 
-use crate::cardinality::profile_scan;
 use crate::cost::{Cost, ROW_SECONDS, SCAN_ROW_SECONDS};
 use crate::explain::BlockTrace;
 use crate::network::{Network, Transfer};
 use crate::profile::{ColumnProfile, Origin, Profile};
+use crate::scan_profile::profile_scan;
 use crate::{ObservedSize, PlannerOptions, PlanningContext};
 
 /// The most candidates that the default search keeps for one sub-plan.
 const BEAM_WIDTH: usize = 5;
+/// Bounds the search to some seconds and some hundred megabytes.
+const MAX_CANDIDATE_COUNT: usize = 2_000_000;
 
 #[derive(Clone)]
 pub struct Candidate {
@@ -54,6 +56,7 @@ pub struct Planner<'a> {
     pub columns: RefCell<ColumnAllocator>,
     /// The next relation id or scan index.
     next_index: Cell<u32>,
+    candidate_count: Cell<usize>,
 }
 
 pub fn compute_hash(value: impl Hash) -> u64 {
@@ -130,7 +133,19 @@ impl<'a> Planner<'a> {
             relations: RefCell::default(),
             columns: RefCell::new(ColumnAllocator::start_above(plan)),
             next_index: Cell::new(next_index),
+            candidate_count: Cell::new(0),
         }
+    }
+
+    /// Fails if the query was cancelled, or its search is too large.
+    pub fn check_limits(&self) -> Result<()> {
+        if self.candidate_count.get() > MAX_CANDIDATE_COUNT && !self.options.exhaustive_search {
+            let message = format!(
+                "planning the query exceeds the limit of {MAX_CANDIDATE_COUNT} candidate sub-plans"
+            );
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        (self.context.check_cancellation)()
     }
 
     pub fn allocate_field(&self, data_type: DataType) -> Field {
@@ -177,6 +192,7 @@ impl<'a> Planner<'a> {
         nodes: Rc<NodeSet>,
         profile: Profile,
     ) -> Candidate {
+        self.candidate_count.update(|count| count + 1);
         let mut cost = Cost::join_branches(inputs.iter().map(|input| input.cost));
         if inputs.is_empty() {
             cost.latency_seconds =

@@ -1,110 +1,14 @@
 //! Derives the [`Profile`] of each local operator from the profiles of its inputs.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use cutwise_algebra::{
-    Aggregate, AggregateCall, AggregateFunction, ColumnStatistics, Join, JoinKind, Scan,
-    ScanColumn, TableStatistics, has_distinguishable_equal_values,
+    Aggregate, AggregateCall, AggregateFunction, Join, JoinKind, has_distinguishable_equal_values,
 };
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, Value};
+use cutwise_types::DataType;
 
 use crate::profile::{ColumnEstimate, ColumnProfile, Origin, Profile, UNIQUE_RATIO};
-use crate::selectivity::convert_to_float;
-
-/// The assumed size of a fragment of a table without statistics.
-const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
-/// A sample misses rare values, and statistics lag behind writes.
-const MAX_MAJORITY_SHARE: f64 = 0.995;
-
-pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
-    let home_count = scan.homes.len() as f64;
-    let mut profile = Profile::guess(&scan.get_fields(), home_count * DEFAULT_FRAGMENT_ROW_COUNT);
-    profile.redistribute(home_count);
-    if let Some(statistics) = statistics {
-        size_scan(&mut profile, scan, statistics);
-    }
-    for (column, (scan_column, field)) in profile.columns.iter_mut().zip(&scan.columns) {
-        column.estimate = ColumnEstimate::guess(&field.data_type, profile.row_count);
-        match *scan_column {
-            ScanColumn::Stored(index) => {
-                let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));
-                column.origin =
-                    Origin::Stored { scan_index, table: scan.table, key, is_code_only: false };
-                if let Some((table, stored)) =
-                    statistics.and_then(|table| Some((table, table.columns.get(index)?)))
-                {
-                    column.estimate =
-                        estimate_stored_column(table, stored, field, profile.row_count);
-                }
-            }
-            ScanColumn::HomeName => {
-                column.origin = Origin::NodeName;
-                column.estimate = ColumnEstimate {
-                    local_distinct_count: 1.0,
-                    value_bytes: 3.0,
-                    ..ColumnEstimate::guess(&field.data_type, profile.node_count)
-                };
-            }
-            ScanColumn::RowId => column.estimate.is_nearly_unique = true,
-        }
-    }
-    profile.limit_distinct_counts();
-    profile
-}
-
-/// Counts the listed fragments exactly, and each other home as an average fragment.
-fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
-    let listed = &statistics.largest_fragments;
-    let scanned = listed.iter().filter(|(home, _)| scan.homes.contains(*home));
-    let scanned: Vec<f64> = scanned.map(|&(_, row_count)| row_count as f64).collect();
-    let unlisted_count = (statistics.nonempty_fragment_count as usize).saturating_sub(listed.len());
-    let unlisted_rows =
-        statistics.row_count.saturating_sub(listed.iter().map(|entry| entry.1).sum());
-    let mean_row_count = unlisted_rows as f64 / unlisted_count.max(1) as f64;
-    let other_count = unlisted_count.min(scan.homes.len() - scanned.len());
-    let listed_rows: f64 = scanned.iter().sum();
-    profile.row_count = (listed_rows + other_count as f64 * mean_row_count).max(1.0);
-    profile.known_row_count =
-        if other_count == unlisted_count { profile.row_count } else { listed_rows };
-    profile.node_count = (scanned.len() + other_count).max(1) as f64;
-    profile.largest_share = (scanned.first().unwrap_or(&mean_row_count) / profile.row_count)
-        .clamp(1.0 / profile.node_count, 1.0);
-}
-
-fn estimate_stored_column(
-    table: &TableStatistics,
-    column: &ColumnStatistics,
-    field: &Field,
-    scanned_row_count: f64,
-) -> ColumnEstimate {
-    let table_row_count = table.row_count.max(1) as f64;
-    let domain_size = column.distinct_count.max(1) as f64;
-    let distinct_sum = (column.fragment_distinct_sum as f64).max(domain_size);
-    let range = column.range.as_ref();
-    let numeric_range =
-        range.and_then(|(low, high)| convert_to_float(low).zip(convert_to_float(high)));
-    // Stored values compress by their order and repetition, which a message may lack.
-    let unordered_bytes = match (range, numeric_range) {
-        (_, Some((low, high))) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
-        (Some((Value::Text(low), Value::Text(high))), _) => (low.len() + high.len()) as f64 / 4.0,
-        _ => domain_size.log2() / 8.0,
-    };
-    ColumnEstimate {
-        distinct_count: domain_size.min(distinct_sum * scanned_row_count / table_row_count),
-        local_distinct_count: distinct_sum / f64::from(table.nonempty_fragment_count.max(1)),
-        domain_size,
-        null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
-        value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
-        range: numeric_range,
-        majority: column.majority.map(|majority| {
-            let value_count = (table_row_count - column.null_count as f64).max(1.0);
-            (majority.value_hash, (majority.row_count as f64 / value_count).min(MAX_MAJORITY_SHARE))
-        }),
-        is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
-    }
-}
 
 impl Profile {
     pub fn project(&self, columns: &[(ColumnId, Expr)]) -> Self {
@@ -122,6 +26,7 @@ impl Profile {
                 .partition_keys
                 .as_ref()
                 .and_then(|ids| ids.iter().map(find_new_id).collect()),
+            node_shares: self.node_shares.clone(),
             ..*self
         }
     }

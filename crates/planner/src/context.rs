@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_algebra::{DistributedPlan, Statistics};
 use cutwise_topology::{Cut, Graph, LowerBound, Topology};
-use cutwise_types::{NodeId, NodeSet, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 pub struct PlanningContext<'a> {
@@ -27,6 +27,8 @@ pub struct PlanningContext<'a> {
     pub options: PlannerOptions,
     /// Whether to compute [`PlannedQuery::explanation`].
     pub needs_explanation: bool,
+    /// Called every few hundred candidates. Its error ends the search.
+    pub check_cancellation: &'a dyn Fn() -> Result<()>,
 }
 
 /// Lower bounds on the size of an exchange's input.
@@ -74,7 +76,7 @@ pub struct PlannerOptions {
     /// Stripes large messages over packed trees. Otherwise each takes one shallow tree.
     pub tree_packing: bool,
     /// Tries every join order and keeps every candidate. Off because its time is exponential and
-    /// its gain small; turn it on to measure the default search (journal/planner-search.md).
+    /// its gain small; tests turn it on to measure the default search (journal/planner-search.md).
     pub exhaustive_search: bool,
     /// Adds a large seeded random cost to each exchange. Off because plans become slow; tests turn
     /// it on to reach every strategy on tiny tables.
@@ -113,6 +115,8 @@ pub struct PlannedQuery {
 pub struct Prediction {
     /// Network and CPU time.
     pub seconds: f64,
+    /// The busy time of the busiest links and nodes, without latency.
+    pub work_seconds: f64,
     /// Network time, in rounds.
     pub rounds: f64,
     pub busiest_link_bytes: f64,

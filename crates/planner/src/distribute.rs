@@ -20,6 +20,7 @@ const MAX_BRANCHING_LET_DEPTH: usize = 2;
 impl Planner<'_> {
     /// Returns at least one candidate, cheapest first. Each has the columns of `plan`.
     pub fn distribute(&self, plan: &Plan) -> Result<Candidates> {
+        self.check_limits()?;
         let apply_to_input = |operator: Plan, input: &Plan| -> Result<Candidates> {
             Ok(self
                 .distribute(input)?

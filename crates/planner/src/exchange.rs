@@ -107,15 +107,19 @@ impl Planner<'_> {
             return self.merge_locally(&self.gather(&unmerged, sink), &input.combine);
         }
         let size = self.estimate_message_size(input);
+        let (remote_share, largest_sender) = input.profile.find_remote_shares(sink);
+        let get_bytes = |share: f64| (size.sent_bytes * share).min(size.combined_bytes).max(1.0);
+        let sender_count = input.nodes.len() - usize::from(input.nodes.contains(sink));
         let collective = Collective {
             root: sink,
             terminals: input.nodes.clone(),
             direction: Direction::ToRoot,
-            terminal_bytes: (size.sent_bytes / input.nodes.len() as f64).min(size.combined_bytes),
-            total_bytes: size.combined_bytes,
+            terminal_bytes: get_bytes(remote_share / sender_count as f64),
+            total_bytes: get_bytes(remote_share),
         };
-        let largest_bytes =
-            (size.sent_bytes * input.profile.largest_share).min(size.combined_bytes);
+        let largest_share = largest_sender
+            .map_or(input.profile.largest_share.min(remote_share), |(_, share)| share);
+        let largest_bytes = get_bytes(largest_share).max(collective.terminal_bytes);
         let transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
         let kind = ExchangeKind::Reduce {
@@ -222,7 +226,10 @@ impl Planner<'_> {
         if input.is_partitioned_by(keys) {
             return vec![input.clone()];
         }
-        let sinks = self.list_sinks(&input.nodes).into_iter();
+        let majority_node = input.profile.node_shares.first().filter(|(_, share)| *share > 0.5);
+        let sinks = (self.list_sinks(&input.nodes).into_iter())
+            .chain(majority_node.filter(|_| self.options.placement_search).map(|(node, _)| *node))
+            .unique();
         let mut candidates: Candidates = sinks.map(|sink| self.gather(input, sink)).collect();
         if self.options.placement_search && !keys.is_empty() {
             candidates.extend(self.send_to_owners(input, keys));

@@ -26,6 +26,7 @@ mod network;
 mod profile;
 mod recursion;
 mod routing;
+mod scan_profile;
 mod selectivity;
 mod simplify;
 mod top_groups;
@@ -58,6 +59,7 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     let network_seconds = root.cost.latency_seconds + busy_seconds;
     let prediction = Prediction {
         seconds: network_seconds + root.cost.compute_seconds,
+        work_seconds: busy_seconds + root.cost.compute_seconds,
         rounds: network_seconds / planner.network.round_seconds,
         busiest_link_bytes: routed
             .stages

@@ -4,11 +4,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cutwise_topology::{Demand, Direction, Graph};
+use cutwise_topology::{Demand, Direction, Graph, MAX_FRAME_PAYLOAD_BYTES};
 use cutwise_types::{NodeId, NodeSet};
 
-/// A hop forwards this many bytes at a time.
-const FRAME_BYTES: f64 = 1000.0;
+const FRAME_BYTES: f64 = MAX_FRAME_PAYLOAD_BYTES as f64;
 
 pub struct Network<'a> {
     graph: &'a Graph,

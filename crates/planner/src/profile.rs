@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use cutwise_algebra::KeySource;
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, TableId};
+use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
 
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Profile {
     pub node_count: f64,
     /// The share of `row_count` on the node with the most rows.
     pub largest_share: f64,
+    /// The share of the stored rows on each node for which it is known, largest first.
+    pub node_shares: Rc<[(NodeId, f64)]>,
     /// Fact: rows that are equal in these columns are on one node.
     pub partition_keys: Option<Vec<ColumnId>>,
 }
@@ -142,6 +144,7 @@ impl Profile {
             known_row_count: 0.0,
             node_count: 1.0,
             largest_share: 1.0,
+            node_shares: Rc::default(),
             partition_keys: None,
         }
     }
@@ -171,6 +174,19 @@ impl Profile {
 
     pub fn get_largest_row_count(&self) -> f64 {
         self.row_count * self.largest_share
+    }
+
+    /// Describes the rows that are not on `node`: their share, and the node that has the most of
+    /// them with its share, if that is known.
+    pub fn find_remote_shares(&self, node: NodeId) -> (f64, Option<(NodeId, f64)>) {
+        let shares = || self.node_shares.iter().copied();
+        let own_share = shares().find(|entry| entry.0 == node).map_or(0.0, |entry| entry.1);
+        // Aggregation evens out the shares.
+        let largest = shares().find(|entry| entry.0 != node);
+        (
+            1.0 - own_share.min(self.largest_share),
+            largest.map(|(node, share)| (node, share.min(self.largest_share))),
+        )
     }
 
     pub fn get_origin(&self, expr: &Expr) -> Origin {
@@ -238,6 +254,7 @@ impl Profile {
         self.clear_placement();
         self.node_count = node_count;
         self.largest_share = 1.0 / node_count;
+        self.node_shares = Rc::default();
         for ColumnProfile { estimate, .. } in &mut self.columns {
             estimate.local_distinct_count = estimate.distinct_count;
         }

@@ -7,8 +7,9 @@ use cutwise_types::{NodeId, NodeSet};
 
 use crate::{Graph, Route, Tree};
 
-/// A hop forwards this many bytes at a time.
-const FRAME_BYTES: f64 = 1000.0;
+/// The largest payload of a frame, which a hop forwards whole. With its headers, a frame fits one
+/// TCP segment on Ethernet.
+pub const MAX_FRAME_PAYLOAD_BYTES: usize = 1380;
 
 /// The sum of the weights of a route with several trees.
 pub(crate) const TOTAL_WEIGHT: f64 = 120.0;
@@ -88,7 +89,7 @@ impl<'a> CostModel<'a> {
         let seconds_per_byte: Vec<_> = (0..edges.len())
             .map(|index| graph.get_available_rate(demand.orient_edge(graph, index)).recip())
             .collect();
-        let frame_bytes = demand.terminal_bytes.clamp(1.0, FRAME_BYTES);
+        let frame_bytes = demand.terminal_bytes.clamp(1.0, MAX_FRAME_PAYLOAD_BYTES as f64);
         let delays = (edges.iter().zip(&seconds_per_byte))
             .map(|(edge, seconds)| (edge.latency_seconds + frame_bytes * seconds) as f32)
             .collect();

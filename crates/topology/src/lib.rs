@@ -20,7 +20,7 @@ mod tree;
 mod tree_encoding;
 
 pub use bound::LowerBound;
-pub use cost::{Demand, Direction, RouteCost};
+pub use cost::{Demand, Direction, MAX_FRAME_PAYLOAD_BYTES, RouteCost};
 pub use cut::Cut;
 pub use file::{LinkEntry, NodeEntry, REFERENCE_BANDWIDTH_BPS, REFERENCE_LATENCY, TopologyFile};
 pub use generate::{MAX_GENERATED_NODE_COUNT, TopologyKind};

@@ -5,13 +5,12 @@
 //! differs from that of the previous query frame of the session.
 
 use bytes::Bytes;
+pub use cutwise_topology::MAX_FRAME_PAYLOAD_BYTES;
 use cutwise_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{Class, Service};
 
-/// The largest payload of one frame. With its headers, a frame fits one TCP segment on Ethernet.
-pub const MAX_FRAME_PAYLOAD_BYTES: usize = 1380;
 const MAX_HEADER_BYTES: usize = 64;
 const LENGTH_BYTES: usize = 2;
 const FLOW_SEQUENCE_BITS: u32 = 48;

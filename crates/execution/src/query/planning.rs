@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_planner::{PlannedQuery, PlanningContext, plan_query};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
+use tokio_util::sync::CancellationToken;
 
 use super::QueryRun;
 use super::index_use::NamedEpoch;
@@ -113,7 +114,16 @@ impl QueryRun<'_> {
         let (options, observed_sizes) = (self.request.options.clone(), self.observed_sizes.clone());
         let graph = view.build_loaded_graph(&node.mesh.get_link_state());
         let seed = node.draw_random();
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
         run_compute(move || {
+            let check_cancellation = || {
+                yield_if_preempted();
+                match cancellation.is_cancelled() {
+                    true => Err(Error::new(SqlState::CANCELLED, "the query was cancelled")),
+                    false => Ok(()),
+                }
+            };
             let get_schema = |table: TableId| catalog.get_table_by_id(table).cloned();
             let context = PlanningContext {
                 coordinator: node.id,
@@ -126,6 +136,7 @@ impl QueryRun<'_> {
                 observed_sizes: &observed_sizes,
                 options: options.planner,
                 needs_explanation: true,
+                check_cancellation: &check_cancellation,
             };
             plan_query(&plan, &context)
         })

@@ -1,5 +1,6 @@
 //! A catalog, statistics and a mesh against which tests bind and plan SQL.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use cutwise_algebra::{HolderStatistics, KeySource, Plan, Statistics, TableStatis
 use cutwise_planner::{ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, plan_query};
 use cutwise_sql::{BindContext, CatalogRelation, Statement, bind, parse};
 use cutwise_topology::{Graph, Topology, TopologyKind};
-use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 
 pub struct Fixture {
     pub topology: Topology,
@@ -20,6 +21,8 @@ pub struct Fixture {
     pub observed_sizes: BTreeMap<u32, ObservedSize>,
     pub time_budget: Duration,
     pub needs_explanation: bool,
+    /// The planner is cancelled once it has checked this many times.
+    pub remaining_check_count: Cell<usize>,
 }
 
 impl Fixture {
@@ -34,6 +37,7 @@ impl Fixture {
             observed_sizes: BTreeMap::new(),
             time_budget: Duration::from_secs(60),
             needs_explanation: true,
+            remaining_check_count: Cell::new(usize::MAX),
         }
     }
 
@@ -74,6 +78,12 @@ impl Fixture {
             observed_sizes: &self.observed_sizes,
             options,
             needs_explanation: self.needs_explanation,
+            check_cancellation: &|| {
+                let count = self.remaining_check_count.get().checked_sub(1);
+                self.remaining_check_count
+                    .set(count.ok_or_else(|| Error::new(SqlState::CANCELLED, "cancelled"))?);
+                Ok(())
+            },
         };
         plan_query(plan, &context)
     }

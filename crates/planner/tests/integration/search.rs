@@ -200,3 +200,26 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     });
     assert!(5.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
 }
+
+#[test]
+fn rows_on_the_coordinator_do_not_count_toward_the_time_budget() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    fixture.model_table("readings", Some(0), 10_000_000, &[("signature", 1 << 60, 1.0)]);
+    Arc::make_mut(&mut fixture.schemas[0]).pinned_nodes = None;
+    let plan = fixture.bind_query("SELECT * FROM readings");
+    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    assert!(planned.prediction.busiest_link_bytes < 1000.0, "{:?}", planned.prediction);
+
+    fixture.coordinator = NodeId(1);
+    let error = fixture.plan_query(&plan, PlannerOptions::default()).unwrap_err();
+    assert_eq!(error.state, SqlState::LIMIT_EXCEEDED);
+}
+
+#[test]
+fn cancellation_ends_an_exhaustive_search() {
+    let mut fixture = Fixture::new(TopologyKind::Mesh, 32, 1);
+    let plan = generate_case(&mut fixture, 10, 1);
+    fixture.remaining_check_count.set(20);
+    let options = PlannerOptions { exhaustive_search: true, ..PlannerOptions::default() };
+    assert_eq!(fixture.plan_query(&plan, options).unwrap_err().state, SqlState::CANCELLED);
+}
