@@ -1,13 +1,13 @@
 //! Evaluates a distributed plan on one rank.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use cutwise_algebra::{Plan, RelationId, RouteIndex};
 use cutwise_collective::Communicator;
-use cutwise_holders::{HolderMap, WidespreadKeys};
+use cutwise_job::{JobResult, Rank};
+use cutwise_metadata::{HolderView, IndexDefinition};
 use cutwise_operators::{LocalContext, Relation, execute_local};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::run_compute_unless;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, Result};
 use futures::channel::mpsc;
@@ -16,30 +16,18 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::job::{JobResult, Rank};
-use crate::metadata::IndexDefinition;
+use crate::executor::ExecutorState;
 
 /// Work on fewer rows than this takes less time than a switch to a compute thread.
 const INLINE_ROW_COUNT: usize = 256;
 
 type Service = BoxFuture<'static, Result<()>>;
 
-/// A rank's part of one holder index.
-#[derive(Clone)]
-pub(crate) struct HolderView {
-    pub map: Arc<HolderMap>,
-    /// Equal on all ranks.
-    pub widespread_keys: WidespreadKeys,
-    /// Whether the view of any rank differs from the epoch's. Equal on all ranks.
-    pub is_patched: bool,
-    /// When the view became known.
-    pub logical_time: u32,
-}
-
 /// Only the operators that consult an index wait for it.
 pub(crate) type HolderViewFuture = Shared<oneshot::Receiver<HolderView>>;
 
 pub(crate) struct Interpreter<'a> {
+    pub executor: &'a ExecutorState,
     pub rank: &'a Rank,
     /// Spans all ranks. Use it when the result of a reduction is needed everywhere.
     pub central_tree: &'a Tree,
@@ -71,7 +59,7 @@ fn is_collective(plan: &Plan) -> bool {
 }
 
 /// Lists the collective operators of `plan` in preorder.
-pub(crate) fn list_collectives(plan: &Plan) -> Vec<&Plan> {
+fn list_collectives(plan: &Plan) -> Vec<&Plan> {
     let mut collectives = Vec::new();
     plan.visit_operators(&mut |operator| {
         collectives.extend(Some(operator).filter(|operator| is_collective(operator)))
@@ -133,6 +121,7 @@ impl Scope {
 
 impl<'a> Interpreter<'a> {
     pub fn new(
+        executor: &'a ExecutorState,
         rank: &'a Rank,
         root: &'a Plan,
         routes: &'a [Route],
@@ -142,6 +131,7 @@ impl<'a> Interpreter<'a> {
     ) -> Self {
         let (service_sender, receiver) = mpsc::unbounded();
         Self {
+            executor,
             rank,
             central_tree,
             checks_sizes,
@@ -231,7 +221,7 @@ impl<'a> Interpreter<'a> {
                     ..scopes.remove(0)
                 };
                 let input = self.evaluate(&exchange.input, input_scope, communicator).await?;
-                self.run_exchange(exchange, scope.collective_index, input, &open_channel()).await?
+                self.run_exchange(exchange, input, &open_channel()).await?
             }
             Plan::Lookup(lookup) => {
                 let input_scope = Scope {
@@ -320,11 +310,7 @@ impl<'a> Interpreter<'a> {
     ) -> Result<T> {
         let mut context = self.rank.local.clone();
         context.relations.clone_from(relations);
-        if row_count < INLINE_ROW_COUNT {
-            work(&context)
-        } else {
-            run_compute(move || work(&context)).await
-        }
+        run_compute_unless(row_count < INLINE_ROW_COUNT, move || work(&context)).await
     }
 
     /// Runs work for other ranks that this rank's own rows do not wait for.

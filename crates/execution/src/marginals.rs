@@ -2,24 +2,14 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{KeySource, Marginals, ScanColumn};
+use cutwise_algebra::Marginals;
 use cutwise_collective::Communicator;
-use cutwise_expression::{ColumnId, Expr};
 use cutwise_inference::{RankInput, compute_marginals};
+use cutwise_job::JobResult;
+use cutwise_metadata::IndexDefinition;
 use cutwise_types::{Batch, Error};
 
 use crate::interpreter::Interpreter;
-use crate::job::JobResult;
-use crate::metadata::IndexDefinition;
-
-/// Returns the index of the model's variable names, or `None` if the model has a single home.
-pub(crate) fn define_variable_index(marginals: &Marginals) -> Option<IndexDefinition> {
-    let factors = &marginals.factors;
-    let (ScanColumn::Stored(index), field) = factors.columns.get(1)? else { return None };
-    let keys = vec![Expr::column(ColumnId(*index as u32), field.data_type.clone())];
-    (factors.homes.len() > 1)
-        .then(|| IndexDefinition::for_elements(KeySource { table: factors.table, keys }))
-}
 
 impl Interpreter<'_> {
     pub async fn compute_marginals(
@@ -33,14 +23,14 @@ impl Interpreter<'_> {
             model_tree: Arc::new(self.central_tree.clone()),
             snapshot: Default::default(),
             holders: Arc::default(),
-            cache: rank.node.inference_cache.clone(),
+            cache: self.executor.inference_cache.clone(),
         };
         if factors.homes.contains(rank.id()) {
             let snapshot = rank.local.tables.get(&factors.table);
             input.snapshot.clone_from(
                 snapshot.ok_or_else(|| Error::internal("the factor table is not pinned"))?,
             );
-            if let Some(definition) = define_variable_index(marginals) {
+            if let Some(definition) = IndexDefinition::for_marginals(marginals) {
                 input.holders = self.wait_for_holders(&definition, communicator).await?.map;
             }
         }

@@ -2,11 +2,11 @@
 
 use cutwise_algebra::Recursive;
 use cutwise_collective::Communicator;
+use cutwise_job::JobResult;
 use cutwise_operators::{Relation, RowSet};
 use cutwise_types::Batch;
 
 use crate::interpreter::{Interpreter, Scope};
-use crate::job::JobResult;
 
 impl Interpreter<'_> {
     /// Applies the step until no rank has new rows. If `is_step_collective`, the ranks agree on

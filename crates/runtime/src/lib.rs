@@ -21,4 +21,4 @@ pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};
 pub use stopwatch::Stopwatch;
-pub use task::{PauseSwitch, spawn_task};
+pub use task::{PauseSwitch, catch_panic, spawn_task};

@@ -17,7 +17,8 @@ impl Service {
     pub const CONSENSUS: Self = Self(1);
     pub const STORAGE: Self = Self(2);
     pub const COLLECTIVE: Self = Self(3);
-    pub const EXECUTION: Self = Self(4);
+    pub const JOB: Self = Self(4);
+    pub const METADATA: Self = Self(5);
     pub const ENGINE: Self = Self(6);
     pub const OPERATIONS: Self = Self(7);
 }

@@ -168,6 +168,8 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         tokio::time::sleep(DRAIN_TIMEOUT).await;
     };
     tokio::select! {
+        biased;
+        () = node.shutdown.cancelled() => anyhow::bail!("a service task of the node panicked"),
         () = serve_clients => tracing::info!("stopped"),
         () = drain_deadline => tracing::warn!("stopped with statements still running"),
     }

@@ -1,13 +1,13 @@
 //! Copies rows down packed trees, once for each link.
 
 use cutwise_collective::Communicator;
+use cutwise_job::JobResult;
 use cutwise_topology::Route;
 use cutwise_types::Batch;
 use futures::future::try_join_all;
 
 use super::Stage;
 use super::chunks::{decode_rows, encode_rows, estimate_encoded_bytes, split_by_weight};
-use crate::job::JobResult;
 
 /// A broadcast over several trees takes one turn for this much of its byte limit.
 const TURN_BYTE_LIMIT: u64 = 128 << 10;

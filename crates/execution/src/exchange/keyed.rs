@@ -6,13 +6,13 @@ use cutwise_algebra::{Combine, Exchange, ExchangeKind, KeySource, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::Expr;
 use cutwise_holders::{KeyCode, NULL_CODE, WidespreadKeys, compute_codes};
+use cutwise_job::JobResult;
+use cutwise_metadata::IndexDefinition;
 use cutwise_topology::Route;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
 
 use super::chunks::{decode_rows, encode_rows};
 use super::{Stage, evaluate_keys};
-use crate::job::JobResult;
-use crate::metadata::IndexDefinition;
 
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
@@ -226,7 +226,8 @@ impl Stage<'_> {
             });
             origins = find_origins.await?;
         }
-        let route_key = move |code, destinations: &mut Vec<_>| destinations.push(origins[&code]);
+        let route_key =
+            move |code, destinations: &mut Vec<_>| destinations.extend(origins.get(&code));
         let partitions = self.partition_rows(&received, keys, route_key).await?;
         let channel = communicator.open_channel(RETURN_CHANNEL);
         batches.extend(self.swap_partitions(partitions, partners, &channel).await?);
@@ -370,9 +371,13 @@ impl Stage<'_> {
             rows = decode_rows(&channel.receive_bytes(parent).await, column_count)?;
         }
         let route_key = move |code, destinations: &mut Vec<_>| {
-            destinations.push(Destination::Rank(origins[&code]))
+            destinations
+                .push(origins.get(&code).map_or(Destination::Tree, |&rank| Destination::Rank(rank)))
         };
         let mut partitions = self.partition_rows(&rows, keys, route_key).await?;
+        if !partitions.take_rows(Destination::Tree).is_empty() {
+            return Err(Error::internal("a key returned to a subtree that did not send it").into());
+        }
         for child in children {
             channel.send_bytes(child, encode_rows(&partitions.take_rows(Destination::Rank(child))));
         }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_algebra::{Lookup, ScanColumn};
 use cutwise_collective::Communicator;
@@ -17,6 +18,8 @@ use cutwise_types::{Batch, Error, NodeId, Result, TableId, Value};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
@@ -30,10 +33,14 @@ const RESPONSE_CHANNEL: usize = 2;
 const SLICE_CAPACITY: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 /// A larger slice serves one query and is not kept.
 const MAX_KEPT_ENTRY_COUNT: usize = 500_000;
+/// A query waits for the fetch of another only as long as its own would take: this long, and
+/// `KEY_FETCH_TIME` for each missing key of each requester.
+const MIN_FETCH_TIME: Duration = Duration::from_millis(250);
+const KEY_FETCH_TIME: Duration = Duration::from_micros(20);
 
 type KeySet = HashSet<Value, foldhash::fast::FixedState>;
 
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 struct SliceId {
     requester: NodeId,
     home: NodeId,
@@ -44,7 +51,7 @@ struct SliceId {
 }
 
 pub(crate) struct SliceCache {
-    slices: Mutex<LruCache<SliceId, Arc<tokio::sync::Mutex<Slice>>>>,
+    slices: Mutex<LruCache<SliceId, CachedSlice>>,
     histories: Mutex<LruCache<(NodeId, TableId), History>>,
 }
 
@@ -57,7 +64,16 @@ impl Default for SliceCache {
     }
 }
 
+/// A query works on its own copy of the slice, so it depends on no other query.
+#[derive(Clone)]
+struct CachedSlice {
+    slice: Arc<Slice>,
+    /// Is cancelled when the latest query that asked the home for rows has them, or has ended.
+    fetch_end: Option<CancellationToken>,
+}
+
 /// Invariant: `rows` are exactly the rows of version `stamp` whose key is in `covered_keys`.
+#[derive(Clone)]
 struct Slice {
     fields: Vec<Field>,
     keys: Vec<Expr>,
@@ -86,7 +102,7 @@ impl Interpreter<'_> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
         let server = (self.rank.id() == home).then(|| {
-            let mut histories = self.rank.node.slices.histories.lock();
+            let mut histories = self.executor.slices.histories.lock();
             let history =
                 histories.get_or_insert((home, lookup.scan.table), History::default).clone();
             Arc::new(SliceServer {
@@ -131,47 +147,57 @@ impl Interpreter<'_> {
             columns: lookup.scan.columns.iter().map(|(column, _)| *column).collect(),
             keys: empty_slice.keys.clone(),
         };
-        // The announcement proves that the home is serving, so the lock's holder cannot be waiting
-        // for a query that waits for the lock. The lock makes concurrent queries fetch a row once.
         let (announcement, arrival_time) = (&mut started.announcement)
             .await
             .map_err(|_| Error::internal("a requester is not in the lookup's tree"))?;
         communicator.advance_clock(arrival_time);
-        let entry = self
-            .rank
-            .node
-            .slices
-            .slices
-            .lock()
-            .get_or_insert(id, || Arc::new(empty_slice.into()))
-            .clone();
-        let mut slice = entry.lock_owned().await;
+        let slices = &self.executor.slices.slices;
+        let empty_entry = CachedSlice { slice: Arc::new(empty_slice), fetch_end: None };
+        let read_entry = || slices.lock().get_or_insert_ref(&id, || empty_entry.clone()).clone();
+        let fetch_end = CancellationToken::new();
+        let _fetch_guard = fetch_end.drop_guard_ref();
+
+        let mut slice = read_entry().slice;
         let mut is_current = slice.apply_announcement(&announcement)?;
+        let mut may_wait = true;
         loop {
-            let keys = needed_keys.clone();
-            let missing_keys;
-            (missing_keys, slice) = self
-                .compute_rows(keys.row_count / 8, move |_| {
-                    Ok((slice.find_missing_keys(&keys), slice))
-                })
+            let (keys, known) = (needed_keys.clone(), slice.clone());
+            let missing_keys = self
+                .compute_rows(keys.row_count / 8, move |_| Ok(known.find_missing_keys(&keys)))
                 .await?;
             if missing_keys.is_empty() && is_current {
                 break;
+            }
+            // Concurrent queries mostly miss the same rows.
+            if std::mem::take(&mut may_wait)
+                && let Some(other_fetch) = read_entry().fetch_end
+            {
+                let missing_count = if is_current { &missing_keys } else { &needed_keys }.row_count;
+                let key_count = (missing_count * lookup.requesters.len()) as f64;
+                let fetch_time = MIN_FETCH_TIME + KEY_FETCH_TIME.mul_f64(key_count);
+                timeout(fetch_time, other_fetch.cancelled()).await.ok();
+                slice = read_entry().slice;
+                is_current = slice.apply_announcement(&announcement)?;
+                continue;
+            }
+            if let Some(entry) = slices.lock().get_mut(&id) {
+                entry.fetch_end = Some(fetch_end.clone());
             }
             let request = SliceRequest { stamp: slice.stamp, keys: encode_rows(&missing_keys) };
             communicator.open_channel(REQUEST_CHANNEL).send(started.home, &request);
             let response =
                 communicator.open_channel(RESPONSE_CHANNEL).receive(started.home).await?;
             slice = self
-                .compute_rows(missing_keys.row_count, move |_| {
-                    slice.apply_response(&request, &response).map(|()| slice)
+                .compute_rows(missing_keys.row_count + slice.rows.row_count / 8, move |_| {
+                    Arc::make_mut(&mut slice).apply_response(&request, &response).map(|()| slice)
                 })
                 .await?;
             is_current = true;
         }
         let rows = slice.rows.clone();
-        if slice.covered_keys.len() + rows.row_count > MAX_KEPT_ENTRY_COUNT {
-            slice.clear();
+        let is_kept = slice.covered_keys.len() + rows.row_count <= MAX_KEPT_ENTRY_COUNT;
+        if let Some(entry) = slices.lock().get_mut(&id).filter(|_| slice.stamp.is_some()) {
+            entry.slice = if is_kept { slice } else { empty_entry.slice };
         }
         Ok(rows)
     }
@@ -252,12 +278,13 @@ impl Slice {
     }
 
     /// Returns whether the announcement was enough to bring the slice to the announced version.
-    fn apply_announcement(&mut self, announcement: &Announcement) -> Result<bool> {
+    fn apply_announcement(self: &mut Arc<Self>, announcement: &Announcement) -> Result<bool> {
         if let Some((previous_stamp, changed_keys)) = &announcement.changes
             && self.stamp == Some(*previous_stamp)
         {
-            self.remove_keys(changed_keys)?;
-            self.stamp = announcement.stamp;
+            let slice = Arc::make_mut(self);
+            slice.remove_keys(changed_keys)?;
+            slice.stamp = announcement.stamp;
         }
         Ok(self.stamp.is_some() && self.stamp == announcement.stamp)
     }

@@ -12,13 +12,13 @@ mod slice_server;
 use cutwise_algebra::{Combine, Exchange, ExchangeKind};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
+use cutwise_job::{ExchangeSize, Failure, JobResult};
 use cutwise_operators::{Relation, combine_batches};
 use cutwise_planner::SIZE_TOLERANCE;
 use cutwise_types::{Batch, NodeSet, Result};
 
 pub(crate) use self::lookup::SliceCache;
 use crate::interpreter::Interpreter;
-use crate::job::{ExchangeSize, Failure, JobResult};
 
 /// Sending this much takes about as long as planning again.
 const MIN_BYTE_LIMIT: u64 = 64 << 10;
@@ -28,7 +28,7 @@ struct Stage<'a> {
     interpreter: &'a Interpreter<'a>,
     fields: &'a [Field],
     senders: &'a NodeSet,
-    exchange_index: usize,
+    fingerprint: u32,
     /// The most bytes that a rank may send.
     byte_limit: u64,
     /// Whether relays forward the rows of a `Merge` without waiting for equal keys.
@@ -39,7 +39,6 @@ impl Interpreter<'_> {
     pub async fn run_exchange(
         &self,
         exchange: &Exchange,
-        exchange_index: usize,
         input: Relation,
         communicator: &Communicator,
     ) -> JobResult<Batch> {
@@ -52,7 +51,7 @@ impl Interpreter<'_> {
             interpreter: self,
             fields: &fields,
             senders: &exchange.senders,
-            exchange_index,
+            fingerprint: exchange.fingerprint,
             byte_limit,
             is_streamed: false,
         };
@@ -82,7 +81,7 @@ impl Interpreter<'_> {
 
 impl Stage<'_> {
     fn create_oversize_failure(&self, size: ExchangeSize) -> Failure {
-        Failure::Oversize { exchange_index: self.exchange_index, size }
+        Failure::Oversize(vec![(self.fingerprint, size)])
     }
 
     /// Fails if one rank alone sends more than the whole exchange may.

@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::Communicator;
+use cutwise_job::{ExchangeSize, JobResult};
 use cutwise_operators::combine_batches;
 use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_topology::{Route, Tree};
@@ -21,7 +22,6 @@ use super::chunks::{
     decode_rows, encode_chunks, estimate_encoded_bytes, sort_rows, split_by_weight,
 };
 use super::merge_buffer::MergeBuffer;
-use crate::job::{ExchangeSize, JobResult};
 
 const HASH_RANGE: usize = 1 << 16;
 /// A streaming relay holds rows until they have this many bytes, so that they share a message.

@@ -1,11 +1,15 @@
 //! Runs attempts of a query until one succeeds or the query is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{Plan, Statistics};
-use cutwise_planner::ObservedSize;
+use cutwise_algebra::Statistics;
+use cutwise_job::{
+    Fault, Job, JobNode, JobResult, PlanFeedback, Program, ProgramKind, Retrier, RetryLimits, Stale,
+};
+use cutwise_metadata::{Metadata, Subject, Version};
+use cutwise_runtime::encode_message;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use tokio::time::Instant;
@@ -15,36 +19,23 @@ use super::messages::{
 };
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
-use super::{Measurements, QueryOutput, QueryProgram, QueryRequest};
-use crate::executor::NodeState;
-use crate::interpreter::list_collectives;
-use crate::job::{ExchangeSize, Failure, Job, JobResult, Priority, Program, RetryState, run_job};
-use crate::metadata::Subject;
+use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest};
+use crate::executor::ExecutorState;
 
-/// Above this many pending keys, the first attempt waits for a new epoch instead of broadcasting
-/// them. Each such wait multiplies the limit by `PENDING_LIMIT_GROWTH`.
-const INITIAL_PENDING_LIMIT: usize = 4_000;
-const PENDING_LIMIT_GROWTH: usize = 16;
-/// After this many mispredicted exchanges, a plan runs whatever its sizes.
-const MAX_REPLAN_COUNT: usize = 6;
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 pub(crate) struct QueryRun<'a> {
-    pub(super) node: &'a Arc<NodeState>,
-    pub(super) request: QueryRequest,
+    pub(super) node: &'a Arc<JobNode>,
+    pub(super) metadata: &'a Arc<Metadata>,
+    pub(super) request: &'a QueryRequest,
     pub(super) homes: NodeSet,
     pub(super) tables: Vec<TableId>,
-    pub(super) observed_sizes: BTreeMap<u32, ObservedSize>,
-    retry: RetryState,
-    refreshed_tables: BTreeSet<TableId>,
-    max_pending_count: usize,
-    replan_count: usize,
+    pub(super) retrier: Retrier,
+    query_log: &'a QueryLog,
+    /// The holder indexes of the latest job, each with the epoch that the job named.
+    named_epochs: Vec<(Subject, Version)>,
     attempt_count: u32,
-    abort_count: u32,
-    priority: Priority,
-    /// When the current sequence of attempts that found an unreachable fragment began.
-    unavailable_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,24 +46,32 @@ pub(crate) enum Mode {
 }
 
 impl<'a> QueryRun<'a> {
-    pub fn new(node: &'a Arc<NodeState>, request: QueryRequest) -> Self {
+    pub fn new(executor: &'a ExecutorState, request: &'a QueryRequest) -> Self {
+        let (node, options) = (&executor.node, &request.options);
         let scans = request.plan.list_scans();
         let homes = scans.iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes));
         let tables: BTreeSet<TableId> = scans.iter().map(|scan| scan.table).collect();
+        // The time limit bounds the number of attempts.
+        let limits = RetryLimits {
+            unavailable_timeout: options.unavailable_timeout,
+            max_attempt_count: usize::MAX,
+        };
+        let feedback = PlanFeedback {
+            allows_speculative_arithmetic: options.planner.speculative_arithmetic,
+            allows_eager_aggregation: options.planner.eager_aggregation,
+            ..PlanFeedback::default()
+        };
+        let priority = node.job_ids.assign_priority(request.submission_time);
         Self {
             node,
-            priority: node.job_ids.assign_priority(request.submission_time),
+            metadata: &executor.metadata,
             request,
             homes,
             tables: tables.into_iter().collect(),
-            observed_sizes: BTreeMap::new(),
-            retry: RetryState::default(),
-            refreshed_tables: BTreeSet::new(),
-            max_pending_count: INITIAL_PENDING_LIMIT,
-            replan_count: 0,
+            retrier: Retrier::new(node.clone(), priority, limits, feedback),
+            query_log: &executor.query_log,
+            named_epochs: Vec::new(),
             attempt_count: 0,
-            abort_count: 0,
-            unavailable_since: None,
         }
     }
 
@@ -93,29 +92,15 @@ impl<'a> QueryRun<'a> {
     }
 
     pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
-        let record = self.node.query_log.open_record(&self.request.sql);
+        let record = self.query_log.open_record(&self.request.sql);
         let time_limit =
             self.get_time_limit().saturating_add(self.request.options.unavailable_timeout);
         let attempts = async {
+            let mut stale = None;
             loop {
-                match self.run_attempt(mode).await {
+                match self.run_attempt(mode, stale).await {
                     Ok(output) => return Ok(output),
-                    // The row that overflowed may be one that a join discards.
-                    Err(Failure::Error(error))
-                        if [SqlState::OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW]
-                            .contains(&error.state)
-                            && self.request.options.planner.speculative_arithmetic =>
-                    {
-                        self.request.options.planner.speculative_arithmetic = false;
-                    }
-                    // A product does not distribute over a sum with an infinite operand.
-                    Err(Failure::Error(error))
-                        if error.state == SqlState::FLOATING_POINT_EXCEPTION
-                            && self.request.options.planner.eager_aggregation =>
-                    {
-                        self.request.options.planner.eager_aggregation = false;
-                    }
-                    Err(failure) => self.retry.handle_failure(self.node, failure).await?,
+                    Err(failure) => stale = self.retrier.prepare_retry(failure).await?,
                 }
             }
         };
@@ -137,30 +122,21 @@ impl<'a> QueryRun<'a> {
             .clamp(MIN_TIME_LIMIT, Duration::from_secs(u32::MAX.into()))
     }
 
-    async fn run_attempt(&mut self, mode: Mode) -> JobResult<QueryOutput> {
-        // The first retry is never delayed, so that one fault costs the least time.
-        if self.abort_count > 1 {
-            self.node.retries.wait_for_slot(self.priority).await;
+    async fn run_attempt(&mut self, mode: Mode, stale: Option<Stale>) -> JobResult<QueryOutput> {
+        if let Some(stale) = stale {
+            let (subject, version) = self.find_stale_subject(stale)?;
+            self.refresh_subject(&subject, version).await?;
         }
         let catalog = self.node.catalog.get_snapshot();
-        check_binding(&self.request, &catalog, &self.tables)?;
+        check_binding(self.request, &catalog, &self.tables)?;
         let start_time = Instant::now();
         let (hosts, unavailable_homes) =
-            self.retry.choose_hosts(self.node, &catalog, &self.homes, &self.tables).await;
+            self.retrier.choose_hosts(&catalog, &self.homes, &self.tables).await;
         if !unavailable_homes.is_empty() {
-            let timeout = self.request.options.unavailable_timeout;
-            if self.unavailable_since.get_or_insert(start_time).elapsed() >= timeout {
-                return Err(create_unavailable_error(
-                    &self.request.plan,
-                    &catalog,
-                    &unavailable_homes,
-                    timeout,
-                )
-                .into());
-            }
-            return Err(Failure::Disconnected);
+            let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
+            let error = create_unavailable_error(plan, &catalog, &unavailable_homes, timeout);
+            return Err(Fault::Unavailable(error).into());
         }
-        self.unavailable_since = None;
         let attempt = self.plan_attempt(catalog, hosts).await?;
         if mode == Mode::Explain {
             let measurements = Measurements::default();
@@ -173,19 +149,11 @@ impl<'a> QueryRun<'a> {
         }
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
-        let result = run_job(self.node, self.build_job(&attempt, mode)?).await;
-        let (priority, failure) = (self.priority, result.as_ref().err());
-        tracing::debug!(?priority, ?planning_time, total_time = ?start_time.elapsed(), ?failure, "an attempt ended");
-        let output = match result {
-            Ok(output) => output,
-            Err(failure) => {
-                self.learn_from_failure(&attempt, &failure).await?;
-                if matches!(failure, Failure::Disconnected | Failure::LeaseExpired) {
-                    self.abort_count += 1;
-                }
-                return Err(failure);
-            }
-        };
+        let versions = attempt.epochs.iter().map(|epoch| epoch.version);
+        self.named_epochs = attempt.indexes.iter().cloned().zip(versions).collect();
+        let job = self.build_job(&attempt, mode)?;
+        let output = self.retrier.run_job(job).await?;
+        tracing::debug!(?planning_time, total_time = ?start_time.elapsed(), "an attempt succeeded");
         let describe_read = |&(home, time_since_contact)| {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)
         };
@@ -205,8 +173,11 @@ impl<'a> QueryRun<'a> {
         })
     }
 
-    fn build_job<'b>(&'b self, attempt: &'b PlannedAttempt, mode: Mode) -> Result<Job<'b>> {
-        let plan = &attempt.planned.plan;
+    fn build_job<'b>(&self, attempt: &'b PlannedAttempt, mode: Mode) -> Result<Job<'b>>
+    where
+        'a: 'b,
+    {
+        let (plan, feedback) = (&attempt.planned.plan, self.retrier.get_feedback());
         let mut trees: Vec<&Tree> =
             plan.routes.iter().flat_map(|route| &route.trees).map(|(tree, _)| tree).collect();
         let central_tree = needs_central_tree(&plan.root)
@@ -222,8 +193,8 @@ impl<'a> QueryRun<'a> {
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
             central_tree: central_tree.map(encode_tree).transpose()?,
             epochs: attempt.epochs.clone(),
-            max_pending_count: self.max_pending_count,
-            checks_sizes: self.replan_count < MAX_REPLAN_COUNT,
+            max_pending_count: feedback.max_pending_count,
+            checks_sizes: feedback.allows_replanning(),
         };
         Ok(Job {
             catalog: &attempt.catalog,
@@ -237,11 +208,9 @@ impl<'a> QueryRun<'a> {
                 .collect(),
             view_names: &self.request.view_names,
             is_fenced: true,
-            pins_first: self.retry.has_lease_expired,
-            priority: self.priority,
             is_new_query: self.attempt_count == 1,
             shape: compute_shape(&plan.root),
-            program: Program::Query(program),
+            program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },
             overlay: self.request.overlay.clone(),
             timeout: self.get_time_limit(),
             waits_for_completion: mode == Mode::ExplainAnalyze,
@@ -250,52 +219,28 @@ impl<'a> QueryRun<'a> {
 
     /// Returns the row count above which the statistics of `table` are too stale to plan with.
     fn compute_row_limit(&self, table: TableId) -> u64 {
-        let is_checked = self.needs_statistics() && !self.refreshed_tables.contains(&table);
-        let statistics = self.node.metadata.get_table(table).filter(|_| is_checked);
+        let is_checked = self.needs_statistics()
+            && !self.retrier.get_feedback().refreshed_tables.contains(&table);
+        let statistics = self.metadata.get_table(table).filter(|_| is_checked);
         statistics.map_or(u64::MAX, |statistics| 4 * statistics.row_count + 5_000)
     }
 
-    async fn learn_from_failure(
-        &mut self,
-        attempt: &PlannedAttempt,
-        failure: &Failure,
-    ) -> JobResult<()> {
-        match *failure {
-            Failure::Oversize { exchange_index, size } => {
-                self.replan_count += 1;
-                if let Some(Plan::Exchange(exchange)) =
-                    list_collectives(&attempt.planned.plan.root).get(exchange_index)
-                {
-                    self.record_size(exchange.fingerprint, size);
-                }
-            }
-            Failure::StaleStatistics(table) => {
-                self.refreshed_tables.insert(table);
+    /// Returns the subject that `stale` refers to, and the version that the next must follow.
+    fn find_stale_subject(&self, stale: Stale) -> Result<(Subject, Option<Version>)> {
+        let found = match stale {
+            Stale::Statistics(table) => {
                 let subject = Subject::Table(table);
-                let stale = self.node.metadata.get_version(&subject);
-                self.refresh_subject(&subject, stale).await?;
+                let version = self.metadata.get_version(&subject);
+                Some((subject, version))
             }
-            Failure::TooManyPendingKeys { index_position }
-            | Failure::StaleEpoch { index_position } => {
-                if matches!(failure, Failure::TooManyPendingKeys { .. }) {
-                    self.max_pending_count =
-                        self.max_pending_count.saturating_mul(PENDING_LIMIT_GROWTH);
-                }
-                self.refresh_subject(
-                    &attempt.indexes[index_position],
-                    Some(attempt.epochs[index_position].version),
-                )
-                .await?;
+            Stale::Epoch { index_position } | Stale::PendingKeys { index_position } => {
+                let epoch = self.named_epochs.get(index_position);
+                epoch.map(|(subject, version)| (subject.clone(), Some(*version)))
             }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn record_size(&mut self, fingerprint: u32, size: ExchangeSize) {
-        let observed = self.observed_sizes.entry(fingerprint).or_default();
-        observed.row_count = observed.row_count.max(size.row_count);
-        observed.byte_count = observed.byte_count.max(size.byte_count);
-        observed.merged_byte_count = observed.merged_byte_count.max(size.max_link_bytes);
+            Stale::Catalog(_) | Stale::Dictionary => None,
+        };
+        found.ok_or_else(|| {
+            Error::internal(format!("a rank reported {stale:?}, which the query lacks"))
+        })
     }
 }

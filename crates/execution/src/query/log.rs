@@ -7,8 +7,9 @@ use std::time::Duration;
 use cutwise_planner::PlannedQuery;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::metrics::{counter::Counter, family::Family};
 use tokio::time::Instant;
 
 use super::{Measurements, QueryOutput};

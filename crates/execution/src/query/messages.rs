@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_job::is_binding_valid;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 
 use super::{QueryOutput, QueryRequest};
-use crate::job::is_binding_valid;
 
 const MAX_NAMED_NODE_COUNT: usize = 50;
 

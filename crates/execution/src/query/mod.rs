@@ -1,7 +1,6 @@
 //! A query, from its logical plan to its rows.
 
 mod attempts;
-mod index_use;
 mod log;
 mod messages;
 mod planning;
@@ -13,20 +12,15 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_job::SnapshotOverlay;
 use cutwise_planner::{PlannedQuery, PlannerOptions};
-use cutwise_segment::TableSnapshot;
-use cutwise_types::{Batch, NodeId, Result, TableId};
+use cutwise_types::{Batch, NodeId};
 
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
 pub(crate) use self::program::QueryProgram;
 pub(crate) use self::warming::WarmedShapes;
-
-/// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
-/// Added rows must have row ids above those of every committed row.
-pub type SnapshotOverlay =
-    Arc<dyn Fn(TableId, TableSnapshot) -> Result<TableSnapshot> + Send + Sync>;
 
 pub struct QueryRequest {
     pub plan: Plan,

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_planner::{PlannedQuery, PlanningContext, plan_query};
+use cutwise_job::{ExchangeSize, Failure, JobResult, MeshView, ReplicaHosts};
+use cutwise_metadata::{
+    Content, IndexDefinition, NamedEpoch, Subject, Version, request_publication,
+};
+use cutwise_planner::{ObservedSize, PlannedQuery, PlanningContext, plan_query};
 use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
 use tokio_util::sync::CancellationToken;
 
 use super::QueryRun;
-use super::index_use::NamedEpoch;
-use crate::job::{Failure, JobResult};
-use crate::mesh_view::{MeshView, ReplicaHosts};
-use crate::metadata::{Content, IndexDefinition, Subject, Version, request_publication};
 
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
@@ -72,13 +72,13 @@ impl QueryRun<'_> {
         subject: &Subject,
         stale: Option<Version>,
     ) -> JobResult<()> {
-        request_publication(self.node, subject, stale).await.map_err(classify_error)
+        request_publication(self.metadata, subject, stale).await.map_err(classify_error)
     }
 
     /// Returns whether any of `subjects` was missing.
     async fn request_missing_subjects(&self, subjects: &[Subject]) -> JobResult<bool> {
         let missing_subjects =
-            subjects.iter().filter(|subject| self.node.metadata.get_publication(subject).is_none());
+            subjects.iter().filter(|subject| self.metadata.get_publication(subject).is_none());
         let requests: Vec<_> =
             missing_subjects.map(|subject| self.refresh_subject(subject, None)).collect();
         let request_count = requests.len();
@@ -88,7 +88,6 @@ impl QueryRun<'_> {
 
     fn find_epoch(&self, index: &Subject) -> Result<NamedEpoch> {
         match self
-            .node
             .metadata
             .get_publication(index)
             .map(|publication| (publication.version, publication.content))
@@ -96,7 +95,7 @@ impl QueryRun<'_> {
             Some((version, Content::Index(summary))) => Ok(NamedEpoch {
                 version,
                 widespread_keys: summary.widespread_keys,
-                is_speculative: !self.node.metadata.expects_patch(index),
+                is_speculative: !self.metadata.expects_patch(index),
             }),
             _ => Err(Error::new(
                 SqlState::LIMIT_EXCEEDED,
@@ -111,7 +110,13 @@ impl QueryRun<'_> {
         view: &MeshView,
     ) -> Result<PlannedQuery> {
         let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
-        let (options, observed_sizes) = (self.request.options.clone(), self.observed_sizes.clone());
+        let (metadata, feedback) = (self.metadata.clone(), self.retrier.get_feedback());
+        let mut options = self.request.options.clone();
+        options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
+        options.planner.eager_aggregation = feedback.allows_eager_aggregation;
+        let observed_sizes = feedback.observed_sizes.iter();
+        let observed_sizes =
+            observed_sizes.map(|(&fingerprint, size)| (fingerprint, convert_size(size))).collect();
         let graph = view.build_loaded_graph(&node.mesh.get_link_state());
         let seed = node.draw_random();
         let cancellation = CancellationToken::new();
@@ -129,7 +134,7 @@ impl QueryRun<'_> {
                 coordinator: node.id,
                 graph: &graph,
                 topology: &catalog.topology,
-                statistics: &node.metadata,
+                statistics: &*metadata,
                 get_schema: &get_schema,
                 time_budget: options.max_query_time,
                 seed,
@@ -144,7 +149,15 @@ impl QueryRun<'_> {
     }
 }
 
+fn convert_size(size: &ExchangeSize) -> ObservedSize {
+    ObservedSize {
+        row_count: size.row_count,
+        byte_count: size.byte_count,
+        merged_byte_count: size.max_link_bytes,
+    }
+}
+
 /// An unreachable leader or home means that the link state changed during the attempt.
 fn classify_error(error: Error) -> Failure {
-    if error.state == SqlState::UNAVAILABLE { Failure::Disconnected } else { error.into() }
+    if error.state == SqlState::UNAVAILABLE { Failure::DISCONNECTED } else { error.into() }
 }

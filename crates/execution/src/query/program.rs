@@ -11,6 +11,8 @@ use std::pin::pin;
 use bytes::Bytes;
 use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
+use cutwise_job::{JobResult, Rank};
+use cutwise_metadata::{IndexDefinition, IndexUse, NamedEpoch};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
 use futures::FutureExt;
@@ -19,11 +21,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::index_use::{IndexUse, NamedEpoch};
 use super::warming::warm_replicas;
+use crate::executor::ExecutorState;
 use crate::interpreter::{HolderViewFuture, Interpreter};
-use crate::job::{JobResult, Rank};
-use crate::metadata::IndexDefinition;
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
@@ -44,13 +44,23 @@ pub(crate) struct QueryProgram {
 }
 
 impl QueryProgram {
-    pub async fn run(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
-        self.evaluate_plan(rank, communicator).await?;
-        warm_replicas(rank, &self.root);
+    pub async fn run(
+        &self,
+        executor: &ExecutorState,
+        rank: &Rank,
+        communicator: &Communicator,
+    ) -> JobResult<()> {
+        self.evaluate_plan(executor, rank, communicator).await?;
+        warm_replicas(&executor.warmed_shapes, rank, &self.root);
         Ok(())
     }
 
-    async fn evaluate_plan(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
+    async fn evaluate_plan(
+        &self,
+        executor: &ExecutorState,
+        rank: &Rank,
+        communicator: &Communicator,
+    ) -> JobResult<()> {
         let decode_tree = |bytes: &Bytes| Tree::decode(bytes, &rank.catalog.topology);
         let mut routes = vec![Route { trees: vec![(rank.control_tree.clone(), 1)] }];
         for trees in &self.routes {
@@ -63,14 +73,24 @@ impl QueryProgram {
         let definitions = IndexDefinition::list_for_plan(&self.root);
         let create_interpreter = |views: Vec<HolderViewFuture>| {
             let views = definitions.iter().zip(views).collect();
-            Interpreter::new(rank, &self.root, &routes, central_tree, views, self.checks_sizes)
+            Interpreter::new(
+                executor,
+                rank,
+                &self.root,
+                &routes,
+                central_tree,
+                views,
+                self.checks_sizes,
+            )
         };
         let start_synchronization = |(index_position, (definition, &epoch))| {
             let (sender, first_view) = oneshot::channel();
             let max_pending_count = self.max_pending_count;
             let channel =
                 communicator.detach_clock().open_channel(FIRST_INDEX_CHANNEL + index_position);
-            let index = IndexUse { rank, definition, index_position, epoch, max_pending_count };
+            let metadata = &executor.metadata;
+            let index =
+                IndexUse { metadata, rank, definition, index_position, epoch, max_pending_count };
             (index.synchronize_view(channel, central_tree, sender), first_view.shared())
         };
         let (synchronizations, first_views): (Vec<_>, _) =

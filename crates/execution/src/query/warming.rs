@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
+use cutwise_job::{JobNode, Rank};
+use cutwise_metadata::IndexDefinition;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_types::NodeId;
@@ -13,9 +15,6 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::program::compute_shape;
-use crate::executor::NodeState;
-use crate::job::Rank;
-use crate::metadata::IndexDefinition;
 
 /// A smaller fragment is scanned within a tenth of a second.
 const MIN_ROW_COUNT: u64 = 8_000_000;
@@ -32,7 +31,7 @@ impl Default for WarmedShapes {
 }
 
 /// Starts evaluating the scans of `root` on each large replica whose first candidate is this node.
-pub(super) fn warm_replicas(rank: &Rank, root: &Plan) {
+pub(super) fn warm_replicas(shapes: &WarmedShapes, rank: &Rank, root: &Plan) {
     let node = &rank.node;
     let neighbours = rank.catalog.topology.get_neighbours(node.id).iter().copied();
     let homes =
@@ -42,7 +41,7 @@ pub(super) fn warm_replicas(rank: &Rank, root: &Plan) {
     if contexts.is_empty() {
         return;
     }
-    let Ok(mut shapes) = node.warmed_shapes.0.clone().try_lock_owned() else { return };
+    let Ok(mut shapes) = shapes.0.clone().try_lock_owned() else { return };
     let shape = compute_shape(root);
     if shapes.get(&shape).is_some_and(|time| time.elapsed() < REPEAT_INTERVAL) {
         return;
@@ -69,7 +68,7 @@ pub(super) fn warm_replicas(rank: &Rank, root: &Plan) {
     });
 }
 
-fn open_large_replica(node: &NodeState, home: NodeId, root: &Plan) -> Option<LocalContext> {
+fn open_large_replica(node: &JobNode, home: NodeId, root: &Plan) -> Option<LocalContext> {
     let topology = node.mesh.get_topology();
     let mut context = LocalContext::new(home, topology.get_name(home), node.resources.clone());
     for scan in root.list_scans().into_iter().filter(|scan| scan.homes.contains(home)) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_engine::Node;
+use cutwise_runtime::catch_panic;
 use http::StatusCode;
 use pgwire::tokio::TlsAcceptor;
 use tokio::io::AsyncWriteExt;
@@ -34,7 +35,7 @@ pub async fn serve_http(listener: TcpListener, node: Node, tls: Arc<rustls::Serv
         };
         let connection = serve_socket(socket, node.clone(), tls.clone().into());
         node.spawn_task(async move {
-            if let Ok(Err(error)) = timeout(CONNECTION_TIMEOUT, connection).await {
+            if let Ok(Ok(Err(error))) = timeout(CONNECTION_TIMEOUT, catch_panic(connection)).await {
                 tracing::debug!(%address, %error, "HTTP connection failed");
             }
             drop(permit);

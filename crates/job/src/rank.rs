@@ -1,14 +1,15 @@
 //! The life of one rank of a job.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::{Communicator, Mailbox};
 use cutwise_operators::LocalContext;
+use cutwise_runtime::catch_panic;
 use cutwise_storage::Fence;
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, NodeId, SqlState};
@@ -16,22 +17,21 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use super::dispatch::report_failure;
-use super::outbox::{MeshOutbox, PIN_CHANNEL};
-use super::pins::{PinConfirmation, PinReport};
-use super::program_cache::NewDictionary;
-use super::wire::Header;
-use super::{Failure, JobId, JobResult, Program};
-use crate::SnapshotOverlay;
-use crate::executor::NodeState;
-use crate::requests::Request;
+use crate::dispatch::report_failure;
+use crate::outbox::{MeshOutbox, PIN_CHANNEL};
+use crate::pins::{PinConfirmation, PinReport};
+use crate::program_cache::NewDictionary;
+use crate::registry::RankEnd;
+use crate::requests::JobRequest;
+use crate::wire::Header;
+use crate::{Failure, Fault, JobId, JobNode, JobResult, SnapshotOverlay, Stale};
 
 const PROGRAM_CHANNEL: usize = 1;
 const COMPLETION_CHANNEL: usize = 2;
 
 /// What a program sees of its rank.
-pub(crate) struct Rank {
-    pub node: Arc<NodeState>,
+pub struct Rank {
+    pub node: Arc<JobNode>,
     pub catalog: Arc<CatalogSnapshot>,
     pub control_tree: Tree,
     /// Has the pinned tables.
@@ -44,13 +44,20 @@ pub(crate) struct Rank {
 }
 
 /// What only the coordinator's rank is given.
-pub(super) struct RootInput {
+pub(crate) struct RootInput {
     pub program: oneshot::Receiver<Bytes>,
     pub overlay: Option<SnapshotOverlay>,
     pub events: mpsc::UnboundedSender<RootEvent>,
 }
 
-pub(super) enum RootEvent {
+/// What started a rank.
+pub(crate) enum Origin {
+    Root(RootInput),
+    /// The header came from the parent, which runs on this node.
+    ParentHost(NodeId),
+}
+
+pub(crate) enum RootEvent {
     Pinned { report: PinReport, logical_time: u32 },
     Answered { batch: Batch, logical_time: u32 },
     Finished(Traffic),
@@ -58,7 +65,7 @@ pub(super) enum RootEvent {
 
 /// The bytes that the nodes of a subtree sent for a job.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     pub total_bytes: u64,
     /// The bytes, the sender and the receiver.
     pub busiest_link: Option<(u64, NodeId, NodeId)>,
@@ -91,7 +98,7 @@ impl Rank {
         if self.events.is_some() { Err(failure) } else { std::future::pending().await }
     }
 
-    pub(super) fn emit_event(&self, event: RootEvent) {
+    pub(crate) fn emit_event(&self, event: RootEvent) {
         if let Some(events) = &self.events {
             // The coordinator stops listening once it has the answer.
             events.send(event).ok();
@@ -107,7 +114,7 @@ impl Drop for Rank {
 
 /// One run of a rank.
 struct RankTask {
-    node: Arc<NodeState>,
+    node: Arc<JobNode>,
     job: JobId,
     rank: NodeId,
     header: Header,
@@ -116,15 +123,19 @@ struct RankTask {
     confirmation: PinConfirmation,
 }
 
-pub(super) fn start_rank(
-    node: &Arc<NodeState>,
+pub(crate) fn start_rank(
+    node: &Arc<JobNode>,
     job: JobId,
     rank: NodeId,
     header: Header,
     logical_time: u32,
-    root: Option<RootInput>,
+    origin: Origin,
 ) {
-    let Some((mailbox, abort)) = node.registry.start_rank(job, rank) else { return };
+    let (root, parent_host) = match origin {
+        Origin::Root(root) => (Some(root), None),
+        Origin::ParentHost(host) => (None, Some(host)),
+    };
+    let Some((mailbox, abort)) = node.registry.start_rank(job, rank, parent_host) else { return };
     let is_own_rank = rank == node.id;
     if is_own_rank {
         node.retries.record_start(job);
@@ -143,7 +154,8 @@ pub(super) fn start_rank(
     let link_state_version = node.mesh.get_link_state().get_version();
     node.spawn_task(async move {
         let run = async {
-            let result = task.run(mailbox, logical_time, root).await;
+            let result = catch_panic(task.run(mailbox, logical_time, root)).await;
+            let result = result.unwrap_or_else(|error| Err(error.into()));
             result.map_err(|failure| report_failure(&task.node, job, failure)).is_ok()
         };
         let is_complete = tokio::select! {
@@ -151,8 +163,8 @@ pub(super) fn start_rank(
             () = abort.cancelled() => false,
             outcome = tokio::time::timeout(timeout, run) => outcome.unwrap_or(false),
         };
-        let may_unfence =
-            task.node.registry.end_rank(job, rank, !task.confirmation.is_awaiting_release());
+        let end = RankEnd { is_complete, may_unfence: !task.confirmation.is_awaiting_release() };
+        let may_unfence = task.node.registry.end_rank(job, rank, end);
         drop(load);
         if is_own_rank {
             // The flood of a fault precedes the aborts that it causes.
@@ -175,9 +187,9 @@ impl RankTask {
     ) -> JobResult<()> {
         let (node, header) = (&self.node, &self.header);
         let catalog = node.catalog.wait_for_version(header.catalog_version).await;
-        let catalog = catalog.map_err(|_| Failure::Disconnected)?;
+        let catalog = catalog.map_err(|_| Failure::DISCONNECTED)?;
         if catalog.topology_version != header.topology_version {
-            return Err(Failure::StaleCatalog(catalog.version));
+            return Err(Stale::Catalog(catalog.version).into());
         }
         let control_tree = Tree::decode(&header.control_tree, &catalog.topology)?;
         let outbox = self.forward_header(&catalog, &control_tree, logical_time);
@@ -234,8 +246,8 @@ impl RankTask {
         let outbox = Arc::new(outbox);
         let children = tree.list_children(self.rank);
         let neighbours = children.iter().copied().chain(tree.get_parent(self.rank));
-        let hosts = neighbours.map(|rank| self.header.get_host(rank)).collect();
-        self.node.registry.set_tree_hosts(self.job, self.rank, hosts);
+        let peers = neighbours.map(|rank| (rank, self.header.get_host(rank)));
+        self.node.registry.set_peers(self.job, self.rank, peers);
         children.iter().for_each(|&child| outbox.send_start(child, logical_time));
         *self.started_children.lock() = Some((outbox.clone(), children));
         outbox
@@ -256,7 +268,7 @@ impl RankTask {
         let pin = node.store.pin(self.rank, &header.tables, header.get_lease()).await;
         let pin = pin.map_err(|error| {
             if error.state == SqlState::UNAVAILABLE {
-                Failure::Unreadable(self.rank)
+                Failure::from(Fault::Unreadable(self.rank))
             } else {
                 error.into()
             }
@@ -311,16 +323,14 @@ async fn run_program(
     root_program: Option<oneshot::Receiver<Bytes>>,
 ) -> JobResult<Option<NewDictionary>> {
     let payload = match root_program {
-        Some(receiver) => Some(receiver.await.map_err(|_| Failure::Disconnected)?),
+        Some(receiver) => Some(receiver.await.map_err(|_| Failure::DISCONNECTED)?),
         None => None,
     };
     let payload = channel.broadcast_bytes(&rank.control_tree, payload).await?;
-    let fetch_dictionary = |digest| rank.node.ask_neighbours(Request::FetchDictionary(digest));
+    let fetch_dictionary = |digest| rank.node.ask_neighbours(JobRequest::FetchDictionary(digest));
     let (program, dictionary) =
         rank.node.programs.decompress_program(&payload, fetch_dictionary).await?;
-    match program {
-        Program::Query(program) => program.run(rank, &channel).await?,
-        Program::Refresh(program) => program.run(rank, &channel).await?,
-    }
+    let runner = rank.node.runner.get().and_then(Weak::upgrade).ok_or(Failure::DISCONNECTED)?;
+    runner.run_program(program, rank, &channel).await?;
     Ok(dictionary)
 }

@@ -7,9 +7,8 @@ use cutwise_operators::LocalContext;
 use cutwise_types::Result;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::{Content, Entry, RefreshRequest, Subject, SubjectId};
-use crate::executor::NodeState;
-use crate::requests::Request;
+use crate::requests::MetadataRequest;
+use crate::{Content, Entry, Metadata, RefreshRequest, Subject, SubjectId};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A query asks for a refresh at most this often; otherwise a node asks once per check.
@@ -20,11 +19,11 @@ const OVERSIZE_RETENTION: Duration = Duration::from_secs(600);
 const MAX_INDEX_COUNT: usize = 256;
 
 /// Asks the leader for a new version of `subject` without waiting for it.
-pub(crate) fn suggest_refresh(node: &NodeState, subject: SubjectId) {
-    let request = match node.metadata.entries.lock().get_mut(&subject) {
+pub fn suggest_refresh(metadata: &Metadata, subject: SubjectId) {
+    let request = match metadata.entries.lock().get_mut(&subject) {
         Some(entry) if entry.last_refresh_time.elapsed() >= MIN_REFRESH_INTERVAL => {
             entry.last_refresh_time = Instant::now();
-            Request::Refresh(RefreshRequest {
+            MetadataRequest::Refresh(RefreshRequest {
                 subject: (*entry.subject).clone(),
                 stale: Some(entry.publication.version),
                 is_awaited: false,
@@ -32,34 +31,33 @@ pub(crate) fn suggest_refresh(node: &NodeState, subject: SubjectId) {
         }
         _ => return,
     };
-    node.notify(node.find_leader(), &request);
+    metadata.node.notify(metadata.find_leader(), &request);
 }
 
-pub(crate) async fn monitor_changes(node: Arc<NodeState>) {
+pub async fn monitor_changes(metadata: Arc<Metadata>) {
     // A random phase keeps the nodes that share a machine from checking at the same instant.
-    let phase = CHECK_INTERVAL.mul_f64(node.draw_random() as f64 / u64::MAX as f64);
+    let phase = CHECK_INTERVAL.mul_f64(metadata.node.draw_random() as f64 / u64::MAX as f64);
     let mut interval = tokio::time::interval_at(Instant::now() + phase, CHECK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         interval.tick().await;
-        node.registry.remove_idle_entries();
-        for (id, entry) in evict_entries(&node) {
+        for (id, entry) in evict_entries(&metadata) {
             // An unreadable fragment has nothing new to publish.
             if entry.last_refresh_time.elapsed() >= CHECK_INTERVAL
-                && is_stale(&node, id, &entry).await == Ok(true)
+                && is_stale(&metadata, id, &entry).await == Ok(true)
             {
-                suggest_refresh(&node, id);
+                suggest_refresh(&metadata, id);
             }
         }
     }
 }
 
 /// Removes the subjects of dropped tables and the least recently used indexes. Returns the rest.
-fn evict_entries(node: &NodeState) -> Vec<(SubjectId, Entry)> {
-    let catalog = node.catalog.get_snapshot();
+fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
+    let catalog = metadata.node.catalog.get_snapshot();
     let is_dropped =
         |table| table < catalog.next_table_id && catalog.get_table_by_id(table).is_none();
-    let mut entries = node.metadata.entries.lock();
+    let mut entries = metadata.entries.lock();
     let mut retained: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.clone())).collect();
     retained.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.last_use_time));
     let mut index_count = 0;
@@ -75,14 +73,15 @@ fn evict_entries(node: &NodeState) -> Vec<(SubjectId, Entry)> {
         let is_evicted = is_expired || entry.subject.list_tables().into_iter().any(is_dropped);
         if is_evicted {
             entries.remove(id);
-            node.metadata.epochs.remove_subject(*id);
+            metadata.epochs.remove_subject(*id);
         }
         !is_evicted
     });
     retained
 }
 
-async fn is_stale(node: &NodeState, id: SubjectId, entry: &Entry) -> Result<bool> {
+async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<bool> {
+    let node = &metadata.node;
     let pin = node.store.pin(node.id, &entry.subject.list_tables(), None).await?;
     match (&*entry.subject, &entry.publication.content) {
         (Subject::Table(table), Content::Table(statistics)) => {
@@ -92,8 +91,7 @@ async fn is_stale(node: &NodeState, id: SubjectId, entry: &Entry) -> Result<bool
             Ok(row_count.abs_diff(described_count) > (described_count / 2).max(256))
         }
         (Subject::Index(definition), Content::Index(_)) => {
-            let Some(epoch) =
-                node.metadata.epochs.find_epoch(id, node.id, entry.publication.version)
+            let Some(epoch) = metadata.epochs.find_epoch(id, node.id, entry.publication.version)
             else {
                 return Ok(false);
             };

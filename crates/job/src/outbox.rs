@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cutwise_collective::{Message, Outbox};
 use cutwise_runtime::encode_message;
@@ -11,20 +12,19 @@ use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, SqlState};
 use parking_lot::Mutex;
 
-use super::dispatch::report_failure;
-use super::wire::{Body, Envelope, Header};
-use super::{Failure, JobId};
-use crate::executor::NodeState;
+use crate::dispatch::report_failure;
+use crate::wire::{Body, Envelope, Header};
+use crate::{Failure, JobId, JobNode};
 
 /// The unit of logical time.
-pub(super) const TICK_SECONDS: f64 = 1e-4;
+pub(crate) const TICK_SECONDS: f64 = 1e-4;
 /// The channel of pin reports and the release, which writes wait for.
-pub(super) const PIN_CHANNEL: usize = 0;
+pub(crate) const PIN_CHANNEL: usize = 0;
 /// The envelope and frame header of a message.
 const MESSAGE_OVERHEAD_BYTES: usize = 30;
 
-pub(super) struct MeshOutbox {
-    node: Arc<NodeState>,
+pub(crate) struct MeshOutbox {
+    node: Arc<JobNode>,
     job: JobId,
     header: Header,
     topology: Arc<Topology>,
@@ -35,7 +35,7 @@ pub(super) struct MeshOutbox {
 }
 
 impl MeshOutbox {
-    pub fn new(node: Arc<NodeState>, job: JobId, header: Header, topology: Arc<Topology>) -> Self {
+    pub fn new(node: Arc<JobNode>, job: JobId, header: Header, topology: Arc<Topology>) -> Self {
         Self {
             node,
             job,
@@ -77,7 +77,7 @@ impl MeshOutbox {
             report_failure(
                 &self.node,
                 self.job,
-                if has_no_route { Failure::Disconnected } else { error.into() },
+                if has_no_route { Failure::DISCONNECTED } else { error.into() },
             );
         }
     }

@@ -8,15 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_holders::{HolderChanges, HolderMap, KeySet, KnownKeys, RankKeys};
+use cutwise_job::Rank;
 use cutwise_runtime::run_compute;
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::index_definition::Watermarks;
-use super::{IndexDefinition, Subject, SubjectId, Version};
-use crate::job::Rank;
-use crate::requests::Request;
+use crate::index_definition::Watermarks;
+use crate::requests::MetadataRequest;
+use crate::{IndexDefinition, Metadata, Subject, SubjectId, Version};
 
 /// A query names the epoch that was current when it was planned, so a few are enough. The least
 /// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
@@ -24,7 +24,7 @@ const RETAINED_EPOCH_COUNT: usize = 3;
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct EpochCopy {
+pub struct EpochCopy {
     version: Version,
     watermarks: Watermarks,
     holders: CopiedHolders,
@@ -36,7 +36,7 @@ enum CopiedHolders {
     Changed { base: Version, changes: HolderChanges },
 }
 
-pub(super) struct Epoch {
+pub(crate) struct Epoch {
     version: Version,
     /// The keys of all live rows below these row ids were published.
     watermarks: Watermarks,
@@ -57,12 +57,12 @@ struct KeyScan {
 type EpochHistory = VecDeque<Arc<Epoch>>;
 
 #[derive(Default)]
-pub(crate) struct EpochStore {
+pub struct EpochStore {
     histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
 }
 
 impl EpochStore {
-    pub(super) fn find_epoch(
+    pub(crate) fn find_epoch(
         &self,
         subject: SubjectId,
         rank: NodeId,
@@ -82,7 +82,7 @@ impl EpochStore {
         history.push_front(Arc::new(epoch));
     }
 
-    pub(super) fn remove_subject(&self, subject: SubjectId) {
+    pub(crate) fn remove_subject(&self, subject: SubjectId) {
         self.histories.lock().retain(|key, _| key.0 != subject);
     }
 
@@ -123,7 +123,7 @@ impl EpochStore {
 
 impl Epoch {
     /// Returns the keys of the snapshot in `context`, reading only rows that no earlier call has.
-    pub(super) async fn scan_keys(
+    pub(crate) async fn scan_keys(
         &self,
         definition: &IndexDefinition,
         context: &cutwise_operators::LocalContext,
@@ -172,7 +172,8 @@ impl Epoch {
 
 /// Returns the rank's keys at its snapshot, relative to the epoch `version`, or `None` if none of
 /// its hosts has that epoch.
-pub(crate) async fn load_rank_keys(
+pub async fn load_rank_keys(
+    metadata: &Metadata,
     rank: &Rank,
     definition: &IndexDefinition,
     version: Option<Version>,
@@ -182,7 +183,8 @@ pub(crate) async fn load_rank_keys(
     }
     if let Some(version) = version
         && let Some(epoch) =
-            fetch_epoch(rank, Subject::Index(definition.clone()).compute_id(), version).await
+            fetch_epoch(metadata, rank, Subject::Index(definition.clone()).compute_id(), version)
+                .await
     {
         return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await.map(Some);
     }
@@ -190,7 +192,7 @@ pub(crate) async fn load_rank_keys(
 }
 
 /// Returns the keys of a rank that lacks the epoch: all of them are pending.
-pub(crate) async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -> Result<RankKeys> {
+pub async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -> Result<RankKeys> {
     tracing::debug!(rank = ?rank.id(), host = ?rank.node.id, "all keys are pending");
     let (definition, context) = (definition.clone(), rank.local.clone());
     let pending = run_compute(move || definition.read_all_keys(&context)).await?;
@@ -198,7 +200,8 @@ pub(crate) async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -
 }
 
 /// Stores `keys`, none of them pending, as the rank's part of the epoch `version`.
-pub(super) fn install_epoch(
+pub(crate) fn install_epoch(
+    metadata: &Metadata,
     rank: &Rank,
     definition: &IndexDefinition,
     keys: &RankKeys,
@@ -210,7 +213,7 @@ pub(super) fn install_epoch(
     else {
         return;
     };
-    let (home, store) = (rank.id(), &rank.node.metadata.epochs);
+    let (home, store) = (rank.id(), &metadata.epochs);
     let subject = Subject::Index(definition.clone()).compute_id();
     let watermarks = definition.get_watermarks(&rank.local);
     let holders = keys.holders.clone();
@@ -235,7 +238,7 @@ pub(super) fn install_epoch(
     let node = rank.node.clone();
     rank.node.spawn_task(async move {
         for holders in changed.into_iter().chain([CopiedHolders::Complete(holders)]) {
-            let request = Request::StoreEpochCopy {
+            let request = MetadataRequest::StoreEpochCopy {
                 subject,
                 rank: home,
                 copy: EpochCopy { version, watermarks, holders },
@@ -256,12 +259,17 @@ fn holds_fragment(rank: &Rank, definition: &IndexDefinition) -> bool {
     rank.is_pinned() && definition.list_tables().into_iter().any(is_home)
 }
 
-async fn fetch_epoch(rank: &Rank, subject: SubjectId, version: Version) -> Option<Arc<Epoch>> {
-    let store = &rank.node.metadata.epochs;
+async fn fetch_epoch(
+    metadata: &Metadata,
+    rank: &Rank,
+    subject: SubjectId,
+    version: Version,
+) -> Option<Arc<Epoch>> {
+    let store = &metadata.epochs;
     if let Some(epoch) = store.find_epoch(subject, rank.id(), version) {
         return Some(epoch);
     }
-    let request = Request::FetchEpochCopy { subject, rank: rank.id(), version };
+    let request = MetadataRequest::FetchEpochCopy { subject, rank: rank.id(), version };
     let copy = rank.node.ask_nodes(&list_other_hosts(rank), request).await?;
     store.store_copy(subject, rank.id(), copy);
     store.find_epoch(subject, rank.id(), version)

@@ -5,23 +5,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_collective::Communicator;
 use cutwise_holders::{RankKeys, Synchronization, build_index, summarize_index, synchronize_keys};
+use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_runtime::run_compute;
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::epochs::install_epoch;
-use super::{
-    Content, IndexDefinition, Publication, Subject, Version, load_rank_keys, reset_rank_keys,
+use crate::epochs::install_epoch;
+use crate::{
+    Content, IndexDefinition, Metadata, Publication, Subject, Version, load_rank_keys,
+    reset_rank_keys,
 };
-use crate::job::{Failure, JobResult, Rank};
 
 /// Every pending key is broadcast, so above this many a new build moves fewer bytes.
 const MAX_FOLDED_KEY_COUNT: usize = 20_000;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RefreshProgram {
+pub struct RefreshProgram {
     pub subject: Subject,
     pub version: Version,
     pub method: Method,
@@ -29,7 +30,7 @@ pub(crate) struct RefreshProgram {
 
 /// How an index is refreshed.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Method {
+pub enum Method {
     /// Adds the pending keys to the epoch `base`.
     Fold { base: Version },
     /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
@@ -37,18 +38,23 @@ pub(crate) enum Method {
 }
 
 impl RefreshProgram {
-    pub async fn run(&self, rank: &Rank, communicator: &Communicator) -> JobResult<()> {
+    pub async fn run(
+        &self,
+        metadata: &Metadata,
+        rank: &Rank,
+        communicator: &Communicator,
+    ) -> JobResult<()> {
         let content = match &self.subject {
             Subject::Table(table) => gather_statistics(rank, communicator, *table).await?,
             Subject::Index(definition) => {
-                self.refresh_index(rank, communicator, definition).await?
+                self.refresh_index(metadata, rank, communicator, definition).await?
             }
         };
         let own_row_count =
             rank.local.tables.values().map(|snapshot| snapshot.count_live_rows()).sum();
         if rank.id() == rank.node.id {
             let publication = Publication { version: self.version, content };
-            rank.node.metadata.store_publication(
+            metadata.store_publication(
                 &self.subject,
                 publication,
                 rank.is_pinned().then_some(own_row_count),
@@ -60,13 +66,14 @@ impl RefreshProgram {
 
     async fn refresh_index(
         &self,
+        metadata: &Metadata,
         rank: &Rank,
         communicator: &Communicator,
         definition: &IndexDefinition,
     ) -> JobResult<Content> {
         let tree = &rank.control_tree;
         let base = if let Method::Fold { base } = self.method { Some(base) } else { None };
-        let mut keys = match load_rank_keys(rank, definition, base).await? {
+        let mut keys = match load_rank_keys(metadata, rank, definition, base).await? {
             Some(keys) => keys,
             None => reset_rank_keys(rank, definition).await?,
         };
@@ -77,7 +84,7 @@ impl RefreshProgram {
                     Synchronization::Patched(patch) => keys.apply_patch(&patch),
                     Synchronization::TooManyPendingKeys => {
                         return rank
-                            .fail_on_coordinator(Failure::TooManyPendingKeys { index_position: 0 })
+                            .fail_on_coordinator(Stale::PendingKeys { index_position: 0 }.into())
                             .await;
                     }
                 }
@@ -98,7 +105,7 @@ impl RefreshProgram {
             known: keys.known.with_keys(keys.pending),
             ..RankKeys::default()
         };
-        install_epoch(rank, definition, &keys, self.version, base);
+        install_epoch(metadata, rank, definition, &keys, self.version, base);
         // The summary arrives only after every rank has installed the epoch, so a query that names
         // the epoch pins after all the pins that the epoch was computed from.
         let link_state = rank.node.mesh.get_link_state();

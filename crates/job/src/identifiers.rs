@@ -1,6 +1,7 @@
 //! Names each attempt of a job, in a way that orders queries by age.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ const SEQUENCE_BITS: u32 = u64::BITS - TIMESTAMP_BITS - u16::BITS;
 
 /// A query's position in the order of submission anywhere in the mesh. It affects scheduling only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Priority {
+pub struct Priority {
     /// Wall-clock milliseconds. When they wrap around, every 70 minutes, the queries in flight count
     /// as the youngest.
     timestamp: u32,
@@ -21,7 +22,7 @@ pub(crate) struct Priority {
 /// Identifies one attempt, and is its flow on the links: its priority, and then a sequence
 /// number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct JobId([u8; 8]);
+pub struct JobId([u8; 8]);
 
 impl JobId {
     pub fn from_flow(flow: u64) -> Self {
@@ -42,7 +43,7 @@ impl JobId {
     }
 }
 
-pub(crate) struct JobIdGenerator {
+pub struct JobIdGenerator {
     coordinator: NodeId,
     latest_milliseconds: Mutex<i64>,
     sequence: AtomicU64,

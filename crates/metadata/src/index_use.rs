@@ -1,15 +1,17 @@
 //! Brings a rank's part of a holder index up to a query's snapshot.
 
+use std::sync::Arc;
+
 use cutwise_collective::Communicator;
-use cutwise_holders::{RankKeys, Synchronization, WidespreadKeys, synchronize_keys};
+use cutwise_holders::{HolderMap, RankKeys, Synchronization, WidespreadKeys, synchronize_keys};
+use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::interpreter::HolderView;
-use crate::job::{Failure, JobResult, Rank};
-use crate::metadata::{
-    IndexDefinition, Subject, SubjectId, Version, load_rank_keys, reset_rank_keys, suggest_refresh,
+use crate::{
+    IndexDefinition, Metadata, Subject, SubjectId, Version, load_rank_keys, reset_rank_keys,
+    suggest_refresh,
 };
 
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
@@ -17,15 +19,28 @@ const REFRESH_PENDING_COUNT: usize = 200;
 
 /// The epoch that a query names for one index.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct NamedEpoch {
+pub struct NamedEpoch {
     pub version: Version,
     pub widespread_keys: WidespreadKeys,
     /// Whether exchanges use the epoch before its pending keys are synchronized.
     pub is_speculative: bool,
 }
 
+/// A rank's part of one holder index.
+#[derive(Clone)]
+pub struct HolderView {
+    pub map: Arc<HolderMap>,
+    /// Equal on all ranks.
+    pub widespread_keys: WidespreadKeys,
+    /// Whether the view of any rank differs from the epoch's. Equal on all ranks.
+    pub is_patched: bool,
+    /// When the view became known.
+    pub logical_time: u32,
+}
+
 /// One index of one query, on one rank.
-pub(super) struct IndexUse<'a> {
+pub struct IndexUse<'a> {
+    pub metadata: &'a Metadata,
     pub rank: &'a Rank,
     pub definition: &'a IndexDefinition,
     pub index_position: usize,
@@ -68,27 +83,29 @@ impl IndexUse<'_> {
                 true
             }
             Synchronization::TooManyPendingKeys => {
-                let failure = Failure::TooManyPendingKeys { index_position: self.index_position };
+                let failure = Stale::PendingKeys { index_position: self.index_position }.into();
                 return self.rank.fail_on_coordinator(failure).await;
             }
         };
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.rank.node.metadata.record_use(subject, view.is_patched);
+        self.metadata.record_use(subject, view.is_patched);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
-            suggest_refresh(&self.rank.node, subject);
+            suggest_refresh(self.metadata, subject);
         }
         Ok(view)
     }
 
     async fn load_keys(&self, subject: SubjectId) -> JobResult<RankKeys> {
         let version = self.epoch.version;
-        if let Some(keys) = load_rank_keys(self.rank, self.definition, Some(version)).await? {
+        if let Some(keys) =
+            load_rank_keys(self.metadata, self.rank, self.definition, Some(version)).await?
+        {
             return Ok(keys);
         }
-        let publication = self.rank.node.metadata.find_publication(subject);
+        let publication = self.metadata.find_publication(subject);
         if publication.is_some_and(|publication| publication.version > version) {
-            return Err(Failure::StaleEpoch { index_position: self.index_position });
+            return Err(Stale::Epoch { index_position: self.index_position }.into());
         }
         Ok(reset_rank_keys(self.rank, self.definition).await?)
     }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use super::{JobId, Priority};
+use crate::{JobId, Priority};
 
 /// Enough concurrent queries to keep the links busy during each other's round trips.
 const SLOT_COUNT: usize = 6;
@@ -35,12 +35,12 @@ pub(crate) struct RetryQueue {
 }
 
 impl RetryQueue {
-    pub(super) fn record_start(&self, job: JobId) {
+    pub(crate) fn record_start(&self, job: JobId) {
         let state = QueryState::Running { job, start_time: Instant::now() };
         self.queries.lock().insert(job.get_priority(), state);
     }
 
-    pub(super) fn record_end(&self, ended_job: JobId, expects_retry: bool) {
+    pub(crate) fn record_end(&self, ended_job: JobId, expects_retry: bool) {
         let (priority, mut queries) = (ended_job.get_priority(), self.queries.lock());
         // The header of the next attempt can overtake an abort.
         if !matches!(queries.get(&priority), Some(QueryState::Running { job, .. }) if *job != ended_job)
@@ -89,7 +89,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::job::JobIdGenerator;
+    use crate::JobIdGenerator;
 
     fn abort_jobs(queue: &RetryQueue, count: usize) -> Vec<JobId> {
         let generator = JobIdGenerator::new(NodeId(1), 0);

@@ -6,38 +6,41 @@
 
 mod epochs;
 mod index_definition;
+mod index_use;
 mod leader;
 mod monitor;
 mod refresh;
+mod requests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
 use cutwise_holders::IndexSummary;
+use cutwise_job::JobNode;
 use cutwise_runtime::encode_message;
-use cutwise_types::TableId;
+use cutwise_types::{NodeId, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
-pub(crate) use self::epochs::{EpochCopy, load_rank_keys, reset_rank_keys};
-pub(crate) use self::index_definition::IndexDefinition;
-pub(crate) use self::leader::{
-    RefreshRequest, prepare_declared_subjects, refresh_as_leader, request_publication,
-};
-pub(crate) use self::monitor::{monitor_changes, suggest_refresh};
-pub(crate) use self::refresh::RefreshProgram;
+use self::epochs::{EpochCopy, load_rank_keys, reset_rank_keys};
+pub use self::index_definition::IndexDefinition;
+pub use self::index_use::{HolderView, IndexUse, NamedEpoch};
+use self::leader::{RefreshRequest, refresh_as_leader};
+pub use self::leader::{prepare_declared_subjects, request_publication};
+use self::monitor::{monitor_changes, suggest_refresh};
+pub use self::refresh::RefreshProgram;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Subject {
+pub enum Subject {
     Table(TableId),
     Index(IndexDefinition),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct SubjectId([u8; 16]);
+pub struct SubjectId([u8; 16]);
 
 impl Subject {
     pub fn compute_id(&self) -> SubjectId {
@@ -55,20 +58,20 @@ impl Subject {
 
 /// Names the result of one refresh job. The version of an index is its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Version {
+pub struct Version {
     generation: u64,
     /// Random, because two leaders may reach the same generation.
     tag: [u8; 8],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Publication {
+pub struct Publication {
     pub version: Version,
     pub content: Content,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Content {
+pub enum Content {
     Table(Arc<TableStatistics>),
     Index(IndexSummary),
     OversizeIndex,
@@ -87,14 +90,27 @@ struct Entry {
     last_refresh_time: Instant,
 }
 
-#[derive(Default)]
-pub(crate) struct Metadata {
+pub struct Metadata {
+    node: Arc<JobNode>,
     entries: Mutex<BTreeMap<SubjectId, Entry>>,
-    pub epochs: epochs::EpochStore,
+    epochs: epochs::EpochStore,
     refreshes: leader::RunningRefreshes,
+    /// A topology version and its nodes, nearest to the centre first.
+    leader_order: Mutex<(u64, Vec<NodeId>)>,
 }
 
 impl Metadata {
+    /// Starts to answer other nodes and to watch this node's writes.
+    pub fn start(node: Arc<JobNode>) -> Arc<Self> {
+        let (entries, epochs, refreshes, leader_order) = Default::default();
+        let metadata =
+            Arc::new(Self { node: node.clone(), entries, epochs, refreshes, leader_order });
+        node.spawn_task(monitor_changes(metadata.clone()));
+        let server = metadata.clone();
+        node.serve_requests(move |request| requests::handle_request(server.clone(), request));
+        metadata
+    }
+
     pub fn get_publication(&self, subject: &Subject) -> Option<Publication> {
         self.find_publication(subject.compute_id())
     }

@@ -7,13 +7,11 @@ use cutwise_collective::Message;
 use cutwise_types::{NodeId, NodeSet, TableId};
 use serde::{Deserialize, Serialize};
 
-use super::JobId;
+use crate::JobId;
 use crate::mesh_view::ReplicaHosts;
-use crate::metadata::RefreshProgram;
-use crate::query::QueryProgram;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Envelope {
+pub(crate) struct Envelope {
     /// `None` if the message belongs to the flow of the job.
     pub job: Option<JobId>,
     pub destination: NodeId,
@@ -21,7 +19,7 @@ pub(super) struct Envelope {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Body {
+pub(crate) enum Body {
     Start {
         header: Header,
         logical_time: u32,
@@ -62,8 +60,14 @@ impl Header {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Program {
-    Query(QueryProgram),
-    Refresh(RefreshProgram),
+/// What every rank of a job runs. Only the node's `ProgramRunner` interprets it.
+pub struct Program {
+    pub kind: ProgramKind,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ProgramKind {
+    Query,
+    Refresh,
 }

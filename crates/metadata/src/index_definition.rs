@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{ExchangeKind, KeySource, Plan, Scan, ScanColumn};
+use cutwise_algebra::{ExchangeKind, KeySource, Marginals, Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_holders::{KeyCode, KeySet, Side, compute_codes};
 use cutwise_operators::{LocalContext, execute_local};
@@ -12,16 +12,14 @@ use cutwise_runtime::encode_message;
 use cutwise_types::{DataType, NodeSet, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::marginals::define_variable_index;
-
 /// Above the index of every stored column.
 const FIRST_DERIVED_COLUMN: u32 = 1 << 20;
 
 /// A row id for each side.
-pub(super) type Watermarks = [u64; 2];
+pub(crate) type Watermarks = [u64; 2];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IndexDefinition {
+pub struct IndexDefinition {
     /// One or two, in a canonical order.
     sources: Vec<KeySource>,
     /// Whether the keys are the elements of the source's only expression, an array.
@@ -36,14 +34,21 @@ impl IndexDefinition {
         Self { sources, has_element_keys: false }
     }
 
-    pub fn for_elements(source: KeySource) -> Self {
-        Self { sources: vec![source], has_element_keys: true }
+    /// Returns the index of the model's variable names, or `None` if the model has a single home.
+    pub fn for_marginals(marginals: &Marginals) -> Option<Self> {
+        let factors = &marginals.factors;
+        let (ScanColumn::Stored(index), field) = factors.columns.get(1)? else { return None };
+        let keys = vec![Expr::column(ColumnId(*index as u32), field.data_type.clone())];
+        (factors.homes.len() > 1).then(|| Self {
+            sources: vec![KeySource { table: factors.table, keys }],
+            has_element_keys: true,
+        })
     }
 
     /// Returns the index that the root operator of `plan` consults.
     pub fn for_operator(plan: &Plan) -> Option<Self> {
         match plan {
-            Plan::Marginals(marginals) => define_variable_index(marginals),
+            Plan::Marginals(marginals) => Self::for_marginals(marginals),
             Plan::Exchange(exchange) => match &exchange.kind {
                 ExchangeKind::ToHolders { source, target, .. } => {
                     Some(Self::for_pair(source, target))
@@ -77,7 +82,7 @@ impl IndexDefinition {
     }
 
     /// Returns row ids above those of all pinned rows.
-    pub(super) fn get_watermarks(&self, context: &LocalContext) -> Watermarks {
+    pub(crate) fn get_watermarks(&self, context: &LocalContext) -> Watermarks {
         [0, 1].map(|side| {
             let snapshot =
                 self.sources.get(side).and_then(|source| context.tables.get(&source.table));
@@ -90,7 +95,7 @@ impl IndexDefinition {
     }
 
     /// Returns the keys of the live pinned rows whose ids are in `rows`.
-    pub(super) fn read_keys(
+    pub(crate) fn read_keys(
         &self,
         context: &LocalContext,
         rows: Range<Watermarks>,

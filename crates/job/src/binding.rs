@@ -5,7 +5,7 @@ use cutwise_types::TableId;
 
 /// Whether a plan over `tables` and `view_names` that was bound against `bound` has the same meaning
 /// in `current`.
-pub(crate) fn is_binding_valid(
+pub fn is_binding_valid(
     bound: &CatalogSnapshot,
     current: &CatalogSnapshot,
     tables: &[TableId],

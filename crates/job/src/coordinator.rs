@@ -5,25 +5,31 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::Stopwatch;
+use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
 use cutwise_transport::LinkState;
-use cutwise_types::{Batch, Error, NodeId, NodeSet, SqlState, TableId};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::outbox::TICK_SECONDS;
-use super::pins::PinReport;
-use super::rank::{RootEvent, RootInput, Traffic, start_rank};
-use super::wire::Header;
-use super::{Failure, JobId, JobResult, Priority, Program, is_binding_valid};
-use crate::SnapshotOverlay;
-use crate::executor::NodeState;
 use crate::mesh_view::ReplicaHosts;
+use crate::outbox::TICK_SECONDS;
+use crate::pins::PinReport;
+use crate::rank::{Origin, RootEvent, RootInput, Traffic, start_rank};
+use crate::wire::Header;
+use crate::{
+    Failure, Fault, JobId, JobNode, JobResult, Priority, Program, Stale, is_binding_valid,
+};
 
 /// The share of a lease that the pins may take. The rest allows for clock drift.
 const USABLE_LEASE_SHARE: f64 = 0.9;
 
-pub(crate) struct Job<'a> {
+/// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
+/// Added rows must have row ids above those of every committed row.
+pub type SnapshotOverlay =
+    Arc<dyn Fn(TableId, TableSnapshot) -> Result<TableSnapshot> + Send + Sync>;
+
+pub struct Job<'a> {
     pub catalog: &'a CatalogSnapshot,
     /// Every tree that the program uses, the control tree first.
     pub trees: Vec<&'a Tree>,
@@ -34,10 +40,6 @@ pub(crate) struct Job<'a> {
     pub view_names: &'a [String],
     /// Whether the fragments' snapshots must be consistent with each other.
     pub is_fenced: bool,
-    /// Whether the program is sent only after the pins are valid. That adds a round trip, but the
-    /// job's own work cannot delay its pins, and an expired lease discards no work.
-    pub pins_first: bool,
-    pub priority: Priority,
     /// Whether the job is the first attempt of a query, which admission control counts.
     pub is_new_query: bool,
     pub program: Program,
@@ -50,7 +52,7 @@ pub(crate) struct Job<'a> {
 }
 
 #[derive(Default)]
-pub(crate) struct JobOutput {
+pub struct JobOutput {
     pub batch: Batch,
     /// The network time of the critical path.
     pub logical_seconds: f64,
@@ -60,7 +62,7 @@ pub(crate) struct JobOutput {
 
 /// Aborts the job on every rank when it is dropped, unless the job has succeeded.
 struct AbortGuard<'a> {
-    node: &'a NodeState,
+    node: &'a JobNode,
     id: JobId,
     has_succeeded: bool,
 }
@@ -68,18 +70,25 @@ struct AbortGuard<'a> {
 impl Drop for AbortGuard<'_> {
     fn drop(&mut self) {
         if !self.has_succeeded {
-            self.node.registry.end_rank(self.id, self.node.id, true);
+            self.node.registry.abort_rank(self.id, self.node.id, true);
         }
     }
 }
 
-pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<JobOutput> {
-    let id = node.job_ids.generate_id(job.priority);
+/// If `pins_first`, the program is sent only after the pins are valid. That adds a round trip, but
+/// the job's own work cannot delay its pins, and an expired lease discards no work.
+pub(crate) async fn run_job(
+    node: &Arc<JobNode>,
+    job: Job<'_>,
+    priority: Priority,
+    pins_first: bool,
+) -> JobResult<JobOutput> {
+    let id = node.job_ids.generate_id(priority);
     let header = job.build_header(node.store.get_max_lease())?;
     let ranks = job.trees[0].list_members();
     if !job.homes.is_subset(&ranks) {
         // A host became unreachable between its choice and the planning.
-        return Err(Failure::Disconnected);
+        return Err(Failure::DISCONNECTED);
     }
     let payload = node.programs.compress_program(&job.program, job.shape, &ranks)?;
     let (program_sender, program) = oneshot::channel();
@@ -92,7 +101,7 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let (start_time, stopwatch) = (Instant::now(), Stopwatch::start());
     let mut guard = AbortGuard { node, id, has_succeeded: false };
     let root = RootInput { program, overlay: job.overlay.clone(), events };
-    start_rank(node, id, node.id, header.clone(), 0, Some(root));
+    start_rank(node, id, node.id, header.clone(), 0, Origin::Root(root));
 
     let mut output = JobOutput::default();
     let (mut is_pinned, mut is_answered, mut is_finished) =
@@ -100,18 +109,18 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
     let mut end_time = 0;
     let lease = header.get_lease();
     while !(is_pinned && is_answered && is_finished) {
-        if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !job.pins_first) {
+        if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !pins_first) {
             // If the root rank has ended, its failure is received below.
             sender.send(payload).ok();
         }
         tokio::select! {
             biased;
-            failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::Disconnected)),
+            failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::DISCONNECTED)),
             () = tokio::time::sleep_until(start_time + job.timeout) => {
                 let message = format!("the query did not finish within its limit of {:?}", job.timeout);
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
             }
-            event = root_events.recv() => match event.ok_or(Failure::Disconnected)? {
+            event = root_events.recv() => match event.ok_or(Failure::DISCONNECTED)? {
                 RootEvent::Pinned { report, logical_time } => {
                     job.validate_pins(&header, &report, stopwatch.get_elapsed_time())?;
                     job.validate_catalog(node, report.catalog_version).await?;
@@ -125,10 +134,10 @@ pub(crate) async fn run_job(node: &Arc<NodeState>, job: Job<'_>) -> JobResult<Jo
                 RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
             },
             () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
-                if lease.is_some() && !is_pinned => return Err(Failure::LeaseExpired),
+                if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
             Ok(()) = link_states.changed() => {
                 if !job.is_connected(&header, &link_states.borrow_and_update()) {
-                    return Err(Failure::Disconnected);
+                    return Err(Failure::DISCONNECTED);
                 }
             }
         }
@@ -169,18 +178,18 @@ impl Job<'_> {
             return Err(Error::internal(message).into());
         }
         if header.get_lease().is_some_and(|lease| elapsed > lease.mul_f64(USABLE_LEASE_SHARE)) {
-            return Err(Failure::LeaseExpired);
+            return Err(Fault::LeaseExpired.into());
         }
         let mut row_counts = self.tables.iter().zip(&report.row_counts);
         match row_counts.find(|((_, max_row_count), row_count)| *row_count > max_row_count) {
-            Some(((table, _), _)) => Err(Failure::StaleStatistics(*table)),
+            Some(((table, _), _)) => Err(Stale::Statistics(*table).into()),
             None => Ok(()),
         }
     }
 
     /// Fails if the catalog of some rank, at most `version`, gives the job another meaning. Each
     /// outage makes several versions that change only replica candidates and seals.
-    async fn validate_catalog(&self, node: &NodeState, version: u64) -> JobResult<()> {
+    async fn validate_catalog(&self, node: &JobNode, version: u64) -> JobResult<()> {
         if version <= self.catalog.version {
             return Ok(());
         }
@@ -192,7 +201,7 @@ impl Job<'_> {
             {
                 Ok(())
             }
-            _ => Err(Failure::StaleCatalog(version)),
+            _ => Err(Stale::Catalog(version).into()),
         }
     }
 

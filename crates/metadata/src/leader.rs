@@ -7,17 +7,19 @@ use std::time::Duration;
 use cutwise_algebra::KeySource;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Retrier, RetryLimits, Stale};
+use cutwise_runtime::{catch_panic, encode_message};
 use cutwise_topology::{Graph, Tree};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableSchema};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::refresh::Method;
-use super::{Content, IndexDefinition, Publication, RefreshProgram, Subject, SubjectId, Version};
-use crate::executor::NodeState;
-use crate::job::{Failure, Job, JobResult, Program, RetryState, run_job};
-use crate::requests::Request;
+use crate::refresh::Method;
+use crate::requests::MetadataRequest;
+use crate::{
+    Content, IndexDefinition, Metadata, Publication, RefreshProgram, Subject, SubjectId, Version,
+};
 
 /// The leader answers at least this often, so that a caller notices a new leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,7 +30,7 @@ const EXTRA_TREE_COUNT: usize = 7;
 const DIRECT_KEYS_PER_HOP: u64 = 600;
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct RefreshRequest {
+pub struct RefreshRequest {
     pub subject: Subject,
     /// The result must be newer than this version.
     pub stale: Option<Version>,
@@ -40,23 +42,46 @@ pub(crate) struct RefreshRequest {
 type RefreshOutcome = watch::Receiver<Option<Result<Publication>>>;
 
 #[derive(Default)]
-pub(super) struct RunningRefreshes(Mutex<BTreeMap<SubjectId, RefreshOutcome>>);
+pub(crate) struct RunningRefreshes(Mutex<BTreeMap<SubjectId, RefreshOutcome>>);
+
+impl Metadata {
+    /// Returns the reachable node nearest to the topology's centre. It coordinates the jobs that
+    /// refresh metadata. If nodes disagree on it, work is repeated and no answer changes.
+    pub(crate) fn find_leader(&self) -> NodeId {
+        let catalog = self.node.catalog.get_snapshot();
+        let mut order = self.leader_order.lock();
+        if order.1.is_empty() || order.0 != catalog.topology_version {
+            let graph = Graph::new(&catalog.topology);
+            let centre = graph.find_centre(graph.get_nodes()).unwrap_or(self.node.id);
+            let mut nodes: Vec<NodeId> = graph.get_nodes().iter().collect();
+            nodes.sort_by_key(|node| graph.get_hop_counts(centre)[node.index()]);
+            *order = (catalog.topology_version, nodes);
+        }
+        let link_state = self.node.mesh.get_link_state();
+        let mut nodes = order.1.iter().copied();
+        nodes.find(|&node| link_state.get_reachable_nodes().contains(node)).unwrap_or(self.node.id)
+    }
+}
 
 /// Makes this node's version of `subject` newer than `stale`, or any version if that is `None`.
 /// Fails with 57P03 if the leader is lost.
-pub(crate) async fn request_publication(
-    node: &Arc<NodeState>,
+pub async fn request_publication(
+    metadata: &Arc<Metadata>,
     subject: &Subject,
     stale: Option<Version>,
 ) -> Result<()> {
-    let get_version = || node.metadata.get_version(subject);
+    let node = &metadata.node;
+    let get_version = || metadata.get_version(subject);
     if get_version().is_none() {
-        adopt_publication(node, subject, None).await;
+        adopt_publication(metadata, subject, None).await;
     }
-    let request =
-        Request::Refresh(RefreshRequest { subject: subject.clone(), stale, is_awaited: true });
+    let request = MetadataRequest::Refresh(RefreshRequest {
+        subject: subject.clone(),
+        stale,
+        is_awaited: true,
+    });
     while get_version().is_none_or(|version| Some(version) == stale) {
-        let leader = node.find_leader();
+        let leader = metadata.find_leader();
         let mut link_states = node.mesh.watch_link_state();
         let reply: Option<Result<Publication>> = tokio::select! {
             biased;
@@ -66,7 +91,7 @@ pub(crate) async fn request_publication(
         if let Some(publication) = reply.transpose()?
             && get_version().is_none_or(|version| Some(version) == stale)
         {
-            node.metadata.store_publication(subject, publication, None);
+            metadata.store_publication(subject, publication, None);
         }
     }
     Ok(())
@@ -75,98 +100,99 @@ pub(crate) async fn request_publication(
 /// Takes a neighbour's version of `subject` if it is newer than `stale` and than this node's. A node
 /// misses versions while it is down or cut off.
 async fn adopt_publication(
-    node: &NodeState,
+    metadata: &Metadata,
     subject: &Subject,
     stale: Option<Version>,
 ) -> Option<Publication> {
-    let publication: Publication =
-        node.ask_neighbours(Request::FetchPublication(subject.compute_id())).await?;
-    (Some(publication.version) > stale.max(node.metadata.get_version(subject))).then(|| {
-        node.metadata.store_publication(subject, publication.clone(), None);
+    let publication: Publication = metadata
+        .node
+        .ask_neighbours(MetadataRequest::FetchPublication(subject.compute_id()))
+        .await?;
+    (Some(publication.version) > stale.max(metadata.get_version(subject))).then(|| {
+        metadata.store_publication(subject, publication.clone(), None);
         publication
     })
 }
 
 /// Returns the requested version, or `None` while it is being computed.
-pub(crate) async fn refresh_as_leader(
-    node: &Arc<NodeState>,
+pub async fn refresh_as_leader(
+    metadata: &Arc<Metadata>,
     request: RefreshRequest,
 ) -> Option<Result<Publication>> {
-    let current = node.metadata.get_publication(&request.subject);
+    let current = metadata.get_publication(&request.subject);
     if let Some(current) = current.filter(|current| Some(current.version) > request.stale) {
         return Some(Ok(current));
     }
     let id = request.subject.compute_id();
     let start_refresh = || {
         let (sender, receiver) = watch::channel(None);
-        let leader = node.clone();
-        node.spawn_task(async move {
-            let result = refresh_subject(&leader, &request).await;
-            leader.metadata.refreshes.0.lock().remove(&id);
+        let leader = metadata.clone();
+        metadata.node.spawn_task(async move {
+            let result = catch_panic(refresh_subject(&leader, &request)).await.flatten();
+            leader.refreshes.0.lock().remove(&id);
             sender.send_replace(Some(result));
         });
         receiver
     };
-    let mut outcome =
-        node.metadata.refreshes.0.lock().entry(id).or_insert_with(start_refresh).clone();
+    let mut outcome = metadata.refreshes.0.lock().entry(id).or_insert_with(start_refresh).clone();
     let finished = tokio::time::timeout(POLL_INTERVAL, outcome.wait_for(Option::is_some)).await;
     finished.ok()?.ok()?.clone()
 }
 
-async fn refresh_subject(node: &Arc<NodeState>, request: &RefreshRequest) -> Result<Publication> {
+async fn refresh_subject(
+    metadata: &Arc<Metadata>,
+    request: &RefreshRequest,
+) -> Result<Publication> {
     let (subject, stale) = (&request.subject, request.stale);
-    if let Some(publication) = adopt_publication(node, subject, stale).await {
+    if let Some(publication) = adopt_publication(metadata, subject, stale).await {
         return Ok(publication);
     }
     let generation = stale.map_or(0, |stale| stale.generation + 1);
     // The requester's epoch can come from the small side of a partition.
-    let mut next_base = node.metadata.get_version(subject).filter(|&own| Some(own) != stale);
+    let mut next_base = metadata.get_version(subject).filter(|&own| Some(own) != stale);
     let mut base = stale;
-    let mut retry = RetryState::default();
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    let node = &metadata.node;
+    let limits =
+        RetryLimits { unavailable_timeout: Duration::ZERO, max_attempt_count: MAX_ATTEMPT_COUNT };
+    let priority = node.job_ids.get_refresh_priority();
+    let mut retrier = Retrier::new(node.clone(), priority, limits, Default::default());
+    loop {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
-        match run_refresh_job(node, request, version, base, &mut retry).await {
-            Ok(()) => tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished"),
-            Err(Failure::TooManyPendingKeys { .. }) => {
-                base = next_base.take();
-                continue;
+        let result = run_refresh_job(metadata, request, version, base, &mut retrier).await;
+        let failure = match result.map(|()| metadata.get_publication(subject)) {
+            Ok(Some(publication)) => {
+                tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished");
+                return Ok(publication);
             }
-            Err(Failure::Error(error))
-                if error.state == SqlState::OUT_OF_MEMORY && stale.is_none() =>
-            {
-                node.metadata.store_publication(
-                    subject,
-                    Publication { version, content: Content::OversizeIndex },
-                    None,
-                );
+            Ok(None) => Failure::DISCONNECTED,
+            Err(failure) => failure,
+        };
+        match retrier.prepare_retry(failure).await {
+            Ok(Some(Stale::PendingKeys { .. })) => base = next_base.take(),
+            Ok(_) => {}
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY && stale.is_none() => {
+                let publication = Publication { version, content: Content::OversizeIndex };
+                metadata.store_publication(subject, publication.clone(), None);
+                return Ok(publication);
             }
-            Err(failure) => {
-                retry.handle_failure(node, failure).await?;
-                continue;
-            }
-        }
-        if let Some(publication) = node.metadata.get_publication(subject) {
-            return Ok(publication);
+            Err(error) => return Err(error),
         }
     }
-    let message = format!(
-        "links or nodes failed during each of {MAX_ATTEMPT_COUNT} attempts to refresh metadata"
-    );
-    Err(Error::new(SqlState::UNAVAILABLE, message))
 }
 
 /// Runs on every reachable node. A home that cannot be read is left out, and so lacks the version.
 async fn run_refresh_job(
-    node: &Arc<NodeState>,
+    metadata: &Arc<Metadata>,
     request: &RefreshRequest,
     version: Version,
     base: Option<Version>,
-    retry: &mut RetryState,
+    retrier: &mut Retrier,
 ) -> JobResult<()> {
+    let node = &metadata.node;
     let (subject, catalog) = (&request.subject, node.catalog.get_snapshot());
     let tables = subject.list_tables();
     let homes = list_homes(&catalog, subject)?;
-    let (hosts, unavailable_homes) = retry.choose_hosts(node, &catalog, &homes, &tables).await;
+    let (hosts, unavailable_homes) = retrier.choose_hosts(&catalog, &homes, &tables).await;
     if !request.is_awaited && !unavailable_homes.is_empty() {
         let message = format!("{} homes are unavailable for a refresh", unavailable_homes.len());
         return Err(Error::new(SqlState::UNAVAILABLE, message).into());
@@ -180,7 +206,7 @@ async fn run_refresh_job(
     let build_tree = |root| graph.build_shallow_tree(root, graph.get_nodes(), node.draw_random());
     let trees: Option<Vec<Tree>> =
         [node.id].into_iter().chain(extra_roots).map(build_tree).collect();
-    let trees = trees.ok_or(Failure::Disconnected)?;
+    let trees = trees.ok_or(Failure::DISCONNECTED)?;
     let method = match base {
         Some(base) => Method::Fold { base },
         None => Method::Build {
@@ -193,6 +219,7 @@ async fn run_refresh_job(
         },
     };
     let id = subject.compute_id().0;
+    let program = RefreshProgram { subject: subject.clone(), version, method };
     let job = Job {
         catalog: &catalog,
         trees: trees.iter().collect(),
@@ -201,16 +228,14 @@ async fn run_refresh_job(
         tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
         view_names: &[],
         is_fenced: false,
-        pins_first: false,
-        priority: node.job_ids.get_refresh_priority(),
         is_new_query: false,
-        program: Program::Refresh(RefreshProgram { subject: subject.clone(), version, method }),
+        program: Program { kind: ProgramKind::Refresh, bytes: encode_message(&program) },
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),
         overlay: None,
         timeout: JOB_TIMEOUT,
         waits_for_completion: false,
     };
-    run_job(node, job).await.map(drop)
+    retrier.run_job(job).await.map(drop)
 }
 
 /// Returns well-connected nodes near the centre, whose links share the bytes of a build.
@@ -239,12 +264,12 @@ fn list_homes(catalog: &CatalogSnapshot, subject: &Subject) -> Result<NodeSet> {
 
 /// Refreshes every table's statistics, and builds the index of each `REFERENCES` clause between
 /// two tables with several homes.
-pub(crate) async fn prepare_declared_subjects(node: &Arc<NodeState>) -> Result<()> {
-    let catalog = node.catalog.get_snapshot();
+pub async fn prepare_declared_subjects(metadata: &Arc<Metadata>) -> Result<()> {
+    let catalog = metadata.node.catalog.get_snapshot();
     let mut subjects = Vec::new();
     for schema in catalog.tables.values() {
         let subject = Subject::Table(schema.id);
-        let stale = node.metadata.get_version(&subject);
+        let stale = metadata.get_version(&subject);
         subjects.push((subject, stale));
         subjects.extend(schema.foreign_keys.iter().filter_map(|key| {
             let source = define_key_source(schema, &key.columns)?;
@@ -256,7 +281,7 @@ pub(crate) async fn prepare_declared_subjects(node: &Arc<NodeState>) -> Result<(
         }));
     }
     let requests =
-        subjects.iter().map(|(subject, stale)| request_publication(node, subject, *stale));
+        subjects.iter().map(|(subject, stale)| request_publication(metadata, subject, *stale));
     futures::future::try_join_all(requests.collect::<Vec<_>>()).await.map(drop)
 }
 

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use zstd::bulk::Compressor;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
-use super::{Failure, JobResult, Program};
+use crate::{JobResult, Program, ProgramKind, Stale};
 
 const CAPACITY: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const MAX_DICTIONARY_BYTES: usize = 16 << 10;
@@ -27,7 +27,7 @@ const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
 pub(crate) type Digest = [u8; 16];
 
 /// A program that came without a dictionary, and can be the dictionary of its shape.
-pub(super) struct NewDictionary {
+pub(crate) struct NewDictionary {
     shape: u32,
     digest: Digest,
 }
@@ -40,6 +40,7 @@ struct SharedDictionary {
 
 #[derive(Serialize, Deserialize)]
 struct CompressedProgram {
+    kind: ProgramKind,
     shape: u32,
     dictionary: Option<Digest>,
     byte_count: usize,
@@ -65,7 +66,7 @@ impl Default for ProgramCache {
 
 impl ProgramCache {
     /// Uses a dictionary only if all of `ranks` were sent it.
-    pub(super) fn compress_program(
+    pub(crate) fn compress_program(
         &self,
         program: &Program,
         shape: u32,
@@ -77,12 +78,13 @@ impl ProgramCache {
         };
         let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|shared| shared.digest);
         let dictionary = digest.and_then(|digest| self.find_dictionary(digest));
-        let program = encode_message(program);
+        let (kind, program) = (program.kind, &program.bytes);
         let bytes =
             Compressor::with_dictionary(COMPRESSION_LEVEL, dictionary.as_deref().unwrap_or(&[]))
-                .and_then(|mut compressor| compressor.compress(&program))
+                .and_then(|mut compressor| compressor.compress(program))
                 .map_err(|error| Error::internal(format!("cannot compress a program: {error}")))?;
         Ok(encode_message(&CompressedProgram {
+            kind,
             shape,
             dictionary: dictionary.and(digest),
             byte_count: program.len(),
@@ -95,7 +97,7 @@ impl ProgramCache {
     }
 
     /// Calls `fetch_dictionary` if this node lacks the program's dictionary, as after a restart.
-    pub(super) async fn decompress_program<F: Future<Output = Option<Bytes>>>(
+    pub(crate) async fn decompress_program<F: Future<Output = Option<Bytes>>>(
         &self,
         payload: &[u8],
         fetch_dictionary: impl FnOnce(Digest) -> F,
@@ -105,8 +107,7 @@ impl ProgramCache {
             None => Bytes::new(),
             Some((_, Some(dictionary))) => dictionary,
             Some((digest, None)) => {
-                let dictionary =
-                    fetch_dictionary(digest).await.ok_or(Failure::UnknownDictionary)?;
+                let dictionary = fetch_dictionary(digest).await.ok_or(Stale::Dictionary)?;
                 self.dictionaries.lock().put(digest, dictionary.clone());
                 dictionary
             }
@@ -120,17 +121,18 @@ impl ProgramCache {
         result.map_err(|code| {
             Error::corrupted(format!("cannot decompress a program: {}", get_error_name(code)))
         })?;
-        let program = decode_message(&bytes)?;
+        let bytes = Bytes::from(bytes);
+        let program = Program { kind: compressed.kind, bytes: bytes.clone() };
         if compressed.dictionary.is_some() || bytes.len() > MAX_DICTIONARY_BYTES {
             return Ok((program, None));
         }
         let digest = xxh3_128(&bytes).to_le_bytes();
-        self.dictionaries.lock().put(digest, bytes.into());
+        self.dictionaries.lock().put(digest, bytes);
         Ok((program, Some(NewDictionary { shape: compressed.shape, digest })))
     }
 
     /// Call this when the job that brought `dictionary` has succeeded on this rank.
-    pub(super) fn record_receivers(&self, dictionary: NewDictionary, receivers: NodeSet) {
+    pub(crate) fn record_receivers(&self, dictionary: NewDictionary, receivers: NodeSet) {
         let NewDictionary { shape, digest } = dictionary;
         let mut shapes = self.shapes.lock();
         let is_covered = shapes.get(&shape).is_some_and(|shared| {
@@ -143,7 +145,7 @@ impl ProgramCache {
     }
 
     /// Call this when a rank and its neighbours lack a dictionary, and so probably the others too.
-    pub(super) fn forget_shapes(&self) {
+    pub(crate) fn forget_shapes(&self) {
         self.shapes.lock().clear();
     }
 }

@@ -9,14 +9,13 @@ use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::dispatch::deliver_report;
-use super::rank::RootEvent;
-use super::{Failure, JobId, JobResult, Rank};
-use crate::executor::NodeState;
+use crate::dispatch::deliver_report;
+use crate::rank::RootEvent;
+use crate::{Failure, JobId, JobNode, JobResult, Rank};
 
 /// The pins of a subtree.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct PinReport {
+pub(crate) struct PinReport {
     pub pin_count: usize,
     pub catalog_version: u64,
     /// The live rows of each table of the header.
@@ -40,7 +39,7 @@ struct ReportedPin {
 }
 
 #[derive(Default)]
-pub(super) struct PinConfirmation {
+pub(crate) struct PinConfirmation {
     /// Present from the report until the release.
     reported_pin: Mutex<Option<ReportedPin>>,
 }
@@ -71,11 +70,11 @@ impl PinConfirmation {
 
     /// Keeps the fence of an aborted rank until the coordinator knows of the abort, or `lease` ends.
     /// Until then the coordinator may accept the rows that the rank has already sent.
-    pub fn retain_fence(&self, node: &Arc<NodeState>, job: JobId, lease: Duration) {
+    pub fn retain_fence(&self, node: &Arc<JobNode>, job: JobId, lease: Duration) {
         let Some(fence) = self.reported_pin.lock().take().and_then(|pin| pin.fence) else { return };
         let (reporter, expiry) = (node.clone(), tokio::time::sleep(lease));
         node.spawn_task(async move {
-            if !deliver_report(&reporter, job.get_coordinator(), vec![job], Failure::Disconnected)
+            if !deliver_report(&reporter, job.get_coordinator(), vec![job], Failure::DISCONNECTED)
                 .await
             {
                 expiry.await;

@@ -9,24 +9,23 @@ use cutwise_runtime::decode_message;
 use cutwise_transport::{Class, MeshEvent, Service};
 use cutwise_types::NodeId;
 
-use super::rank::start_rank;
-use super::wire::{Body, Envelope};
-use super::{Failure, JobId};
-use crate::executor::NodeState;
-use crate::requests::Request;
+use crate::rank::{Origin, start_rank};
+use crate::requests::JobRequest;
+use crate::wire::{Body, Envelope};
+use crate::{Failure, JobId, JobNode};
 
 /// A report is repeated, because routes are changing when most failures happen.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPORT_COUNT: usize = 12;
 
-pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
+pub(crate) async fn dispatch_messages(node: Arc<JobNode>) {
     let mut subscription = node.mesh.subscribe(Service::COLLECTIVE);
     let mut events = node.mesh.subscribe_events();
     loop {
         tokio::select! {
             biased;
             Some(message) = subscription.recv() => match decode_message(&message.payload) {
-                Ok(envelope) => handle_envelope(&node, message.class, envelope),
+                Ok(envelope) => handle_envelope(&node, message.source, message.class, envelope),
                 Err(error) => tracing::warn!(%error, source = ?message.source, "malformed job message"),
             },
             Some(event) = events.recv() => {
@@ -37,7 +36,7 @@ pub(crate) async fn dispatch_messages(node: Arc<NodeState>) {
     }
 }
 
-fn handle_envelope(node: &Arc<NodeState>, class: Class, envelope: Envelope) {
+fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: Envelope) {
     let Envelope { job, destination, body } = envelope;
     let job = match (job, class) {
         (Some(job), _) => job,
@@ -46,23 +45,23 @@ fn handle_envelope(node: &Arc<NodeState>, class: Class, envelope: Envelope) {
     };
     match body {
         Body::Start { header, logical_time } => {
-            start_rank(node, job, destination, header, logical_time, None)
+            start_rank(node, job, destination, header, logical_time, Origin::ParentHost(source))
         }
         Body::Data(message) => {
             let memory = &node.resources.memory;
             if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
                 report_failure(node, job, error.into());
-                node.registry.end_rank(job, destination, false);
+                node.registry.abort_rank(job, destination, false);
             }
         }
         Body::Abort { may_unfence } => {
-            node.registry.end_rank(job, destination, may_unfence);
+            node.registry.abort_rank(job, destination, may_unfence);
         }
     }
 }
 
 /// A failed link reports every flow that it carried lately, so the reports are sent in batches.
-fn handle_events(node: &Arc<NodeState>, events: impl Iterator<Item = MeshEvent>) {
+fn handle_events(node: &Arc<JobNode>, events: impl Iterator<Item = MeshEvent>) {
     let mut lost_jobs: BTreeMap<NodeId, BTreeSet<JobId>> = BTreeMap::new();
     let mut record_loss =
         |job: JobId| lost_jobs.entry(job.get_coordinator()).or_default().extend([job]);
@@ -70,27 +69,25 @@ fn handle_events(node: &Arc<NodeState>, events: impl Iterator<Item = MeshEvent>)
         match event {
             MeshEvent::LinkUp { .. } => {}
             MeshEvent::LinkDown { neighbour } => {
-                for (job, rank) in
-                    node.registry.find_running_ranks(|_, hosts| hosts.contains(neighbour))
-                {
+                for (job, rank) in node.registry.find_ranks_beside(neighbour) {
                     record_loss(job);
-                    node.registry.end_rank(job, rank, false);
+                    node.registry.abort_rank(job, rank, false);
                 }
             }
             MeshEvent::FlowLost { flow } => record_loss(JobId::from_flow(flow)),
         }
     }
     for (coordinator, jobs) in lost_jobs {
-        send_report(node, coordinator, Vec::from_iter(jobs), Failure::Disconnected);
+        send_report(node, coordinator, Vec::from_iter(jobs), Failure::DISCONNECTED);
     }
 }
 
 /// Tells the coordinator of `job` that it cannot finish.
-pub(super) fn report_failure(node: &Arc<NodeState>, job: JobId, failure: Failure) {
+pub(crate) fn report_failure(node: &Arc<JobNode>, job: JobId, failure: Failure) {
     send_report(node, job.get_coordinator(), vec![job], failure);
 }
 
-fn send_report(node: &Arc<NodeState>, coordinator: NodeId, jobs: Vec<JobId>, failure: Failure) {
+fn send_report(node: &Arc<JobNode>, coordinator: NodeId, jobs: Vec<JobId>, failure: Failure) {
     tracing::debug!(?jobs, reporter = ?node.id, ?failure, "reporting a failure");
     if coordinator == node.id {
         return node.registry.fail_coordinated_jobs(&jobs, &failure);
@@ -102,17 +99,17 @@ fn send_report(node: &Arc<NodeState>, coordinator: NodeId, jobs: Vec<JobId>, fai
 }
 
 /// Returns whether `coordinator` has confirmed the report.
-pub(super) async fn deliver_report(
-    node: &NodeState,
+pub(crate) async fn deliver_report(
+    node: &JobNode,
     coordinator: NodeId,
     jobs: Vec<JobId>,
     failure: Failure,
 ) -> bool {
-    let request = Request::ReportFailure { jobs, failure };
+    let request = JobRequest::ReportFailure { jobs, failure };
     let mut interval = tokio::time::interval(REPORT_INTERVAL);
     for _ in 0..MAX_REPORT_COUNT {
         interval.tick().await;
-        if node.call::<()>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
+        if node.call::<(), _>(coordinator, &request, REPORT_INTERVAL).await.is_ok() {
             return true;
         }
     }

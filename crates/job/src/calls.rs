@@ -1,0 +1,89 @@
+//! Typed calls between nodes, outside any job's channels.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_runtime::{catch_panic, decode_message, encode_message};
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::JobNode;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The requests of one service.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const SERVICE: Service;
+
+    fn get_class(&self) -> Class;
+}
+
+impl JobNode {
+    pub async fn call<T: DeserializeOwned, R: Request>(
+        &self,
+        destination: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<T> {
+        let (class, payload) = (request.get_class(), encode_message(request));
+        decode_message(&self.mesh.call(destination, R::SERVICE, class, payload, timeout).await?)
+    }
+
+    /// Returns the first value with which one of `nodes` replies to `request`.
+    pub async fn ask_nodes<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        request: impl Request,
+    ) -> Option<T> {
+        let mut replies: FuturesUnordered<_> =
+            nodes.iter().map(|&node| self.call(node, &request, FETCH_TIMEOUT)).collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(Some(value)) = reply {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    pub async fn ask_neighbours<T: DeserializeOwned>(&self, request: impl Request) -> Option<T> {
+        self.ask_nodes(self.mesh.get_topology().get_neighbours(self.id), request).await
+    }
+
+    /// Sends `request` once, without waiting for a reply.
+    pub fn notify<R: Request>(&self, destination: NodeId, request: &R) {
+        let payload = encode_message(request);
+        if let Err(error) = self.mesh.send(destination, R::SERVICE, Class::Background, payload) {
+            tracing::debug!(%error, ?destination, "cannot send a notification");
+        }
+    }
+
+    /// Answers each request of a service, in a task of its own, with the output of `handle_request`.
+    pub fn serve_requests<R: Request, F: Future<Output = Bytes> + Send + 'static>(
+        self: &Arc<Self>,
+        handle_request: impl Fn(R) -> F + Send + 'static,
+    ) {
+        let (node, mut subscription) = (self.clone(), self.mesh.subscribe(R::SERVICE));
+        self.spawn_task(async move {
+            while let Some(message) = subscription.recv().await {
+                let reply = match decode_message(&message.payload) {
+                    Ok(request) => catch_panic(handle_request(request)),
+                    Err(error) => {
+                        tracing::warn!(%error, source = ?message.source, "malformed request");
+                        continue;
+                    }
+                };
+                let mesh = node.mesh.clone();
+                node.spawn_task(async move {
+                    if let (Ok(reply), Some(address)) = (reply.await, message.reply_address) {
+                        mesh.reply(address, reply);
+                    }
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! Starting, pinning, failing and finishing a job.
+//!
+//! A *job* runs one program on the members of a control tree, over one snapshot. Each member is a
+//! *rank*: a home, whose work runs on a replica while the home is down. Any fault fails the whole
+//! job, and the coordinator starts another on the surviving links.
+//!
+//! The header travels down the control tree. Each rank pins and fences its fragments on arrival and
+//! starts the program. Pin reports merge up the tree, and the release comes down. A rank stays until
+//! its subtree has finished, so that the loss of any rank is noticed by its parent.
+
+mod admission;
+mod binding;
+mod calls;
+mod coordinator;
+mod dispatch;
+mod failure;
+mod hosts;
+mod identifiers;
+mod liveness;
+mod mesh_view;
+mod node;
+mod outbox;
+mod pins;
+mod program_cache;
+mod rank;
+mod registry;
+mod requests;
+mod retrier;
+mod retry;
+mod retry_queue;
+mod wire;
+
+pub use admission::{Admission, AdmissionLimits, QueryPermit};
+pub use binding::is_binding_valid;
+pub use calls::Request;
+pub use coordinator::{Job, JobOutput, SnapshotOverlay};
+pub use failure::{ExchangeSize, Failure, Fault, JobResult, Stale};
+pub use identifiers::{JobId, JobIdGenerator, Priority};
+pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
+pub use node::{JobNode, JobNodeConfig, ProgramRunner};
+pub use rank::{Rank, Traffic};
+pub use retrier::Retrier;
+pub use retry::{PlanFeedback, RetryLimits};
+pub use wire::{Program, ProgramKind};

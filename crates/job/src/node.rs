@@ -1,0 +1,106 @@
+//! The state that all jobs on a node share.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+
+use cutwise_catalog::Catalog;
+use cutwise_collective::Communicator;
+use cutwise_operators::NodeResources;
+use cutwise_storage::Store;
+use cutwise_transport::Mesh;
+use cutwise_types::{NodeId, mix_bits};
+use futures::future::BoxFuture;
+use tokio_util::sync::CancellationToken;
+
+use crate::dispatch::dispatch_messages;
+use crate::liveness::end_orphaned_ranks;
+use crate::program_cache::ProgramCache;
+use crate::registry::Registry;
+use crate::requests::handle_request;
+use crate::retry_queue::RetryQueue;
+use crate::{Admission, JobIdGenerator, JobResult, MeshViewCache, Program, Rank};
+
+pub struct JobNodeConfig {
+    pub mesh: Mesh,
+    pub catalog: Catalog,
+    pub store: Store,
+    pub resources: NodeResources,
+    pub admission: Arc<Admission>,
+    /// Must differ between runs of a node, so that job identifiers are not reused.
+    pub seed: u64,
+}
+
+/// Gives a job's program its meaning.
+pub trait ProgramRunner: Send + Sync {
+    /// Runs on every rank, after it has pinned. The future is dropped if the job fails.
+    fn run_program<'a>(
+        &'a self,
+        program: Program,
+        rank: &'a Rank,
+        channel: &'a Communicator,
+    ) -> BoxFuture<'a, JobResult<()>>;
+}
+
+pub struct JobNode {
+    pub id: NodeId,
+    pub mesh: Mesh,
+    pub catalog: Catalog,
+    pub store: Store,
+    pub resources: NodeResources,
+    pub admission: Arc<Admission>,
+    pub job_ids: JobIdGenerator,
+    pub mesh_views: MeshViewCache,
+    pub(crate) registry: Registry,
+    pub(crate) retries: RetryQueue,
+    pub(crate) programs: ProgramCache,
+    /// Weak, because the runner owns this node.
+    pub(crate) runner: OnceLock<Weak<dyn ProgramRunner>>,
+    random_state: AtomicU64,
+    shutdown: CancellationToken,
+}
+
+impl JobNode {
+    pub fn new(config: JobNodeConfig, shutdown: CancellationToken) -> Arc<Self> {
+        let id = config.mesh.get_node();
+        Arc::new(Self {
+            id,
+            mesh: config.mesh,
+            catalog: config.catalog,
+            store: config.store,
+            resources: config.resources,
+            admission: config.admission,
+            job_ids: JobIdGenerator::new(id, mix_bits(config.seed)),
+            mesh_views: MeshViewCache::default(),
+            registry: Registry::default(),
+            retries: RetryQueue::default(),
+            programs: ProgramCache::default(),
+            runner: OnceLock::new(),
+            random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),
+            shutdown,
+        })
+    }
+
+    /// Starts to take part in jobs. Call it once.
+    pub fn start_services(self: &Arc<Self>, runner: Weak<dyn ProgramRunner>) {
+        self.runner.get_or_init(|| runner);
+        self.spawn_task(dispatch_messages(self.clone()));
+        self.spawn_task(end_orphaned_ranks(self.clone()));
+        let node = self.clone();
+        self.serve_requests(move |request| handle_request(node.clone(), request));
+    }
+
+    pub fn draw_random(&self) -> u64 {
+        mix_bits(self.random_state.fetch_add(1, Relaxed))
+    }
+
+    /// Runs `task` until it ends or the node shuts down.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        cutwise_runtime::spawn_task(&self.shutdown, task);
+    }
+
+    /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
+    pub fn count_running_ranks(&self) -> usize {
+        self.registry.count_running_ranks()
+    }
+}

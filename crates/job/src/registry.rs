@@ -1,0 +1,235 @@
+//! The jobs that a node takes part in.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_collective::{Mailbox, Message};
+use cutwise_runtime::MemoryBudget;
+use cutwise_types::{NodeId, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::{Failure, JobId};
+
+/// How long the end of a rank is recorded.
+const ENDED_RETENTION: Duration = Duration::from_secs(60);
+/// A probe can overtake a header, so a peer counts as lost only after this many unknown states.
+const MAX_UNKNOWN_COUNT: u32 = 3;
+
+type RankKey = (JobId, NodeId);
+
+#[derive(Default)]
+pub(crate) struct Registry {
+    ranks: Mutex<Ranks>,
+    coordinated_jobs: Mutex<BTreeMap<JobId, oneshot::Sender<Failure>>>,
+}
+
+/// Invariant: no key is in both maps.
+#[derive(Default)]
+struct Ranks {
+    active: BTreeMap<RankKey, ActiveRank>,
+    /// Late messages for these ranks are dropped.
+    ended: BTreeMap<RankKey, (RankEnd, Instant)>,
+}
+
+struct ActiveRank {
+    mailbox: Arc<Mailbox>,
+    creation_time: Instant,
+    /// `None` while messages of other ranks have overtaken the header.
+    abort: Option<CancellationToken>,
+    parent_host: Option<NodeId>,
+    /// The unfinished ranks whose loss ends this one: its parent and children, or the coordinator's
+    /// until those are known.
+    peers: Vec<Peer>,
+}
+
+struct Peer {
+    rank: NodeId,
+    host: NodeId,
+    unknown_count: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RankEnd {
+    pub is_complete: bool,
+    /// Whether every rank has pinned, or the coordinator can no longer accept the pins.
+    pub may_unfence: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum RankState {
+    Unknown,
+    Running,
+    Complete,
+    Aborted,
+}
+
+/// A local `rank` of `job` depends on `peer`.
+#[derive(Clone, Copy)]
+pub(crate) struct Dependency {
+    pub job: JobId,
+    pub rank: NodeId,
+    pub peer: NodeId,
+}
+
+impl Ranks {
+    /// Returns `None` if the rank has ended.
+    fn open_rank(&mut self, job: JobId, rank: NodeId) -> Option<&mut ActiveRank> {
+        if self.ended.contains_key(&(job, rank)) {
+            return None;
+        }
+        let coordinator = job.get_coordinator();
+        Some(self.active.entry((job, rank)).or_insert_with(|| ActiveRank {
+            mailbox: Arc::default(),
+            creation_time: Instant::now(),
+            abort: None,
+            parent_host: None,
+            peers: vec![Peer { rank: coordinator, host: coordinator, unknown_count: 0 }],
+        }))
+    }
+}
+
+impl Registry {
+    pub fn deliver_message(
+        &self,
+        job: JobId,
+        rank: NodeId,
+        message: Message,
+        memory: &MemoryBudget,
+    ) -> Result<()> {
+        let mailbox = self.ranks.lock().open_rank(job, rank).map(|entry| entry.mailbox.clone());
+        mailbox.map_or(Ok(()), |mailbox| mailbox.deliver_message(message, memory))
+    }
+
+    /// Returns `None` if the rank has already started or was aborted.
+    pub fn start_rank(
+        &self,
+        job: JobId,
+        rank: NodeId,
+        parent_host: Option<NodeId>,
+    ) -> Option<(Arc<Mailbox>, CancellationToken)> {
+        let mut ranks = self.ranks.lock();
+        let entry = ranks.open_rank(job, rank).filter(|entry| entry.abort.is_none())?;
+        entry.parent_host = parent_host;
+        Some((entry.mailbox.clone(), entry.abort.insert(CancellationToken::new()).clone()))
+    }
+
+    /// Records the rank's parent and children, each with its host.
+    pub fn set_peers(
+        &self,
+        job: JobId,
+        rank: NodeId,
+        peers: impl Iterator<Item = (NodeId, NodeId)>,
+    ) {
+        if let Some(entry) = self.ranks.lock().active.get_mut(&(job, rank)) {
+            entry.peers = peers.map(|(rank, host)| Peer { rank, host, unknown_count: 0 }).collect();
+        }
+    }
+
+    pub fn abort_rank(&self, job: JobId, rank: NodeId, may_unfence: bool) {
+        self.end_rank(job, rank, RankEnd { is_complete: false, may_unfence });
+    }
+
+    /// Stops the rank if it is running, and drops its messages from now on.
+    /// Returns whether this or an earlier call had `may_unfence`.
+    pub fn end_rank(&self, job: JobId, rank: NodeId, end: RankEnd) -> bool {
+        let mut ranks = self.ranks.lock();
+        if let Some(abort) = ranks.active.remove(&(job, rank)).and_then(|entry| entry.abort) {
+            abort.cancel();
+        }
+        let (recorded, _) = ranks.ended.entry((job, rank)).or_insert((end, Instant::now()));
+        recorded.may_unfence |= end.may_unfence;
+        recorded.may_unfence
+    }
+
+    /// Returns the running ranks that have their parent or a child on `host`.
+    pub fn find_ranks_beside(&self, host: NodeId) -> Vec<RankKey> {
+        let is_beside = |entry: &ActiveRank| {
+            entry.parent_host == Some(host)
+                || (entry.abort.is_some() && entry.peers.iter().any(|peer| peer.host == host))
+        };
+        let ranks = self.ranks.lock();
+        ranks.active.iter().filter(|(_, entry)| is_beside(entry)).map(|(key, _)| *key).collect()
+    }
+
+    /// Returns, by the peer's host, the dependencies of the ranks that are at least `min_age` old.
+    pub fn list_dependencies(&self, min_age: Duration) -> BTreeMap<NodeId, Vec<Dependency>> {
+        let mut dependencies: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (&(job, rank), entry) in &self.ranks.lock().active {
+            for peer in entry.peers.iter().filter(|_| entry.creation_time.elapsed() >= min_age) {
+                let dependency = Dependency { job, rank, peer: peer.rank };
+                dependencies.entry(peer.host).or_default().push(dependency);
+            }
+        }
+        dependencies
+    }
+
+    pub fn get_rank_states(&self, keys: &[RankKey]) -> Vec<RankState> {
+        let ranks = self.ranks.lock();
+        let get_state = |key| match (ranks.active.get(key), ranks.ended.get(key)) {
+            (Some(ActiveRank { abort: Some(_), .. }), _) => RankState::Running,
+            (_, Some((RankEnd { is_complete: true, .. }, _))) => RankState::Complete,
+            (_, Some(_)) => RankState::Aborted,
+            (_, None) => RankState::Unknown,
+        };
+        keys.iter().map(get_state).collect()
+    }
+
+    /// Returns whether the `state` of the peer shows that the local rank is an orphan.
+    pub fn record_peer_state(&self, dependency: Dependency, state: RankState) -> bool {
+        let Dependency { job, rank, peer } = dependency;
+        let mut ranks = self.ranks.lock();
+        let Some(entry) = ranks.active.get_mut(&(job, rank)) else { return false };
+        let Some(index) = entry.peers.iter().position(|other| other.rank == peer) else {
+            return false;
+        };
+        match state {
+            RankState::Running => false,
+            RankState::Aborted => true,
+            RankState::Complete => {
+                entry.peers.remove(index);
+                // The coordinator's rank is the last to complete.
+                peer == job.get_coordinator()
+            }
+            RankState::Unknown => {
+                entry.peers[index].unknown_count += 1;
+                entry.peers[index].unknown_count >= MAX_UNKNOWN_COUNT
+            }
+        }
+    }
+
+    pub fn count_running_ranks(&self) -> usize {
+        self.ranks.lock().active.values().filter(|entry| entry.abort.is_some()).count()
+    }
+
+    pub fn remove_expired_entries(&self) {
+        let now = Instant::now();
+        self.ranks.lock().ended.retain(|_, (_, end_time)| now - *end_time < ENDED_RETENTION);
+        self.coordinated_jobs.lock().retain(|_, sender| !sender.is_closed());
+    }
+
+    /// Returns a receiver of the first failure that is reported for `job`.
+    pub(crate) fn coordinate_job(&self, job: JobId) -> oneshot::Receiver<Failure> {
+        let (sender, receiver) = oneshot::channel();
+        self.coordinated_jobs.lock().insert(job, sender);
+        receiver
+    }
+
+    pub fn fail_coordinated_jobs(&self, jobs: &[JobId], failure: &Failure) {
+        for &job in jobs {
+            let sender = self.coordinated_jobs.lock().remove(&job);
+            let has_returned = sender.is_none_or(|sender| sender.send(failure.clone()).is_err());
+            // After the result, the remaining ranks would wait for the completion of the lost ones.
+            if has_returned
+                && let Some(ActiveRank { abort: Some(abort), .. }) =
+                    self.ranks.lock().active.get(&(job, job.get_coordinator()))
+            {
+                abort.cancel();
+            }
+        }
+    }
+}

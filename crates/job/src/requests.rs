@@ -1,0 +1,53 @@
+//! The calls of the job protocol.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_runtime::encode_message;
+use cutwise_transport::{Class, Service};
+use cutwise_types::{NodeId, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::program_cache::Digest;
+use crate::{Failure, JobId, JobNode, Request};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum JobRequest {
+    /// Sent to the coordinator of `jobs`. The reply is `()`.
+    ReportFailure { jobs: Vec<JobId>, failure: Failure },
+    /// The reply is whether the receiver can pin `tables` of `home`.
+    ProbeFragment { home: NodeId, tables: Vec<TableId> },
+    /// The reply has a `RankState` for each rank.
+    ProbeRanks(Vec<(JobId, NodeId)>),
+    /// The reply is `Option<Bytes>`.
+    FetchDictionary(Digest),
+}
+
+impl Request for JobRequest {
+    const SERVICE: Service = Service::JOB;
+
+    fn get_class(&self) -> Class {
+        match self {
+            Self::FetchDictionary(_) => Class::Write,
+            Self::ReportFailure { .. } | Self::ProbeFragment { .. } | Self::ProbeRanks(_) => {
+                Class::Control
+            }
+        }
+    }
+}
+
+pub(crate) async fn handle_request(node: Arc<JobNode>, request: JobRequest) -> Bytes {
+    match request {
+        JobRequest::ReportFailure { jobs, failure } => {
+            node.registry.fail_coordinated_jobs(&jobs, &failure);
+            Bytes::new()
+        }
+        JobRequest::ProbeFragment { home, tables } => {
+            encode_message(&node.store.pin(home, &tables, None).await.is_ok())
+        }
+        JobRequest::ProbeRanks(ranks) => encode_message(&node.registry.get_rank_states(&ranks)),
+        JobRequest::FetchDictionary(digest) => {
+            encode_message(&node.programs.find_dictionary(digest))
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs the attempts of one query or refresh, and carries out the decisions of `decide_retry`.
+
+use std::sync::Arc;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_types::{NodeSet, Result, TableId};
+use tokio::time::Instant;
+
+use crate::coordinator::run_job;
+use crate::retry::{FailedAttempt, RetryState, decide_retry};
+use crate::{
+    Failure, Job, JobNode, JobOutput, JobResult, PlanFeedback, Priority, ReplicaHosts, RetryLimits,
+    Stale,
+};
+
+pub struct Retrier {
+    node: Arc<JobNode>,
+    priority: Priority,
+    limits: RetryLimits,
+    state: RetryState,
+    /// The next three fields describe the current attempt.
+    start_time: Instant,
+    link_state_version: u64,
+    has_started_job: bool,
+}
+
+impl Retrier {
+    pub fn new(
+        node: Arc<JobNode>,
+        priority: Priority,
+        limits: RetryLimits,
+        feedback: PlanFeedback,
+    ) -> Self {
+        let mut state = RetryState::default();
+        state.feedback = feedback;
+        let (start_time, link_state_version, has_started_job) = (Instant::now(), 0, false);
+        Self { node, priority, limits, state, start_time, link_state_version, has_started_job }
+    }
+
+    pub fn get_feedback(&self) -> &PlanFeedback {
+        &self.state.feedback
+    }
+
+    /// Starts an attempt. Returns the hosts of those `homes` that must be read from a replica, and
+    /// the homes that cannot be read at all.
+    pub async fn choose_hosts(
+        &mut self,
+        catalog: &CatalogSnapshot,
+        homes: &NodeSet,
+        tables: &[TableId],
+    ) -> (ReplicaHosts, NodeSet) {
+        self.start_time = Instant::now();
+        self.link_state_version = self.node.mesh.get_link_state().get_version();
+        self.state.choose_hosts(&self.node, catalog, homes, tables).await
+    }
+
+    /// Dropping the future aborts `job` on every rank.
+    pub async fn run_job(&mut self, job: Job<'_>) -> JobResult<JobOutput> {
+        self.has_started_job = true;
+        run_job(&self.node, job, self.priority, self.state.has_lease_expired).await
+    }
+
+    /// Waits until the next attempt may start, or returns the final error. Returns the statistics
+    /// or the index that the caller must refresh first.
+    pub async fn prepare_retry(&mut self, mut failure: Failure) -> Result<Option<Stale>> {
+        let node = &self.node;
+        loop {
+            tracing::debug!(priority = ?self.priority, ?failure, "an attempt failed");
+            let attempt = FailedAttempt {
+                failure,
+                start_time: self.start_time,
+                end_time: Instant::now(),
+                has_started_job: std::mem::take(&mut self.has_started_job),
+                has_mesh_changed: node.mesh.get_link_state().get_version()
+                    != self.link_state_version,
+            };
+            let retry = decide_retry(&mut self.state, self.limits, attempt)?;
+            if !retry.delay.is_zero() {
+                tokio::time::sleep(retry.delay).await;
+            }
+            if retry.is_queued {
+                node.retries.wait_for_slot(self.priority).await;
+            }
+            match retry.refresh {
+                Some(Stale::Dictionary) => node.programs.forget_shapes(),
+                Some(Stale::Catalog(version)) => {
+                    if node.catalog.wait_for_version(version).await.is_err() {
+                        failure = Failure::DISCONNECTED;
+                        continue;
+                    }
+                }
+                refresh => return Ok(refresh),
+            }
+            return Ok(None);
+        }
+    }
+}
