@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_disk::Disk;
-use cutwise_runtime::spawn_task;
+use cutwise_runtime::{encode_message, spawn_task};
 use cutwise_transport::Mesh;
 use cutwise_types::{Error, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::consensus::{ConsensusClient, MinTerms, run_consensus};
 use crate::file::CatalogFile;
@@ -89,6 +90,11 @@ impl Catalog {
     /// Watches the latest version that is durable on this node.
     pub fn watch_stored_version(&self) -> watch::Receiver<u64> {
         self.stored_version.clone()
+    }
+
+    /// Returns a number that differs from those of other calls, nodes and runs.
+    pub fn generate_id(&self) -> u64 {
+        xxh3_64(&encode_message(&self.client.create_proposal_id()))
     }
 
     /// Commits `change` and returns a local snapshot that includes it. Fails with 57P03 if the

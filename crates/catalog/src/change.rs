@@ -1,10 +1,13 @@
 //! Changes to the catalog. Applying one is deterministic, so every node gets the same result.
+//!
+//! Voters replay the changes that earlier versions logged, so a variant never changes its meaning.
 
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
 use cutwise_types::{
-    ColumnSchema, Error, NodeId, NodeSet, Position, Result, Retention, SqlState, TableSchema,
+    ColumnSchema, Error, NodeId, NodeSet, Position, Result, Retention, SqlState, TableId,
+    TableSchema,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +86,26 @@ pub enum CatalogChange {
     },
     /// Applies all of the changes or none.
     Batch(Vec<CatalogChange>),
+    /// As `Batch`, but keeps each dropped table until its fragments are released.
+    Transaction {
+        id: u64,
+        changes: Vec<CatalogChange>,
+    },
+    /// Discards the fragments of a dropped table on `homes`.
+    ReleaseFragments {
+        table_id: TableId,
+        homes: NodeSet,
+    },
+    /// Records that `retention` was given with its unit. Has no effect if the table has another.
+    ConfirmRetention {
+        table_name: String,
+        retention: Retention,
+    },
+    /// Stops the writes of `nodes` until the next `SetTopology`.
+    BeginRemoval {
+        expected_topology_version: u64,
+        nodes: NodeSet,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -176,10 +199,34 @@ impl CatalogSnapshot {
                 self.replace_voters()
             }
             Batch(changes) => changes.iter().try_for_each(|change| self.apply_in_place(change)),
+            Transaction { id, changes } => {
+                let previous_tables = self.tables.clone();
+                changes.iter().try_for_each(|change| self.apply_in_place(change))?;
+                for (name, table) in &previous_tables {
+                    if self.get_table(name).is_none_or(|current| current.id != table.id) {
+                        self.keep_dropped_table(table, *id);
+                    }
+                }
+                Ok(())
+            }
+            ReleaseFragments { table_id, homes } => {
+                self.release_fragments(*table_id, homes);
+                Ok(())
+            }
+            ConfirmRetention { table_name, retention } => {
+                let table = self.tables.get(table_name);
+                let table = table.filter(|table| table.retention.as_ref() == Some(retention));
+                self.confirmed_retentions.extend(table.map(|table| table.id));
+                Ok(())
+            }
+            BeginRemoval { expected_topology_version, nodes } => {
+                self.leaving_nodes.extend(nodes.iter());
+                self.check_topology_version(*expected_topology_version)
+            }
         }
     }
 
-    fn has_relation(&self, name: &str) -> bool {
+    pub(crate) fn has_relation(&self, name: &str) -> bool {
         self.tables.contains_key(name) || self.views.contains_key(name)
     }
 
@@ -268,15 +315,24 @@ impl CatalogSnapshot {
         Ok(())
     }
 
-    fn set_topology(&mut self, expected_version: u64, topology: &Arc<Topology>) -> Result<()> {
+    fn check_topology_version(&self, expected_version: u64) -> Result<()> {
         let version = self.topology_version;
         let message = format!("the topology has version {version}, expected {expected_version}");
-        require(version == expected_version, SqlState::SERIALIZATION_FAILURE, message)?;
+        require(version == expected_version, SqlState::SERIALIZATION_FAILURE, message)
+    }
+
+    fn set_topology(&mut self, expected_version: u64, topology: &Arc<Topology>) -> Result<()> {
+        self.check_topology_version(expected_version)?;
         for node in self.topology.list_nodes().iter() {
             let name = self.topology.get_name(node);
             let message = format!("the new topology changes the index of node {name}");
             require(topology.get_name(node) == name, SqlState::INVALID_PARAMETER, message)?;
         }
+        let removed_nodes = self.topology.list_nodes().difference(&topology.list_nodes());
+        for table_id in Vec::from_iter(self.dropped_tables.keys().copied()) {
+            self.release_fragments(table_id, &removed_nodes);
+        }
+        self.leaving_nodes = NodeSet::new();
         self.unpin_removed_nodes(&topology.list_nodes())?;
         self.seals.retain(|&home, _| topology.contains(home));
         let added_nodes = topology.list_nodes().difference(&self.topology.list_nodes());

@@ -1,16 +1,36 @@
 //! The catalog's files: a format version, a checksum and one serialized value.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use cutwise_disk::Disk;
 use cutwise_runtime::{decode_message, encode_message, run_blocking};
 use cutwise_types::{Error, Result, SqlState};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+
+thread_local! {
+    /// The format of the value that this thread is decoding. Serde passes no context to a field.
+    static DECODED_VERSION: Cell<u8> = const { Cell::new(FORMAT_VERSION) };
+}
+
+/// Decodes a field that format version 1 lacks, and gives it its default value in such a file.
+pub(crate) fn decode_since_version_2<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if DECODED_VERSION.get() < 2 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+fn decode_value<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
+    DECODED_VERSION.set(version);
+    let value = decode_message(bytes);
+    DECODED_VERSION.set(FORMAT_VERSION);
+    value
+}
 
 #[derive(Clone)]
 pub(crate) struct CatalogFile {
@@ -36,9 +56,11 @@ impl CatalogFile {
         };
         let parts = content.split_first_chunk();
         match parts.filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxh3_64(body)) {
-            Some((_, [FORMAT_VERSION, value @ ..])) => decode_message(value).map(Some),
+            Some((_, [version @ 1..=FORMAT_VERSION, value @ ..])) => {
+                decode_value(*version, value).map(Some)
+            }
             Some((_, [version, ..])) => Err(Error::corrupted(format!(
-                "file {name} has format version {version}, expected {FORMAT_VERSION}"
+                "file {name} has format version {version}, expected 1 to {FORMAT_VERSION}"
             ))),
             _ => {
                 tracing::warn!(file = name, "ignoring a file with an invalid checksum");

@@ -1,6 +1,6 @@
 //! The first version of the catalog, which every node derives from its configuration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_runtime::encode_message;
@@ -37,6 +37,9 @@ impl CatalogSnapshot {
             seals: BTreeMap::new(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
+            leaving_nodes: NodeSet::new(),
+            dropped_tables: BTreeMap::new(),
+            confirmed_retentions: BTreeSet::new(),
         };
         for role in roles {
             snapshot.apply_in_place(&CatalogChange::CreateRole(role))?;

@@ -7,6 +7,7 @@
 mod catalog;
 mod change;
 mod consensus;
+mod dropped_tables;
 mod file;
 mod flooding;
 mod genesis;

@@ -1,6 +1,6 @@
 //! One version of the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_topology::Topology;
@@ -29,6 +29,15 @@ pub struct CatalogSnapshot {
     /// The nodes that should run consensus.
     pub voters: NodeSet,
     pub next_table_id: TableId,
+    /// Nodes that take no writes, because the next change of the topology may remove them.
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub leaving_nodes: NodeSet,
+    /// The renamed, read-only entries of `tables`, each with the transaction that last dropped it.
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub dropped_tables: BTreeMap<TableId, u64>,
+    /// The tables whose retention of seconds or minutes is known to have been given with its unit.
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub confirmed_retentions: BTreeSet<TableId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +82,10 @@ impl CatalogSnapshot {
 
     pub fn get_table_by_id(&self, id: TableId) -> Option<&Arc<TableSchema>> {
         self.tables.values().find(|table| table.id == id)
+    }
+
+    pub fn list_homes(&self, table: &TableSchema) -> NodeSet {
+        table.pinned_nodes.clone().unwrap_or_else(|| self.topology.list_nodes())
     }
 
     /// A joining node takes no writes, because a coordinator may not know of it yet.

@@ -83,12 +83,11 @@ impl BindContext for SessionContext {
         self.catalog.topology.get_name(node)
     }
 
-    fn confirm_node_is_absent(&self, name: &str) -> Result<()> {
+    fn confirm_node_is_absent(&self, description: &str) -> Result<()> {
         if self.is_catalog_current {
             return Ok(());
         }
-        let message =
-            format!("node \"{name}\" is unknown, and the catalog's voters are unreachable");
+        let message = format!("{description} is unknown, and the catalog's voters are unreachable");
         Err(Error::new(SqlState::UNAVAILABLE, message))
     }
 

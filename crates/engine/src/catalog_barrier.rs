@@ -1,7 +1,7 @@
-//! Waits until every reachable node has a catalog version.
+//! Waits until every reachable node has a catalog version, and reports which nodes have it.
 //!
-//! Writes use the local catalog. Without the barrier, a client could replace a table through one
-//! node and then insert into the dropped table through another that the flood has not reached.
+//! Writes use the local catalog, so a change restricts a home's writes only once the home has it
+//! and cannot forget it.
 //!
 //! This is the echo algorithm: a node forwards the first request of a barrier to its other
 //! neighbours and replies when they have, and it replies to any later request at once.
@@ -9,66 +9,114 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, Service};
-use cutwise_types::NodeId;
-use futures::future::join_all;
+use cutwise_types::{NodeId, NodeSet};
+use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Node;
 
 /// Only bounds the wait for a lost reply, because a call ends early when its link goes down.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the delay that a full or failing disk causes.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const REMEMBERED_BARRIER_COUNT: usize = 256;
 
-/// The node that began a barrier, and the catalog version.
-type Barrier = (NodeId, u64);
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Barrier {
+    origin: NodeId,
+    id: u64,
+    version: u64,
+}
 
-pub async fn run_catalog_barrier(node: &Node, version: u64) {
-    forward_barrier(node, (node.get_id(), version), node.get_id()).await;
+#[derive(Default, Serialize, Deserialize)]
+pub struct BarrierReport {
+    /// The nodes that use the version.
+    informed_nodes: NodeSet,
+    /// Those of them on whose disks it is durable.
+    durable_nodes: NodeSet,
+}
+
+impl BarrierReport {
+    /// Returns the nodes that can begin no further write under an earlier version. `catalog` is at
+    /// least as recent as the barrier.
+    ///
+    /// A restarted home writes only when it has the catalog version of all its candidates, so two
+    /// durable copies among them outlast the loss of a disk. A home with one candidate needs that
+    /// one. A sealed or joining node writes only under a later version than `catalog`.
+    pub fn list_confirmed_homes(&self, catalog: &CatalogSnapshot) -> NodeSet {
+        let is_confirmed = |&home: &NodeId| {
+            let candidates = catalog.get_candidates(home);
+            let is_durable = |&node: &NodeId| self.durable_nodes.contains(node);
+            let is_remembered = candidates.iter().all(is_durable)
+                || (is_durable(&home) && candidates.iter().any(is_durable));
+            (self.informed_nodes.contains(home) && is_remembered)
+                || catalog.seals.get(&home).is_some_and(|seal| seal.position.is_some())
+                || catalog.is_joining(home)
+        };
+        catalog.topology.list_nodes().iter().filter(is_confirmed).collect()
+    }
+}
+
+pub async fn run_catalog_barrier(node: &Node, version: u64) -> BarrierReport {
+    let barrier = Barrier { origin: node.get_id(), id: node.catalog.generate_id(), version };
+    forward_barrier(node, barrier, node.get_id()).await
 }
 
 pub async fn serve_catalog_barriers(node: Node) {
     let mut requests = node.mesh.subscribe(Service::ENGINE);
     let mut seen_barriers = VecDeque::new();
     while let Some(request) = requests.recv().await {
-        let (Ok(barrier @ (origin, version)), Some(address)) =
+        let (Ok(barrier), Some(address)) =
             (decode_message::<Barrier>(&request.payload), request.reply_address)
         else {
             continue;
         };
-        let is_first = origin != node.get_id() && !seen_barriers.contains(&barrier);
-        if is_first {
-            seen_barriers.push_front(barrier);
-            seen_barriers.truncate(REMEMBERED_BARRIER_COUNT);
+        if barrier.origin == node.get_id() || seen_barriers.contains(&barrier) {
+            node.mesh.reply(address, encode_message(&BarrierReport::default()));
+            continue;
         }
+        seen_barriers.push_front(barrier);
+        seen_barriers.truncate(REMEMBERED_BARRIER_COUNT);
         let handler = node.clone();
         node.spawn_task(async move {
-            if is_first {
-                let _ = tokio::join!(
-                    forward_barrier(&handler, barrier, request.source),
-                    handler.catalog.wait_for_version(version)
-                );
-            }
-            handler.mesh.reply(address, Bytes::new());
+            let report = forward_barrier(&handler, barrier, request.source).await;
+            handler.mesh.reply(address, encode_message(&report));
         });
     }
 }
 
-async fn forward_barrier(node: &Node, barrier: Barrier, sender: NodeId) {
+async fn forward_barrier(node: &Node, barrier: Barrier, sender: NodeId) -> BarrierReport {
     let (topology, timeout) =
         (node.mesh.get_topology(), REPLY_TIMEOUT + node.store.get_max_lease());
     let neighbours = topology.get_neighbours(node.get_id()).iter().copied();
+    let payload = encode_message(&barrier);
     let calls = neighbours
         .filter(|&neighbour| neighbour != sender && node.mesh.is_neighbour_up(neighbour))
-        .map(|neighbour| {
-            node.mesh.call(
-                neighbour,
-                Service::ENGINE,
-                Class::Control,
-                encode_message(&barrier),
-                timeout,
-            )
+        .map(|target| {
+            node.mesh.call(target, Service::ENGINE, Class::Control, payload.clone(), timeout)
         });
-    join_all(calls).await;
+    let (replies, mut report) =
+        join(join_all(calls), create_own_report(node, barrier.version)).await;
+    for other in replies.into_iter().flat_map(|reply| decode_message::<BarrierReport>(&reply?)) {
+        report.informed_nodes.extend(other.informed_nodes.iter());
+        report.durable_nodes.extend(other.durable_nodes.iter());
+    }
+    report
+}
+
+async fn create_own_report(node: &Node, version: u64) -> BarrierReport {
+    let mut report = BarrierReport::default();
+    if node.catalog.wait_for_version(version).await.is_ok() {
+        report.informed_nodes.insert(node.get_id());
+        let mut stored_versions = node.catalog.watch_stored_version();
+        let storage = stored_versions.wait_for(|&stored| stored >= version);
+        if matches!(timeout(STORAGE_TIMEOUT, storage).await, Ok(Ok(_))) {
+            report.durable_nodes.insert(node.get_id());
+        }
+    }
+    report
 }

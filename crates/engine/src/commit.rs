@@ -8,7 +8,6 @@ use cutwise_storage::WriteGuard;
 use cutwise_types::{Error, Result, SqlState, TableSchema, truncate_text};
 
 use crate::Session;
-use crate::catalog_barrier::run_catalog_barrier;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 
 /// More rows replicate outside the log, where they do not delay small writes.
@@ -48,9 +47,11 @@ impl Session {
         let changes = std::mem::take(&mut self.transaction.writes.catalog_changes);
         if !changes.is_empty() {
             progress.is_in_flight = true;
-            let catalog = self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
+            let id = self.node.catalog.generate_id();
+            let change = CatalogChange::Transaction { id, changes };
+            let catalog = self.node.catalog.propose(change).await?;
             *progress = Progress { is_in_flight: false, is_catalog_committed: true };
-            run_catalog_barrier(&self.node, catalog.version).await;
+            self.propagate_transaction(id, catalog.version).await?;
         }
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
@@ -87,7 +88,10 @@ impl Session {
             None => self.node.begin_write().await?,
         };
         staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
+        // The catalog may have advanced during the wait for the lock, as after a restart or a seal.
+        let catalog = self.node.catalog.get_snapshot();
         for writes in self.transaction.writes.tables.values_mut().map(Arc::make_mut) {
+            find_committed_table(&catalog, &writes.schema)?;
             guard.delete_rows(&writes.schema, writes.list_deleted_rows());
             let rows = writes.take_inserted_rows()?;
             guard.insert_rows(&writes.schema, rows);
@@ -160,11 +164,13 @@ fn find_committed_table(
                 && table.pinned_nodes == written.pinned_nodes
         })
     };
-    table.cloned().ok_or_else(|| {
-        let message = format!(
-            "table \"{}\" was dropped or replaced by a concurrent transaction",
-            written.name
-        );
-        Error::new(SqlState::SERIALIZATION_FAILURE, message)
-    })
+    table.filter(|table| !catalog.dropped_tables.contains_key(&table.id)).cloned().ok_or_else(
+        || {
+            let message = format!(
+                "table \"{}\" was dropped or replaced by a concurrent transaction",
+                written.name
+            );
+            Error::new(SqlState::SERIALIZATION_FAILURE, message)
+        },
+    )
 }

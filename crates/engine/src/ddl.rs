@@ -8,6 +8,7 @@ use cutwise_runtime::run_compute;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, TableId};
 
+use crate::retention::may_lack_unit;
 use crate::roles::{resolve_read_only, resolve_verifier};
 use crate::{Session, StatementResult};
 
@@ -45,7 +46,9 @@ impl Session {
             changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
         });
         writes.catalog = Some(Arc::new(changed));
+        let confirmation = build_retention_confirmation(&change);
         writes.catalog_changes.push(change);
+        writes.catalog_changes.extend(confirmation);
         Ok(StatementResult::from_tag(tag))
     }
 }
@@ -95,6 +98,16 @@ pub fn build_catalog_change(
         }
         _ => return Err(Error::internal("the statement does not change the catalog")),
     })
+}
+
+fn build_retention_confirmation(change: &CatalogChange) -> Option<CatalogChange> {
+    let (table_name, retention) = match change {
+        CatalogChange::CreateTable { schema, .. } => (&schema.name, &schema.retention),
+        CatalogChange::SetRetention { table_name, retention } => (table_name, retention),
+        _ => return None,
+    };
+    let retention = retention.clone().filter(may_lack_unit)?;
+    Some(CatalogChange::ConfirmRetention { table_name: table_name.clone(), retention })
 }
 
 fn build_batch(

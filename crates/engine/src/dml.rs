@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
@@ -17,7 +18,7 @@ const SPILL_BYTES: usize = 16 << 20;
 
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
-        let mut rows = self.evaluate_plan(insert.source).await?;
+        let mut rows = self.evaluate_source(insert.source).await?;
         if let Some(homes) = rows.columns.pop_if(|_| insert.has_home_column) {
             self.check_row_homes(&homes)?;
         }
@@ -79,9 +80,23 @@ impl Session {
         result.inspect_err(|_| self.fail_transaction())
     }
 
+    /// A node with an old disk may bind a statement before it knows every node. Its catalog is
+    /// current once it has read a fragment.
+    async fn evaluate_source(&mut self, plan: Plan) -> Result<Batch> {
+        let has_scan = !plan.list_scans().is_empty();
+        let rows = self.evaluate_plan(plan).await?;
+        let current_topology = self.node.catalog.get_snapshot().topology.clone();
+        let bound_index_count = self.bound_catalog.topology.get_index_count();
+        if has_scan && current_topology.get_index_count() != bound_index_count {
+            let message = "a node was added to the cluster during the statement";
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        Ok(rows)
+    }
+
     /// Returns the columns that follow the row id in the plan's output.
     async fn delete_matching_rows(&mut self, modification: &Modification) -> Result<Batch> {
-        let mut rows = self.evaluate_plan(modification.plan.clone()).await?;
+        let mut rows = self.evaluate_source(modification.plan.clone()).await?;
         let row_ids = rows.columns.remove(0);
         self.modify_writes(&modification.table, move |writes| {
             writes

@@ -7,6 +7,7 @@ mod commit;
 mod cursors;
 mod ddl;
 mod dml;
+mod dropped_tables;
 mod export;
 mod genesis;
 mod login;

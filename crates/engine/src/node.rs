@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
-use crate::membership::serve_membership_requests;
+use crate::dropped_tables::inspect_dropped_fragments;
+use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
 use crate::roles::{create_decoy_verifier, derive_decoy_seed};
@@ -66,8 +67,6 @@ pub struct Node {
     pub resources: NodeResources,
     /// Cancelling it stops every task of the node at once, as a crash does.
     pub shutdown: CancellationToken,
-    /// Set while a topology change may remove this node.
-    pub(crate) is_leaving: tokio::sync::watch::Sender<bool>,
     pub(crate) admission: Arc<Admission>,
 }
 
@@ -118,11 +117,12 @@ impl Node {
             executor,
             resources,
             shutdown,
-            is_leaving: Default::default(),
             admission,
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
+        node.spawn_task(cancel_abandoned_removals(node.clone()));
+        node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         Ok(node)

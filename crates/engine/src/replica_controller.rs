@@ -37,7 +37,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         is_confirmed: false,
         candidates: catalog.candidates.clone(),
         seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
-        tables: catalog.tables.values().map(|table| table.id).collect(),
+        tables: catalog.list_stored_tables(),
         next_table_id: catalog.next_table_id,
     }
 }

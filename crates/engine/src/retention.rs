@@ -1,37 +1,109 @@
 //! Deletes the expired rows of this node's fragments, as ordinary replicated writes.
+//!
+//! A deletion cannot be undone, so it relies neither on this node's clock nor on its catalog. A row
+//! is deleted only if it had expired at a time that other nodes' clocks have reached, under a
+//! retention that the voters confirm after that time. Otherwise expiry waits.
 
 use std::time::Duration;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_types::{
-    DataType, Result, Retention, TableSchema, Value, format_value, quote_identifier,
+    DataType, Error, Result, Retention, SqlState, TableSchema, Value, format_value,
+    quote_identifier,
 };
+use futures::future::join_all;
 
+use crate::membership::read_wall_clock;
 use crate::{Node, Session};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
+/// Among this many clocks the earliest is ignored, so that one reset clock does not stop expiry.
+const MIN_CLOCK_COUNT_WITH_OUTLIER: usize = 4;
 
 pub async fn expire_rows_periodically(node: Node) {
     // The offset keeps the nodes from all scanning at the same instant.
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {
-        for table in node.catalog.get_snapshot().tables.values() {
+        let catalog = node.catalog.get_snapshot();
+        for table in catalog.tables.values() {
             if let Some(retention) = &table.retention
-                && table.pinned_nodes.as_ref().is_none_or(|nodes| nodes.contains(node.get_id()))
-                && let Err(error) = expire_rows(&node, table, retention).await
+                && catalog.list_homes(table).contains(node.get_id())
+                && let Err(error) = expire_rows(&node, &catalog, table, retention).await
             {
-                tracing::warn!(table = table.name, %error, "cannot delete expired rows");
+                tracing::warn!(table = table.name, %error, "row expiry is postponed");
             }
         }
         tokio::time::sleep(EXPIRY_INTERVAL).await;
     }
 }
 
-async fn expire_rows(node: &Node, table: &TableSchema, retention: &Retention) -> Result<()> {
-    let statement = format!(
-        "DELETE FROM {} WHERE cutwise_node = current_node() AND {} < now() - INTERVAL '{}'",
+/// Whether version 0.1.0 may have derived `retention` from a count of days or months that had no
+/// unit, which it read as seconds.
+pub fn may_lack_unit(Retention { period, .. }: &Retention) -> bool {
+    let is_short = period.microseconds < 60 * MICROSECONDS_PER_MINUTE;
+    (period.months, period.days) == (0, 0)
+        && (is_short || period.microseconds % MICROSECONDS_PER_MINUTE != 0)
+}
+
+async fn expire_rows(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    table: &TableSchema,
+    retention: &Retention,
+) -> Result<()> {
+    let period = format_value(&Value::Interval(retention.period), &DataType::Interval);
+    let initial_table = node.config.genesis.get_table(&table.name);
+    if may_lack_unit(retention)
+        && !catalog.confirmed_retentions.contains(&table.id)
+        && initial_table.is_none_or(|initial| initial.retention != table.retention)
+    {
+        return Err(Error::invalid_parameter(format!(
+            "retention {period} may have been given without a unit; set it again with ALTER TABLE"
+        )));
+    }
+    let deletion = format!(
+        "DELETE FROM {} WHERE cutwise_node = current_node() AND {} < now() - INTERVAL '{period}'",
         quote_identifier(&table.name),
         quote_identifier(&table.columns[retention.column].name),
-        format_value(&Value::Interval(retention.period), &DataType::Interval)
     );
-    Session::new(node.clone(), None).run_sql(&statement).await.map(drop)
+    let mut session = Session::new(node.clone(), None);
+    session.run_sql("BEGIN").await?;
+    session.transaction.start_time = Some(read_agreed_time(node, catalog).await?);
+    if session.run_sql(&deletion).await?.tag == "DELETE 0" {
+        return Ok(());
+    }
+    node.catalog.refresh().await?;
+    session.transaction.write_guard = Some(node.begin_write().await?);
+    if node.catalog.get_snapshot().get_table(&table.name).is_none_or(|current| **current != *table)
+    {
+        let message = "the definition of the table has changed";
+        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+    }
+    session.run_sql("COMMIT").await.map(drop)
+}
+
+/// Returns a time that the clocks of this node, of its reachable neighbours and of a majority of the
+/// voters have reached, except for one outlier.
+async fn read_agreed_time(node: &Node, catalog: &CatalogSnapshot) -> Result<i64> {
+    let own_time = (node.config.wall_clock)();
+    let mut peers = catalog.voters.clone();
+    peers.extend(catalog.topology.get_neighbours(node.get_id()).iter().copied());
+    peers.insert(node.get_id());
+    let replies = join_all(peers.iter().map(|peer| read_wall_clock(node, peer))).await;
+    let responders = peers.iter().zip(&replies).filter(|(_, reply)| reply.is_ok());
+    let voter_count = responders.filter(|&(peer, _)| catalog.voters.contains(peer)).count();
+    if 2 * voter_count <= catalog.voters.len() {
+        let message =
+            format!("{voter_count} of {} catalog voters reported their time", catalog.voters.len());
+        return Err(Error::new(SqlState::UNAVAILABLE, message));
+    }
+    let mut times: Vec<i64> = replies.into_iter().flatten().collect();
+    times.sort_unstable();
+    let agreed_time = own_time.min(times[usize::from(times.len() >= MIN_CLOCK_COUNT_WITH_OUTLIER)]);
+    let offset_minutes = own_time.saturating_sub(agreed_time) / MICROSECONDS_PER_MINUTE;
+    if offset_minutes > 0 {
+        tracing::warn!(offset_minutes, "rows expire by other nodes' clocks, which are earlier");
+    }
+    Ok(agreed_time)
 }

@@ -20,8 +20,8 @@ pub trait BindContext {
 
     fn get_node_name(&self, node: NodeId) -> &str;
 
-    /// Fails unless it is certain that no node `name` was added since the catalog was read.
-    fn confirm_node_is_absent(&self, _name: &str) -> Result<()> {
+    /// Fails unless it is certain that the catalog has every node. `description` names a missing one.
+    fn confirm_node_is_absent(&self, _description: &str) -> Result<()> {
         Ok(())
     }
 

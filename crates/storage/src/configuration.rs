@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_types::{NodeId, TableId};
+use cutwise_types::{NodeId, NodeSet, TableId};
 
 use crate::Position;
 
@@ -20,7 +20,8 @@ pub struct StoreConfiguration {
     /// when the home has logged it.
     pub candidates: Arc<Vec<Vec<NodeId>>>,
     pub seals: BTreeMap<NodeId, SealState>,
-    pub tables: Vec<TableId>,
+    /// Has a value for a dropped table: the homes that still keep their fragments of it.
+    pub tables: BTreeMap<TableId, Option<NodeSet>>,
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
 }
@@ -39,8 +40,11 @@ impl StoreConfiguration {
         self.candidates.get(home.index()).map_or(&[], Vec::as_slice)
     }
 
-    pub(crate) fn is_table_dropped(&self, table: TableId) -> bool {
-        table < self.next_table_id && !self.tables.contains(&table)
+    pub(crate) fn is_table_dropped(&self, home: NodeId, table: TableId) -> bool {
+        match self.tables.get(&table) {
+            Some(homes) => homes.as_ref().is_some_and(|homes| !homes.contains(home)),
+            None => table < self.next_table_id,
+        }
     }
 
     pub(crate) fn get_sealed_position(&self, home: NodeId) -> Option<Position> {

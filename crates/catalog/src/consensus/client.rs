@@ -41,9 +41,13 @@ impl ConsensusClient {
         Self { history, seed, proposal_count: AtomicU64::new(0), last_leader: Mutex::new(None) }
     }
 
-    pub async fn commit_change(&self, change: CatalogChange) -> Outcome {
+    pub fn create_proposal_id(&self) -> ProposalId {
         let sequence = self.proposal_count.fetch_add(1, Ordering::Relaxed);
-        let id = ProposalId { node: self.history.mesh.get_node(), seed: self.seed, sequence };
+        ProposalId { node: self.history.mesh.get_node(), seed: self.seed, sequence }
+    }
+
+    pub async fn commit_change(&self, change: CatalogChange) -> Outcome {
+        let id = self.create_proposal_id();
         self.call_leader(Request::Propose(Proposal { id, change }), PROPOSAL_TIMEOUT).await
     }
 

@@ -1,5 +1,6 @@
 //! Changes the topology of a running cluster without losing rows.
 
+mod removal;
 mod service;
 
 use std::sync::Arc;
@@ -11,7 +12,10 @@ use cutwise_topology::{Graph, Outages, Topology};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
 
+pub(crate) use self::removal::cancel_abandoned_removals;
+use self::removal::prepare_removal;
 use self::service::Request;
 pub(crate) use self::service::serve_membership_requests;
 use crate::catalog_barrier::run_catalog_barrier;
@@ -43,25 +47,26 @@ impl Session {
         let topology = Arc::new(run_compute(parse).await?);
         check_transition(node.get_id(), &previous.topology, &topology)?;
         let checks = list_safety_checks(&previous, &topology);
+        let removed_nodes = previous.topology.list_nodes().difference(&topology.list_nodes());
         let change = CatalogChange::SetTopology {
             expected_topology_version: previous.topology_version,
             topology,
         };
         previous.apply_change(&change)?;
 
-        // Leaving nodes stop their writes only after every other check has passed.
         for (target, request) in checks {
-            if let Err(error) = send_request(node, target, request, REQUEST_TIMEOUT).await {
+            if let Err(error) = send_request::<()>(node, target, request, REQUEST_TIMEOUT).await {
                 let risk =
                     error.add_context(format_args!("node {}", previous.topology.get_name(target)));
                 if !is_forced {
-                    return Err(Error::new(
-                        risk.state,
-                        format!("{risk}; FORCE overrides this check"),
-                    ));
+                    return Err(suggest_force(risk));
                 }
                 self.notices.push(format!("overridden by FORCE: {risk}"));
             }
+        }
+        // Leaving nodes stop their writes only after every other check has passed.
+        if !is_forced && !removed_nodes.is_empty() {
+            prepare_removal(node, &previous, &removed_nodes).await?;
         }
         let next = node.catalog.propose(change).await?;
         // Afterwards no reachable node leaves a new node out of its queries.
@@ -93,6 +98,10 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn suggest_force(risk: Error) -> Error {
+    Error::new(risk.state, format!("{risk}; FORCE overrides this check"))
 }
 
 /// The change itself reaches the nodes over the links that both topologies have.
@@ -129,7 +138,7 @@ fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeI
         let mut candidates = previous.get_candidates(home).to_vec();
         candidates.retain(|&candidate| next.find_link(home, candidate).is_some());
         if !next.contains(home) {
-            departures.push((home, Request::Leave { topology_version: previous.topology_version }));
+            departures.push((home, Request::CheckEmpty));
         } else if candidates != previous.get_candidates(home) {
             checks.push((home, Request::CheckReplicas { candidates }));
         }
@@ -154,19 +163,23 @@ pub(crate) async fn finish_joining(
     // A reply is lost if its sender has no route to this node yet, so the timeout is short.
     let timeout = node.store.get_max_lease();
     try_join_all(
-        homes.iter().map(|home| send_request(node, home, Request::ConfirmCatalog, timeout)),
+        homes.iter().map(|home| send_request::<()>(node, home, Request::ConfirmCatalog, timeout)),
     )
     .await?;
     let change = CatalogChange::SetRetired { node: new_node, is_retired: false };
     node.catalog.propose(change).await.map(drop)
 }
 
-async fn send_request(
+pub(crate) async fn read_wall_clock(node: &Node, peer: NodeId) -> Result<i64> {
+    send_request(node, peer, Request::ReadClock, node.store.get_max_lease()).await
+}
+
+async fn send_request<T: DeserializeOwned>(
     node: &Node,
     target: NodeId,
     request: Request,
     timeout: Duration,
-) -> Result<()> {
+) -> Result<T> {
     let payload = encode_message(&(node.catalog.get_snapshot().version, request));
     let reply = node.mesh.call(target, Service::OPERATIONS, Class::Write, payload, timeout);
     decode_message(&reply.await?)?

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwise_catalog::CatalogChange;
+use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_storage::WriteGuard;
 use cutwise_transport::Service;
@@ -15,47 +15,42 @@ use crate::Node;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a leaving node waits for its removal before it cancels it.
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// It is sent with the coordinator's catalog version, which the receiver waits for.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
     /// Succeeds if one of `candidates` has a full copy of the receiver's fragments.
     CheckReplicas { candidates: Vec<NodeId> },
-    /// Succeeds if the receiver has no rows. It then accepts none while its removal is possible.
-    Leave { topology_version: u64 },
+    /// Succeeds if the receiver has no rows, including those of writes that hold its write lock.
+    CheckEmpty,
     /// Succeeds once the receiver has stored the catalog version.
     ConfirmCatalog,
+    /// Returns the receiver's wall clock.
+    ReadClock,
 }
 
 impl Node {
-    /// The catalog is current only once the store is writable, so the lock comes first.
-    async fn lock_after_joining(&self) -> Result<WriteGuard> {
-        let guard = self.store.begin_write().await?;
-        if !self.catalog.get_snapshot().is_joining(self.get_id()) {
-            return Ok(guard);
-        }
-        drop(guard);
-        let mut snapshots = self.catalog.watch_snapshot();
-        let joined = snapshots.wait_for(|catalog| !catalog.is_joining(self.get_id()));
-        if timeout(JOIN_TIMEOUT, joined).await.is_err() {
-            let message =
-                format!("new node {} is not yet known to every other node", self.get_name());
-            return Err(Error::new(SqlState::UNAVAILABLE, message));
-        }
-        self.store.begin_write().await
-    }
-
-    /// Takes the write lock of the own fragment. Fails instead of waiting if the node is leaving.
+    /// Takes the write lock of the own fragment. Fails while the node is joining or leaving.
     pub(crate) async fn begin_write(&self) -> Result<WriteGuard> {
-        let mut is_leaving = self.is_leaving.subscribe();
-        tokio::select! {
-            biased;
-            guard = self.lock_after_joining() => guard,
-            _ = is_leaving.wait_for(|&is_leaving| is_leaving) => {
+        let id = self.get_id();
+        loop {
+            // The catalog is current only once the store is writable, so the lock comes first.
+            let guard = self.store.begin_write().await;
+            let catalog = self.catalog.get_snapshot();
+            if catalog.leaving_nodes.contains(id) || !catalog.topology.contains(id) {
                 let message = format!("node {} is being removed from the cluster", self.get_name());
-                Err(Error::new(SqlState::UNAVAILABLE, message))
+                return Err(Error::new(SqlState::UNAVAILABLE, message));
+            }
+            if guard.is_err() || !catalog.is_joining(id) {
+                return guard;
+            }
+            drop(guard);
+            let mut snapshots = self.catalog.watch_snapshot();
+            let joined = snapshots.wait_for(|catalog| !catalog.is_joining(id));
+            if timeout(JOIN_TIMEOUT, joined).await.is_err() {
+                let message =
+                    format!("new node {} is not yet known to every other node", self.get_name());
+                return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
         }
     }
@@ -68,33 +63,32 @@ pub(crate) async fn serve_membership_requests(node: Node) {
         let receiver = node.clone();
         node.spawn_task(async move {
             let result = handle_request(&receiver, &message.payload).await;
-            receiver.mesh.reply(address, encode_message(&result));
+            let reply = result.unwrap_or_else(|error| encode_message(&Result::<()>::Err(error)));
+            receiver.mesh.reply(address, reply);
         });
     }
 }
 
-async fn handle_request(node: &Node, payload: &[u8]) -> Result<()> {
+async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
     let (catalog_version, request) = decode_message(payload)?;
     node.catalog.wait_for_version(catalog_version).await?;
-    match request {
-        Request::ConfirmCatalog => {
-            let mut stored_versions = node.catalog.watch_stored_version();
-            let storage = stored_versions.wait_for(|&version| version >= catalog_version);
-            timeout(JOIN_TIMEOUT, storage).await.ok().and_then(Result::ok).map(drop).ok_or_else(
-                || {
-                    let message = format!("catalog version {catalog_version} is not durable");
-                    Error::new(SqlState::UNAVAILABLE, message)
-                },
-            )
+    Ok(match request {
+        Request::ConfirmCatalog => encode_message(&wait_for_storage(node, catalog_version).await),
+        Request::CheckReplicas { candidates } => {
+            encode_message(&wait_for_full_replica(node, &candidates).await)
         }
-        Request::CheckReplicas { candidates } => wait_for_full_replica(node, &candidates).await,
-        Request::Leave { topology_version } => {
-            node.store.check_former_copies().await?;
-            let guard = lock_empty_fragments(node).await?;
-            node.spawn_task(block_writes_until_settled(node.clone(), guard, topology_version));
-            Ok(())
-        }
-    }
+        Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
+        Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
+    })
+}
+
+async fn wait_for_storage(node: &Node, catalog_version: u64) -> Result<()> {
+    let mut stored_versions = node.catalog.watch_stored_version();
+    let storage = stored_versions.wait_for(|&version| version >= catalog_version);
+    timeout(JOIN_TIMEOUT, storage).await.ok().and_then(Result::ok).map(drop).ok_or_else(|| {
+        let message = format!("catalog version {catalog_version} is not durable");
+        Error::new(SqlState::UNAVAILABLE, message)
+    })
 }
 
 async fn wait_for_full_replica(node: &Node, candidates: &[NodeId]) -> Result<()> {
@@ -115,42 +109,17 @@ async fn wait_for_full_replica(node: &Node, candidates: &[NodeId]) -> Result<()>
     Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
 }
 
-async fn lock_empty_fragments(node: &Node) -> Result<WriteGuard> {
-    let mut guard = node.begin_write().await?;
+async fn check_empty_fragments(node: &Node) -> Result<()> {
+    node.store.check_former_copies().await?;
+    let mut guard = node.store.begin_write().await?;
     let mut descriptions = Vec::new();
     for (name, table) in &node.catalog.get_snapshot().tables {
         let row_count = guard.get_snapshot(table.id).await?.count_live_rows();
         descriptions.extend((row_count > 0).then(|| format!("{row_count} in \"{name}\"")));
     }
     if descriptions.is_empty() {
-        return Ok(guard);
+        return Ok(());
     }
     let message = format!("removing it discards its rows ({})", descriptions.join(", "));
     Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
-}
-
-/// Holds the write lock until a later topology that includes this node rules out its removal. If
-/// the coordinator gives up, this node commits the unchanged topology as that later version.
-async fn block_writes_until_settled(
-    node: Node,
-    _guard: WriteGuard,
-    expected_topology_version: u64,
-) {
-    node.is_leaving.send_replace(true);
-    let mut snapshots = node.catalog.watch_snapshot();
-    loop {
-        let cancellation = snapshots.wait_for(|snapshot| {
-            snapshot.topology_version > expected_topology_version
-                && snapshot.topology.contains(node.get_id())
-        });
-        if timeout(REMOVAL_TIMEOUT, cancellation).await.is_ok() {
-            node.is_leaving.send_replace(false);
-            return;
-        }
-        let topology = node.catalog.get_snapshot().topology.clone();
-        let _ = node
-            .catalog
-            .propose(CatalogChange::SetTopology { expected_topology_version, topology })
-            .await;
-    }
 }

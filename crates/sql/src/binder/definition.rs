@@ -1,8 +1,8 @@
 //! Definitions of tables.
 
 use cutwise_types::{
-    ColumnSchema, DataType, Error, ForeignKey, NodeSet, Result, Retention, SqlState, TableId,
-    TableSchema, TimeZone, format_value, parse_value, quote_literal,
+    ColumnSchema, DataType, Error, ForeignKey, Interval, NodeSet, Result, Retention, SqlState,
+    TableId, TableSchema, TimeZone, format_value, parse_value, quote_literal,
 };
 use itertools::Itertools;
 use sqlparser::ast::{self, AlterTableOperation, ColumnOption, TableConstraint};
@@ -23,6 +23,17 @@ pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
         }
         (_, name) => Ok(name),
     }
+}
+
+/// An interval reads a bare number as seconds, which would delete rows that were to stay for days.
+fn parse_retention(text: &str) -> Result<Option<Interval>> {
+    if !text.contains(|character: char| character.is_alphabetic() || character == ':') {
+        return Err(Error::invalid_parameter(format!(
+            "retention {} has no unit; write an interval such as '90 days'",
+            quote_literal(text)
+        )));
+    }
+    Ok(parse_value(text, &DataType::Interval)?.as_interval())
 }
 
 impl Binder<'_> {
@@ -212,7 +223,7 @@ impl Binder<'_> {
             match get_unqualified_name(key)?.as_str() {
                 "nodes" => schema.pinned_nodes = Some(self.parse_node_list(text)?),
                 "retention_column" => column = Some(find_column_index(schema, text)?),
-                "retention" => period = parse_value(text, &DataType::Interval)?.as_interval(),
+                "retention" => period = parse_retention(text)?,
                 name => {
                     return Err(Error::invalid_parameter(format!(
                         "unrecognized table option \"{name}\"; the options are nodes, retention and retention_column"

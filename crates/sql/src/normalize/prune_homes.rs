@@ -18,7 +18,8 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
     else {
         return Ok(plan);
     };
-    if scan.homes == context.get_nodes() {
+    let may_have_unknown_homes = scan.homes == context.get_nodes();
+    if may_have_unknown_homes {
         check_node_names(predicate, field, context)?;
     }
     let home_column = ColumnSet::from([field.id]);
@@ -36,6 +37,11 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
         scan.homes = homes;
         !is_exact
     });
+    // Any readable fragment reports a catalog version that has every node with rows. A scan
+    // without homes gets no such report.
+    if may_have_unknown_homes && scan.homes.is_empty() {
+        context.confirm_node_is_absent("a node that matches the condition on cutwise_node")?;
+    }
     Ok(apply_filters(Plan::Scan(scan), conjuncts))
 }
 
@@ -53,7 +59,7 @@ fn check_node_names(predicate: &Expr, field: &Field, context: &dyn BindContext) 
             let names = operands.iter().filter_map(|operand| operand.as_literal()?.as_text());
             names
                 .filter(|name| !known_names.contains(name))
-                .try_for_each(|name| context.confirm_node_is_absent(name))
+                .try_for_each(|name| context.confirm_node_is_absent(&format!("node \"{name}\"")))
         }
         _ => Ok(()),
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_runtime::run_compute;
 use cutwise_segment::{PartRows, Segment};
-use cutwise_types::{Result, TableId};
+use cutwise_types::{NodeId, Result, TableId};
 
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
@@ -28,7 +28,9 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
     // The versions of the tables for which no merge was planned.
     let mut compact_tables = BTreeMap::new();
     loop {
-        match copy.wait_until(|state| find_work(&context, state, &mut compact_tables).into()).await
+        match copy
+            .wait_until(|state| find_work(&context, copy.home, state, &mut compact_tables).into())
+            .await
         {
             Work::Reclaim(table) => copy.update_state(|state| {
                 *state.fragment.get_table_mut(table) = Table::create_tombstone();
@@ -48,12 +50,13 @@ pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
 
 fn find_work(
     context: &Context,
+    home: NodeId,
     state: &CopyState,
     compact_tables: &mut BTreeMap<TableId, Weak<Table>>,
 ) -> Option<Work> {
     let configuration = context.get_configuration();
     state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped).find_map(|(&id, table)| {
-        if configuration.is_table_dropped(id) {
+        if configuration.is_table_dropped(home, id) {
             return Some(Work::Reclaim(id));
         }
         if compact_tables.get(&id).is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table)) {

@@ -105,7 +105,7 @@ impl Cluster {
                 is_confirmed: true,
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
-                tables: vec![TABLE, OTHER_TABLE],
+                tables: [(TABLE, None), (OTHER_TABLE, None)].into(),
                 next_table_id: TableId(3),
             },
             home_disk: None,

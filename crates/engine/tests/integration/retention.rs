@@ -1,0 +1,62 @@
+//! Row expiry under wrong clocks, stale catalogs and ambiguous periods.
+
+use std::time::Duration;
+
+use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
+use tokio::time::sleep;
+
+use crate::harness::{check_on_new_cluster, check_script};
+use crate::stale_catalogs::{partition_nodes, start_grid_with_leaf};
+
+const SCHEMA: &str = "CREATE TABLE events (id INTEGER, seen_at TIMESTAMPTZ)
+    WITH (retention = '90 days', retention_column = 'seen_at')";
+const EXPIRY_TIME: Duration = Duration::from_secs(70);
+
+#[tokio::test(start_paused = true)]
+async fn wrong_clocks_delete_no_current_row() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    let insert = "INSERT INTO events VALUES (1, now()), (2, now() - INTERVAL '91 days')";
+    for node in [4, 8, 9].map(NodeId) {
+        cluster.run_sql(node, insert).await.unwrap();
+        cluster.shift_wall_clock(node, 365 * MICROSECONDS_PER_DAY);
+    }
+    let reset_voter = cluster.genesis.voters.first().unwrap();
+    cluster.shift_wall_clock(reset_voter, -20_000 * MICROSECONDS_PER_DAY);
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT id FROM events => [1, 1, 1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_missed_a_reset_of_the_retention_delete_nothing() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    let script = "
+        0: ALTER TABLE events SET (retention = '30 seconds') => ALTER TABLE
+        2: INSERT INTO events VALUES (2, now()) => INSERT 0 1
+        9: INSERT INTO events VALUES (9, now()) => INSERT 0 1";
+    check_script(&cluster, script).await;
+    cluster.get_pause_switch(NodeId(2)).set_paused(true);
+    partition_nodes(&cluster, &[8, 9]);
+    sleep(Duration::from_secs(3)).await;
+    check_script(&cluster, "0: ALTER TABLE events RESET (retention) => ALTER TABLE").await;
+    sleep(Duration::from_secs(95)).await;
+    cluster.get_pause_switch(NodeId(2)).set_paused(false);
+    cluster.network.heal_all();
+    sleep(EXPIRY_TIME).await;
+    let script = "
+        0: SELECT id FROM events ORDER BY id => [2, 9]
+        0: ALTER TABLE events SET (retention = '30 s', retention_column = 'seen_at') => ALTER TABLE";
+    check_script(&cluster, script).await;
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT id FROM events => []").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_needs_a_unit() {
+    check_on_new_cluster(
+        "0: CREATE TABLE t (day DATE) WITH (retention = 90, retention_column = 'day') => 22023 no unit
+         0: CREATE TABLE t (day DATE) WITH (retention = 'P90D', retention_column = 'day') => CREATE TABLE
+         0: ALTER TABLE t SET (retention = '1.5') => 22023 no unit
+         0: ALTER TABLE t SET (retention = '36:00:00') => ALTER TABLE",
+    )
+    .await;
+}
