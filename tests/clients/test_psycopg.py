@@ -1,5 +1,7 @@
 """psycopg in its default transaction mode."""
 
+import os
+import socket
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 
@@ -141,3 +143,29 @@ def test_scram_agrees_with_libpq(dsn, connection, password, is_hashed):
         assert session.execute("SELECT current_user").fetchone() == ("scram",)
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         psycopg.connect(dsn, password=verifier, **options)
+
+
+def test_cancel_connection_ends_its_tls_session(dsn):
+    with psycopg.connect(dsn, sslmode="require") as connection:
+        connection.cancel_safe()
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+def test_copy_leaves_a_formula_unchanged(connection):
+    with connection.cursor().copy("COPY (SELECT '=1+1') TO STDOUT CSV") as copy:
+        assert b"".join(copy) == b"=1+1\n"
+
+
+def test_client_that_stops_reading_is_disconnected(dsn):
+    connection = psycopg.connect(
+        dsn, sslmode="disable", options="-c cutwise.send_timeout=100ms"
+    )
+    connection.pgconn.send_query(
+        b"SELECT repeat('x', 1000) FROM generate_series(1, 50000)"
+    )
+    with socket.socket(fileno=os.dup(connection.fileno())) as client:
+        client.settimeout(60)
+        # The node reads nothing while it sends, so this blocks until it disconnects.
+        with pytest.raises(ConnectionError):
+            client.sendall(b"H\0\0\0\4" * 10_000_000)
+    connection.close()

@@ -8,11 +8,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use cutwise_transport::credentials::create_crypto_provider;
 use cutwise_workload::bench::Connector;
 use futures::future::BoxFuture;
-use tokio_postgres::{Client, Config};
+use tokio_postgres::Client;
 use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::client::open_connection;
+use crate::connection_string::ConnectionString;
 use crate::files::read_text_file;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,7 +50,7 @@ impl Connector for BenchConnector {
     }
 
     fn fetch_metrics(&self, url: &str, dsn: &str) -> Result<String> {
-        let (mut request, config) = (self.agent.get(url), dsn.parse::<Config>()?);
+        let (mut request, config) = (self.agent.get(url), ConnectionString::parse(dsn)?.config);
         if url.starts_with("https://")
             && let (Some(user), Some(password)) = (config.get_user(), config.get_password())
         {

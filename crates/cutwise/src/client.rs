@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cutwise_transport::credentials::{TrustStore, create_crypto_provider};
+use cutwise_transport::credentials::{CertificateClock, TrustStore, create_crypto_provider};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -14,6 +14,8 @@ use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::connection_string::ConnectionString;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -56,7 +58,12 @@ pub async fn open_connection(
     ca_file: Option<&Path>,
     handle_notice: fn(&str),
 ) -> Result<Client> {
-    let mut config: Config = dsn.parse()?;
+    let parsed = ConnectionString::parse(dsn)?;
+    let (mut config, ca_file) = (parsed.config, parsed.ca_file.as_deref().or(ca_file));
+    ensure!(
+        ca_file.is_some() || !parsed.requires_verification,
+        "this sslmode needs the cluster's ca.pem; add sslrootcert, or pass --ca-file"
+    );
     ensure!(
         ca_file.is_some() || is_local(&config),
         "a node on another machine must be verified before it gets the password; pass --ca-file"
@@ -107,9 +114,10 @@ fn build_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig> {
             .with_custom_certificate_verifier(verifier)
             .with_no_client_auth());
     };
-    Ok(builder
-        .with_webpki_verifier(TrustStore::load(path)?.build_server_verifier()?)
-        .with_no_client_auth())
+    let verifier = TrustStore::load(path)?.build_server_verifier()?;
+    let mut config = builder.with_webpki_verifier(verifier).with_no_client_auth();
+    config.time_provider = Arc::new(CertificateClock);
+    Ok(config)
 }
 
 /// Encrypts without verifying the certificate, as libpq does when it has no root certificate.

@@ -27,18 +27,32 @@ pub fn create_credentials(directory: &Path, topology: &Topology) -> Result<()> {
     let thread_count = WRITER_THREAD_COUNT.min(topology.get_node_count());
     let pool = ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     pool.install(|| create_cluster_credentials(directory, topology))?;
-    let roles_path = directory.join(ROLES_FILE);
-    if !roles_path.exists() {
-        let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
-        let verifier = create_verifier(OPERATOR_ROLE, &password, rand::random());
-        let roles = [Role { name: OPERATOR_ROLE.into(), verifier, is_read_only: false }];
-        write_private_file(&directory.join(PASSWORD_FILE), &format!("{password}\n"))?;
-        write_private_file(&roles_path, &serde_json::to_string(&roles)?)?;
-    }
-    let roles = read_text_file(&roles_path)?;
     let get_path = |node| get_node_directory(directory, topology.get_name(node)).join(ROLES_FILE);
-    let paths: Vec<_> = topology.list_nodes().iter().map(get_path).collect();
-    Ok(pool.install(|| paths.par_iter().try_for_each(|path| write_private_file(path, &roles)))?)
+    let mut paths = vec![directory.join(ROLES_FILE)];
+    paths.extend(topology.list_nodes().iter().map(get_path));
+    let (existing_paths, missing_paths): (Vec<_>, Vec<_>) =
+        paths.iter().partition(|path| path.exists());
+    let roles = match existing_paths.first() {
+        Some(path) => read_text_file(path)?,
+        None => create_roles(directory)?,
+    };
+    Ok(pool.install(|| {
+        missing_paths.par_iter().try_for_each(|path| write_private_file(path, &roles))
+    })?)
+}
+
+/// Returns the content of [`ROLES_FILE`]. Creates the password if `directory` has none.
+fn create_roles(directory: &Path) -> Result<String> {
+    if !directory.join(PASSWORD_FILE).exists() {
+        let password = Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_LENGTH);
+        write_private_file(&directory.join(PASSWORD_FILE), &format!("{password}\n"))?;
+    }
+    let verifier = create_verifier(OPERATOR_ROLE, &read_password(directory)?, rand::random());
+    Ok(serde_json::to_string(&[Role {
+        name: OPERATOR_ROLE.into(),
+        verifier,
+        is_read_only: false,
+    }])?)
 }
 
 pub fn read_password(directory: &Path) -> Result<String> {

@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod commands;
 mod configuration;
+mod connection_string;
 mod credentials;
 mod files;
 mod output;

@@ -9,6 +9,7 @@ use tokio_postgres::types::Type;
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
     Table,
+    /// For spreadsheets: text that would be read as a formula gets a leading apostrophe.
     Csv,
     /// An array of objects. Decimals are strings, so that they keep their digits.
     Json,
@@ -27,10 +28,10 @@ impl TextRows {
         let header: Vec<_> = self.names.iter().cloned().map(Some).collect();
         match format {
             OutputFormat::Table => self.write_table(output, &header),
-            OutputFormat::Csv => [&header]
-                .into_iter()
-                .chain(&self.rows)
-                .try_for_each(|row| write_csv_row(output, row)),
+            OutputFormat::Csv => {
+                write_csv_row(output, &header, &[])?;
+                self.rows.iter().try_for_each(|row| write_csv_row(output, row, &self.types))
+            }
             OutputFormat::Json => self.write_json(output),
         }
     }
@@ -81,10 +82,16 @@ impl TextRows {
     }
 }
 
-fn write_csv_row(output: &mut impl Write, row: &[Option<String>]) -> io::Result<()> {
+fn write_csv_row(
+    output: &mut impl Write,
+    row: &[Option<String>],
+    types: &[Type],
+) -> io::Result<()> {
     let mut line = Vec::new();
-    for text in row {
+    for (index, text) in row.iter().enumerate() {
         if let Some(text) = text {
+            let escaped = is_formula(text, types.get(index)).then(|| format!("'{text}"));
+            let text = escaped.as_ref().unwrap_or(text);
             encode_csv_field(text, CsvDialect::for_file(b','), "", &mut line);
         }
         line.push(b',');
@@ -94,6 +101,15 @@ fn write_csv_row(output: &mut impl Write, row: &[Option<String>]) -> io::Result<
     output.write_all(&line)
 }
 
+/// Whether a spreadsheet would evaluate `text`. A value of an unknown type is text unless it is a number.
+fn is_formula(text: &str, data_type: Option<&Type>) -> bool {
+    text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+        && match data_type {
+            Some(data_type) => [Type::TEXT, Type::VARCHAR].contains(data_type),
+            None => text.starts_with('+') || text.parse::<f64>().is_err(),
+        }
+}
+
 fn convert_to_json(text: &str, data_type: Option<&Type>) -> Value {
     match data_type {
         Some(&Type::BOOL) => Value::Bool(text == "t"),
@@ -101,5 +117,24 @@ fn convert_to_json(text: &str, data_type: Option<&Type>) -> Value {
             text.parse::<Number>().map_or_else(|_| text.into(), Value::Number)
         }
         _ => text.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_escapes_formulas_in_text_but_keeps_negative_numbers() {
+        for (types, expected) in [
+            (vec![Type::TEXT, Type::INT4, Type::VARCHAR], "'@a,b,c\n'=1+1,-5,'-5\n"),
+            (Vec::new(), "'@a,b,c\n'=1+1,-5,-5\n"),
+        ] {
+            let names = ["@a", "b", "c"].map(String::from).into();
+            let rows = vec![["=1+1", "-5", "-5"].map(|text| Some(text.into())).into()];
+            let mut output = Vec::new();
+            TextRows { names, types, rows }.write_to(&mut output, OutputFormat::Csv).unwrap();
+            assert_eq!(String::from_utf8(output).unwrap(), expected);
+        }
     }
 }

@@ -38,10 +38,18 @@ pub fn initialize_logging(level: LevelFilter) {
     tracing_subscriber::registry().with(layer).with(filter).init();
 }
 
-/// Returns a token that SIGINT or SIGTERM cancels. These signals no longer end the process.
+/// Returns whether SIGHUP was ignored before, as it is under `nohup`.
+pub fn ignore_hangup_signal() -> bool {
+    // SAFETY: `SIG_IGN` installs no handler.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) == libc::SIG_IGN }
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels, as does SIGHUP unless it is ignored. These
+/// signals no longer end the process.
 pub fn watch_termination_signals() -> io::Result<CancellationToken> {
     let token = CancellationToken::new();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+    let hangup = (!ignore_hangup_signal()).then(SignalKind::hangup);
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
         let (mut signals, token) = (signal(kind)?, token.clone());
         tokio::spawn(async move {
             signals.recv().await;

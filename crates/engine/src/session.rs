@@ -18,7 +18,9 @@ use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
 use crate::result::check_local_times;
-use crate::settings::{CLIENT_MIN_MESSAGES, REPORTED_NAMES, STATEMENT_TIMEOUT, Settings};
+use crate::settings::{
+    CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
+};
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
@@ -396,6 +398,13 @@ impl Session {
 
     pub fn get_time_zone(&self) -> TimeZone {
         self.get_settings().get_time_zone()
+    }
+
+    /// Returns how long the client may read no data before it is disconnected.
+    pub fn get_send_timeout(&self) -> Duration {
+        let limits =
+            [SEND_TIMEOUT, STATEMENT_TIMEOUT].map(|name| self.get_settings().get_time_limit(name));
+        limits.into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 
     pub fn get_cancel_handle(&self) -> CancelHandle {

@@ -10,6 +10,7 @@ use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_va
 pub const SCOPE: &str = "cutwise.scope";
 pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
 pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
+pub const SEND_TIMEOUT: &str = "cutwise.send_timeout";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
@@ -68,6 +69,7 @@ const DEFINITIONS: &[Definition] = &[
     define(SCOPE, "global", Domain::Choice(&["global", "local"]), "Whether statements see all fragments or only this node's."),
     define(UNAVAILABLE_TIMEOUT, "10s", Domain::Duration, "How long a statement waits for an unreachable fragment."),
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
+    define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cutwise_engine::{AdmissionLimits, Node, NodeConfig};
+use cutwise_server::LoginLimiter;
 use cutwise_server::http::serve_http;
 use cutwise_server::postgres::{PostgresConfig, serve_postgres};
 use cutwise_storage::FileSystemDisk;
@@ -20,7 +21,10 @@ use tracing::level_filters::LevelFilter;
 use crate::addresses::{ListenAddresses, LoopbackConnector};
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
 use crate::credentials::read_roles;
-use crate::process::{initialize_logging, raise_file_limit, run_async, watch_termination_signals};
+use crate::process::{
+    ignore_hangup_signal, initialize_logging, raise_file_limit, run_async,
+    watch_termination_signals,
+};
 
 /// How long running statements may continue after a termination signal.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -104,6 +108,7 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    ignore_hangup_signal();
     initialize_logging(arguments.log_level);
     raise_file_limit();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -153,9 +158,11 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     node.spawn_task(crate::pages::trim_heap_periodically());
     let tls = credentials.build_client_facing_config()?;
-    node.spawn_task(serve_http(http_listener, node.clone(), tls.clone()));
+    let login_limiter = LoginLimiter::default();
+    node.spawn_task(serve_http(http_listener, node.clone(), tls.clone(), login_limiter.clone()));
     let postgres_config = PostgresConfig {
         tls,
+        login_limiter,
         certificate_pem: credentials.get_certificate_pem().to_owned(),
         max_connection_count: arguments.max_connections.into(),
     };

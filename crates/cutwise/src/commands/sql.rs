@@ -42,7 +42,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 pub async fn print_results(client: &Client, text: &str, format: OutputFormat) -> Result<()> {
     // The client library reports types only for a prepared, and so single, statement.
     let mut types: Vec<Type> = Vec::new();
-    if format == OutputFormat::Json
+    if format != OutputFormat::Table
         && let Ok(statement) = client.prepare(text).await
     {
         types.extend(statement.columns().iter().map(|column| column.type_().clone()));

@@ -46,6 +46,13 @@ fn client_verifies_the_node_against_the_cluster_authority() {
     };
     connect("run/cluster-config/credentials/ca.pem").unwrap();
     assert_failure(connect("foreign/ca.pem"), "certificate");
+    let connect_with = |parameters: &str| {
+        let dsn = format!("{}?sslmode=verify-full{parameters}", cluster.nodes[0].dsn);
+        workspace.run_cutwise(&["sql", "--dsn", &dsn, "SELECT 1"])
+    };
+    connect_with("&sslrootcert=run/cluster-config/credentials/ca.pem").unwrap();
+    assert_failure(connect_with("&sslrootcert=foreign/ca.pem"), "certificate");
+    assert_failure(connect_with(""), "add sslrootcert");
     workspace
         .run_cutwise(&[
             "credentials",

@@ -3,6 +3,8 @@
 mod access;
 mod bad_input;
 mod commands;
+mod connections;
+mod credentials;
 mod harness;
 mod lifecycle;
 mod protocol;

@@ -5,9 +5,11 @@ use std::net::IpAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cutwise_engine::{Node, verify_password};
 use cutwise_runtime::run_blocking;
+use cutwise_types::SqlState;
 use http::{StatusCode, uri::Authority};
 
 use super::message::{Request, Response};
+use crate::LoginLimiter;
 
 /// These show only counters. The dashboard shows the text of queries, which may contain data.
 const MONITORING_PATHS: [&str; 3] = ["/metrics", "/health/live", "/health/ready"];
@@ -18,25 +20,36 @@ pub struct Peer {
     pub uses_tls: bool,
 }
 
-pub async fn find_refusal(node: &Node, peer: Peer, request: &Request) -> Option<Response> {
+/// Returns the request's role, or `None` for local monitoring.
+pub async fn authenticate_request(
+    node: &Node,
+    limiter: &LoginLimiter,
+    peer: Peer,
+    request: &Request,
+) -> Result<Option<String>, Response> {
     let is_local = peer.address.to_canonical().is_loopback()
         && request.host.as_deref().is_none_or(is_loopback_host);
     if is_local && MONITORING_PATHS.contains(&&*request.path) {
-        return None;
+        return Ok(None);
     }
     if !is_local && !peer.uses_tls {
         let message = "beyond loopback, use https:// and the name and password of a role";
-        return Some(Response::from_status(StatusCode::FORBIDDEN, message));
+        return Err(Response::from_status(StatusCode::FORBIDDEN, message));
     }
     if let Some((user, password)) = request.authorization.as_deref().and_then(parse_credentials) {
         // After a restart from an old disk, the catalog may have a password that was changed since.
         node.catalog.wait_until_synchronized().await;
         let verifier = node.get_verifier(&user);
-        if run_blocking(move || verify_password(&verifier, &password)).await {
-            return None;
+        let is_valid = run_blocking(move || verify_password(&verifier, &password)).await;
+        match limiter.finish_login(peer.address, &user, is_valid).await {
+            Ok(()) => return Ok(Some(user)),
+            Err(error) if error.state == SqlState::INVALID_PASSWORD => {}
+            Err(error) => {
+                return Err(Response::from_status(StatusCode::TOO_MANY_REQUESTS, &error.message));
+            }
         }
     }
-    Some(Response::from_status(StatusCode::UNAUTHORIZED, "missing or wrong credentials"))
+    Err(Response::from_status(StatusCode::UNAUTHORIZED, "missing or wrong credentials"))
 }
 
 /// Returns the user and password of the Basic scheme.
@@ -92,8 +105,9 @@ mod tests {
                 ..Request::default()
             };
             let peer = Peer { address: address.parse().unwrap(), uses_tls };
-            let status =
-                find_refusal(&node, peer, &request).await.map(|refusal| refusal.status.as_u16());
+            let result =
+                authenticate_request(&node, &LoginLimiter::default(), peer, &request).await;
+            let status = result.err().map(|refusal| refusal.status.as_u16());
             assert_eq!(status, expected, "{address} {host} {credentials:?}");
         }
     }

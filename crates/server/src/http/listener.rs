@@ -10,40 +10,46 @@ use http::StatusCode;
 use pgwire::tokio::TlsAcceptor;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::either::Either;
 
 use super::access::Peer;
 use super::handle_request;
 use super::message::{Request, Response};
+use crate::LoginLimiter;
+use crate::acceptor::Acceptor;
 
-/// Further connections wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 128;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// The first byte of a TLS handshake. No HTTP method starts with it.
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
 /// Serves requests until the future is dropped.
-pub async fn serve_http(listener: TcpListener, node: Node, tls: Arc<rustls::ServerConfig>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let Ok((socket, address)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        let connection = serve_socket(socket, node.clone(), tls.clone().into());
+pub async fn serve_http(
+    listener: TcpListener,
+    node: Node,
+    tls: Arc<rustls::ServerConfig>,
+    limiter: LoginLimiter,
+) {
+    let mut acceptor = Acceptor::new(listener, MAX_CONNECTION_COUNT);
+    loop {
+        let (socket, address, permit) = acceptor.accept_socket().await;
+        let connection = serve_socket(socket, node.clone(), tls.clone().into(), limiter.clone());
         node.spawn_task(async move {
-            if let Ok(Ok(Err(error))) = timeout(CONNECTION_TIMEOUT, catch_panic(connection)).await {
+            let connection = timeout(CONNECTION_TIMEOUT, catch_panic(connection));
+            if let Some(Ok(Ok(Err(error)))) = permit.run_until_evicted(connection).await {
                 tracing::debug!(%address, %error, "HTTP connection failed");
             }
-            drop(permit);
         });
     }
 }
 
-async fn serve_socket(socket: TcpStream, node: Node, tls: TlsAcceptor) -> io::Result<()> {
+async fn serve_socket(
+    socket: TcpStream,
+    node: Node,
+    tls: TlsAcceptor,
+    limiter: LoginLimiter,
+) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
@@ -54,9 +60,9 @@ async fn serve_socket(socket: TcpStream, node: Node, tls: TlsAcceptor) -> io::Re
         false => Either::Right(socket),
     };
     let message = match Request::read_head(&mut stream).await? {
-        Some(request) => {
-            handle_request(&node, peer, &request).await.encode_message(request.method != "HEAD")
-        }
+        Some(request) => handle_request(&node, &limiter, peer, &request)
+            .await
+            .encode_message(request.method != "HEAD"),
         None => Response::from_status(StatusCode::BAD_REQUEST, "malformed or oversized request")
             .encode_message(true),
     };

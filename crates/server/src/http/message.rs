@@ -2,7 +2,7 @@
 
 use std::io;
 
-use http::StatusCode;
+use http::{StatusCode, uri::Authority};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const MAX_HEAD_BYTES: u64 = 32 << 10;
@@ -34,16 +34,23 @@ impl Request {
     }
 
     fn from_parsed(parsed: &httparse::Request) -> Option<Self> {
-        let get_header = |name: &str| {
-            let header =
-                parsed.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
-            header.map(|header| String::from_utf8_lossy(header.value).into_owned())
+        let list_values = |name: &'static str| {
+            let headers = parsed.headers.iter();
+            let headers = headers.filter(move |header| header.name.eq_ignore_ascii_case(name));
+            headers.map(|header| String::from_utf8_lossy(header.value).into_owned())
         };
+        // RFC 9112, section 3.2: HTTP/1.1 requires one `Host`, and an absolute target overrides it.
+        let host = match &Vec::from_iter(list_values("host"))[..] {
+            [] if parsed.version == Some(0) => None,
+            [host] => Some(host.parse::<Authority>().ok()?),
+            _ => return None,
+        };
+        let target = parsed.path?.parse::<http::Uri>().ok()?;
         Some(Self {
             method: parsed.method?.to_owned(),
-            path: parsed.path?.parse::<http::Uri>().ok()?.path().to_owned(),
-            host: get_header("host"),
-            authorization: get_header("authorization"),
+            path: target.path().to_owned(),
+            host: target.authority().or(host.as_ref()).map(Authority::to_string),
+            authorization: list_values("authorization").next(),
         })
     }
 }
@@ -88,6 +95,20 @@ impl Response {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn http_1_1_requires_exactly_one_valid_host() {
+        for (head, expected) in [
+            ("GET / HTTP/1.1", None),
+            ("GET / HTTP/1.1\r\nHost: a\r\nhost: a", None),
+            ("GET / HTTP/1.1\r\nHost: a b", None),
+            ("GET / HTTP/1.0", Some(None)),
+            ("GET http://b/ HTTP/1.1\r\nHost: a", Some(Some("b".to_owned()))),
+        ] {
+            let request = Request::read_head(format!("{head}\r\n\r\n").as_bytes()).await.unwrap();
+            assert_eq!(request.map(|request| request.host), expected, "{head}");
+        }
+    }
 
     #[tokio::test]
     async fn only_a_complete_head_within_the_limit_is_a_request() {

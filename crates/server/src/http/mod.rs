@@ -9,12 +9,18 @@ mod metrics;
 use cutwise_engine::Node;
 use http::StatusCode;
 
-use self::access::{Peer, find_refusal};
+use self::access::{Peer, authenticate_request};
 pub use self::listener::serve_http;
 use self::message::{Request, Response};
+use crate::LoginLimiter;
 
-async fn handle_request(node: &Node, peer: Peer, request: &Request) -> Response {
-    if let Some(refusal) = find_refusal(node, peer, request).await {
+async fn handle_request(
+    node: &Node,
+    limiter: &LoginLimiter,
+    peer: Peer,
+    request: &Request,
+) -> Response {
+    if let Err(refusal) = authenticate_request(node, limiter, peer, request).await {
         return refusal;
     }
     if !["GET", "HEAD"].contains(&&*request.method) {

@@ -56,6 +56,7 @@ impl Connection {
 
     /// Returns when the client leaves, or between two messages once `drain` is cancelled.
     pub async fn serve_messages(mut self, drain: &CancellationToken) -> io::Result<()> {
+        self.writer.send_timeout = self.session.get_send_timeout();
         self.send_ready_status().await?;
         while let Some(message) = drain.run_until_cancelled(self.reader.read_message()).await {
             self.is_awaiting_sync &= !matches!(message, Ok(Frontend::Sync(_)));
@@ -82,7 +83,8 @@ impl Connection {
             tokio::task::consume_budget().await;
         }
         let error = Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down");
-        self.writer.send_error("FATAL", &error).await
+        self.writer.send_error("FATAL", &error).await?;
+        self.writer.close().await
     }
 
     async fn handle_message(&mut self, message: Frontend) -> WireResult {
@@ -136,6 +138,7 @@ impl Connection {
         let cancel_handle = self.session.get_cancel_handle();
         let execution = self.session.execute_command(command, parameters, is_last);
         let outcome = run_until_disconnect(&mut self.reader, cancel_handle, execution).await;
+        self.writer.send_timeout = self.session.get_send_timeout();
         if command.ends_transaction() {
             self.close_expired_portals();
         }

@@ -14,9 +14,10 @@ use tokio_util::task::TaskTracker;
 
 use super::cancel::CancelRegistry;
 use super::startup::open_connection;
+use crate::LoginLimiter;
+use crate::acceptor::{Acceptor, SocketPermit};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Sockets beyond the sessions, so that a full node still sends refusals and takes cancel requests.
 const SPARE_SOCKET_COUNT: usize = 128;
 /// Detects a client that vanished without closing its connection, within 20 s.
@@ -28,6 +29,7 @@ pub struct PostgresConfig {
     /// The certificate of `tls`, to which SCRAM binds an authentication.
     pub certificate_pem: String,
     pub max_connection_count: usize,
+    pub login_limiter: LoginLimiter,
 }
 
 /// What all connections share.
@@ -38,6 +40,7 @@ pub struct Server {
     pub max_connection_count: usize,
     pub session_permits: Arc<Semaphore>,
     pub cancel_registry: CancelRegistry,
+    pub login_limiter: LoginLimiter,
     pub drain: CancellationToken,
 }
 
@@ -58,6 +61,7 @@ pub async fn serve_postgres(
         max_connection_count: config.max_connection_count,
         session_permits: Arc::new(Semaphore::new(config.max_connection_count)),
         cancel_registry: CancelRegistry::default(),
+        login_limiter: config.login_limiter,
         drain,
     });
     let tasks = TaskTracker::new();
@@ -67,30 +71,23 @@ pub async fn serve_postgres(
 }
 
 async fn accept_connections(listener: TcpListener, server: &Arc<Server>, tasks: &TaskTracker) {
-    let socket_permits = Arc::new(Semaphore::new(server.max_connection_count + SPARE_SOCKET_COUNT));
-    while let Ok(permit) = socket_permits.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let server = server.clone();
-                tasks.spawn(async move {
-                    if let Err(error) = serve_socket(socket, &server).await {
-                        tracing::debug!(%address, %error, "client connection ended");
-                    }
-                    drop(permit);
-                });
+    let mut acceptor = Acceptor::new(listener, server.max_connection_count + SPARE_SOCKET_COUNT);
+    loop {
+        let (socket, address, permit) = acceptor.accept_socket().await;
+        let server = server.clone();
+        tasks.spawn(async move {
+            if let Err(error) = serve_socket(socket, &server, permit).await {
+                tracing::debug!(%address, %error, "client connection ended");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+        });
     }
 }
 
-async fn serve_socket(socket: TcpStream, server: &Server) -> io::Result<()> {
+async fn serve_socket(socket: TcpStream, server: &Server, permit: SocketPermit) -> io::Result<()> {
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     let startup = tokio::time::timeout(STARTUP_TIMEOUT, open_connection(socket, server));
-    match server.drain.run_until_cancelled(startup).await.transpose()?.transpose()?.flatten() {
+    let startup = server.drain.run_until_cancelled(permit.run_until_evicted(startup));
+    match startup.await.flatten().transpose()?.transpose()?.flatten() {
         Some(connection) => connection.serve_messages(&server.drain).await,
         None => Ok(()),
     }

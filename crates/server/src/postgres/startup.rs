@@ -47,11 +47,15 @@ pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<O
             )))?;
             Ok(Some(Connection::new(reader, writer, session, (registration, permit))))
         }
-        Ok(None) => Ok(None),
+        Ok(None) => handshake.writer.close().await.map(|()| None),
         Err(Failure::Connection(error)) => Err(error),
         Err(Failure::Statement(error)) => {
-            tracing::warn!(%address, %error, "rejected a client");
-            handshake.writer.send_error("FATAL", &error).await.map(|()| None)
+            // The login limiter logs a wrong password.
+            if error.state != SqlState::INVALID_PASSWORD {
+                tracing::warn!(%address, error = error.message, "rejected a client");
+            }
+            handshake.writer.send_error("FATAL", &error).await?;
+            handshake.writer.close().await.map(|()| None)
         }
     }
 }
@@ -84,7 +88,7 @@ impl Handshake<'_> {
         let user = truncate_name(&parameters.remove("user").unwrap_or_default()).to_owned();
         // A password that changes from here on invalidates the session.
         let mut session = self.server.node.open_session(&user);
-        self.authenticate_user(&user, is_encrypted).await?;
+        self.authenticate_user(address, &user, is_encrypted).await?;
         self.reader.context.authentication_in_progress = false;
 
         check_database(parameters.remove("database"), &user)?;
@@ -113,13 +117,12 @@ impl Handshake<'_> {
         Ok(parameters)
     }
 
-    async fn authenticate_user(&mut self, user: &str, is_encrypted: bool) -> WireResult {
-        let reject = |_| {
-            Error::new(
-                SqlState::INVALID_PASSWORD,
-                format!("password authentication failed for user \"{user}\""),
-            )
-        };
+    async fn authenticate_user(
+        &mut self,
+        address: IpAddr,
+        user: &str,
+        is_encrypted: bool,
+    ) -> WireResult {
         let (mut authenticator, mut mechanisms) =
             (ScramServerAuth::new(), vec![SCRAM_SHA_256_METHOD.into()]);
         if is_encrypted {
@@ -142,14 +145,13 @@ impl Handshake<'_> {
         };
         let (server_first, exchange) = authenticator
             .on_client_first_message_with_secret(&client_first, secret)
-            .map_err(reject)?;
+            .map_err(|_| create_protocol_error("malformed SCRAM message"))?;
         let response =
             self.send_challenge(Authentication::SASLContinue(server_first.into())).await?;
-        let server_final = exchange
-            .on_client_final_message(&response.into_sasl_response()?.data)
-            .map_err(reject)?;
+        let server_final = exchange.on_client_final_message(&response.into_sasl_response()?.data);
+        self.server.login_limiter.finish_login(address, user, server_final.is_ok()).await?;
         self.writer.queue_message(Backend::Authentication(Authentication::SASLFinal(
-            server_final.into(),
+            server_final?.into(),
         )))?;
         Ok(self.writer.queue_message(Backend::Authentication(Authentication::Ok))?)
     }

@@ -1,6 +1,7 @@
 //! Buffered, size-limited message I/O on a client socket.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use cutwise_formats::ValueFormat;
@@ -60,6 +61,8 @@ pub struct MessageReader {
 
 pub struct MessageWriter {
     socket: WriteHalf<MaybeTls>,
+    /// How long a write may make no progress.
+    pub send_timeout: Duration,
     buffer: BytesMut,
 }
 
@@ -71,7 +74,7 @@ pub fn split_socket(socket: MaybeTls, buffer: BytesMut) -> (MessageReader, Messa
     context.authentication_in_progress = true;
     (
         MessageReader { socket: read_half, buffer, context, last_type: 0 },
-        MessageWriter { socket: write_half, buffer: BytesMut::new() },
+        MessageWriter { socket: write_half, send_timeout: Duration::MAX, buffer: BytesMut::new() },
     )
 }
 
@@ -176,9 +179,16 @@ impl MessageWriter {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.socket.write_all(&self.buffer).await?;
+        for chunk in self.buffer.chunks(BUFFER_BYTES) {
+            limit_send_time(self.send_timeout, self.socket.write_all(chunk)).await?;
+        }
         self.buffer.clear();
-        self.socket.flush().await
+        limit_send_time(self.send_timeout, self.socket.flush()).await
+    }
+
+    /// Sends TLS's `close_notify`, without which a client reports a truncated connection.
+    pub async fn close(&mut self) -> io::Result<()> {
+        limit_send_time(self.send_timeout, self.socket.shutdown()).await
     }
 
     pub fn queue_command_tag(&mut self, tag: String) -> io::Result<()> {
@@ -219,6 +229,15 @@ impl MessageWriter {
         let fields = columns.iter().enumerate().map(describe_column).collect();
         self.queue_message(Backend::RowDescription(RowDescription::new(fields)))
     }
+}
+
+/// Ends the connection of a client that stops reading, which frees the memory of its results.
+async fn limit_send_time(
+    timeout: Duration,
+    send: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
+    let result = tokio::time::timeout(timeout, send).await;
+    result.inspect_err(|_| tracing::warn!(?timeout, "disconnecting a client that reads no data"))?
 }
 
 /// No `formats` mean text, and a single one applies to every value.

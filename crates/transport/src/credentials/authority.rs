@@ -11,22 +11,23 @@ use rcgen::{
     ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
     RevokedCertParams, SerialNumber,
 };
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+use super::revocations::{
+    REVOKED_CERTIFICATES_FILE, SerialNumbers, collect_revocations, read_revocation_list,
+};
 use super::{
     AUTHORITY_CERTIFICATE_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE, REVOCATION_LIST_FILE,
-    derive_link_identity, describe_file_error, get_node_directory, read_optional_file,
-    read_text_file,
+    derive_link_identity, describe_file_error, get_node_directory, list_node_directories,
+    read_optional_file, read_text_file,
 };
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
-/// Every certificate that was revoked, from which the next revocation list is built.
-const REVOKED_CERTIFICATES_FILE: &str = "revoked.pem";
 
 /// Creates `ca.pem`, `ca.key` and `nodes/<name>/{ca.pem,node.pem,node.key}` in `directory`.
 /// Existing credentials are kept, so a second call only adds new nodes.
 pub fn create_cluster_credentials(directory: &Path, topology: &Topology) -> Result<()> {
     let authority = Authority::load_or_create(directory)?;
+    authority.update_revocation_list(directory)?;
     let revocation_list = read_optional_file(&directory.join(REVOCATION_LIST_FILE))?;
     // Concurrent syncs share a commit of the file system's journal.
     topology.list_nodes().iter().collect::<Vec<_>>().into_par_iter().try_for_each(|node| {
@@ -50,10 +51,37 @@ pub fn revoke_certificate(directory: &Path, node_name: &str) -> Result<()> {
     let revoked = read_optional_file(&directory.join(REVOKED_CERTIFICATES_FILE))?
         .unwrap_or_default()
         + &certificate;
-    let list = Authority::load_or_create(directory)?.sign_revocation_list(directory, &revoked)?;
+    let authority = Authority::load_or_create(directory)?;
     write_private_file(&directory.join(REVOKED_CERTIFICATES_FILE), &revoked)?;
-    write_private_file(&directory.join(REVOCATION_LIST_FILE), &list)?;
+    authority.update_revocation_list(directory)?;
     std::fs::remove_file(&path).map_err(describe_file_error(&path))
+}
+
+/// Returns parameters that are valid from the time to which a failed clock resets.
+fn create_parameters(names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    Ok(parameters)
+}
+
+/// Fails if `directory` has files of another authority than that of its `ca.pem`, or lacks that file.
+fn check_single_authority(directory: &Path) -> Result<()> {
+    let path = directory.join(AUTHORITY_CERTIFICATE_FILE);
+    let certificate = read_optional_file(&path)?;
+    let key_path = directory.join(AUTHORITY_KEY_FILE);
+    let mut foreign_path = (certificate.is_none() && key_path.exists()).then_some(key_path);
+    for node_directory in list_node_directories(directory)? {
+        let copy = read_optional_file(&node_directory.join(AUTHORITY_CERTIFICATE_FILE))?;
+        if copy.is_some() && copy != certificate {
+            foreign_path = Some(node_directory);
+        }
+    }
+    let Some(foreign_path) = foreign_path else { return Ok(()) };
+    Err(describe_file_error(&foreign_path)(format!(
+        "the certificate of their authority is not at {}; use the directory that has the cluster's \
+         {AUTHORITY_CERTIFICATE_FILE} and {AUTHORITY_KEY_FILE}",
+        path.display()
+    )))
 }
 
 struct Authority {
@@ -63,7 +91,9 @@ struct Authority {
 
 impl Authority {
     fn load_or_create(directory: &Path) -> Result<Self> {
-        let mut parameters = CertificateParams::default();
+        check_single_authority(directory)?;
+        let mut parameters =
+            create_parameters(Vec::new()).map_err(describe_file_error(directory))?;
         parameters.distinguished_name.push(DnType::CommonName, "cutwise cluster authority");
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -85,21 +115,27 @@ impl Authority {
         })
     }
 
-    fn sign_revocation_list(&self, directory: &Path, certificates_pem: &str) -> Result<String> {
-        // The list is valid for as long as the certificates are.
-        let CertificateParams { not_before, not_after, .. } = CertificateParams::default();
-        let mut revoked_certs = Vec::new();
-        for certificate in CertificateDer::pem_slice_iter(certificates_pem.as_bytes()) {
-            let certificate = certificate.map_err(describe_file_error(directory))?;
-            let certificate = webpki::EndEntityCert::try_from(&certificate)
-                .map_err(describe_file_error(directory))?;
-            revoked_certs.push(RevokedCertParams {
-                serial_number: SerialNumber::from_slice(certificate.serial()),
-                revocation_time: not_before,
-                reason_code: None,
-                invalidity_date: None,
-            });
+    /// Adds every revocation that a file in `directory` records to `crl.pem`.
+    fn update_revocation_list(&self, directory: &Path) -> Result<()> {
+        let serial_numbers = collect_revocations(directory)?;
+        if serial_numbers == read_revocation_list(directory)? {
+            return Ok(());
         }
+        let path = directory.join(REVOCATION_LIST_FILE);
+        let list =
+            self.sign_revocation_list(&serial_numbers).map_err(describe_file_error(&path))?;
+        write_private_file(&path, &list)
+    }
+
+    fn sign_revocation_list(&self, serial_numbers: &SerialNumbers) -> Result<String, rcgen::Error> {
+        // The list is valid for as long as the certificates are.
+        let CertificateParams { not_before, not_after, .. } = create_parameters(Vec::new())?;
+        let revoked_certs = Vec::from_iter(serial_numbers.iter().map(|bytes| RevokedCertParams {
+            serial_number: SerialNumber::from_slice(bytes),
+            revocation_time: not_before,
+            reason_code: None,
+            invalidity_date: None,
+        }));
         let parameters = CertificateRevocationListParams {
             this_update: not_before,
             next_update: not_after,
@@ -108,10 +144,7 @@ impl Authority {
             revoked_certs,
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        parameters
-            .signed_by(&self.issuer)
-            .and_then(|list| list.pem())
-            .map_err(describe_file_error(directory))
+        parameters.signed_by(&self.issuer)?.pem()
     }
 
     fn issue_certificate(
@@ -129,7 +162,7 @@ impl Authority {
             }
         }
         let describe_error = describe_file_error(directory);
-        let mut parameters = CertificateParams::new(names).map_err(&describe_error)?;
+        let mut parameters = create_parameters(names).map_err(&describe_error)?;
         parameters.distinguished_name.push(DnType::CommonName, node_name);
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =

@@ -4,6 +4,8 @@
 //! Certificates do not expire, because an expiry would disconnect the whole grid; they are revoked.
 
 mod authority;
+mod clock;
+mod revocations;
 mod tls;
 
 use std::fmt::Display;
@@ -13,9 +15,11 @@ use cutwise_types::{Error, Result, SqlState};
 use rustls::pki_types::ServerName;
 
 pub use self::authority::{create_cluster_credentials, revoke_certificate};
+pub use self::clock::CertificateClock;
 pub use self::tls::{NodeCredentials, TrustStore, create_crypto_provider};
 
 const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+const NODES_DIRECTORY: &str = "nodes";
 const NODE_CERTIFICATE_FILE: &str = "node.pem";
 const NODE_KEY_FILE: &str = "node.key";
 const REVOCATION_LIST_FILE: &str = "crl.pem";
@@ -38,7 +42,21 @@ pub(crate) fn derive_link_identity(node_name: &str) -> ServerName<'static> {
 
 /// Returns the directory with the files that the node `node_name` needs.
 pub fn get_node_directory(directory: &Path, node_name: &str) -> PathBuf {
-    directory.join("nodes").join(node_name)
+    directory.join(NODES_DIRECTORY).join(node_name)
+}
+
+fn list_node_directories(directory: &Path) -> Result<Vec<PathBuf>> {
+    let parent = directory.join(NODES_DIRECTORY);
+    if !parent.try_exists().map_err(describe_file_error(&parent))? {
+        return Ok(Vec::new());
+    }
+    let paths: std::io::Result<Vec<_>> = std::fs::read_dir(&parent)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    Ok(paths
+        .map_err(describe_file_error(&parent))?
+        .into_iter()
+        .filter(|path| path.is_dir())
+        .collect())
 }
 
 fn read_text_file(path: &Path) -> Result<String> {

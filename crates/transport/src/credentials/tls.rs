@@ -13,8 +13,8 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier, danger::Clien
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion, version::TLS13};
 
 use super::{
-    AUTHORITY_CERTIFICATE_FILE, NODE_CERTIFICATE_FILE, NODE_KEY_FILE, REVOCATION_LIST_FILE,
-    describe_file_error, read_optional_file, read_text_file,
+    AUTHORITY_CERTIFICATE_FILE, CertificateClock, NODE_CERTIFICATE_FILE, NODE_KEY_FILE,
+    REVOCATION_LIST_FILE, describe_file_error, read_optional_file, read_text_file,
 };
 
 /// Returns the TLS algorithms of every connection.
@@ -115,6 +115,7 @@ impl NodeCredentials {
         // Connections are long-lived, so resumption would only cost memory and bytes.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.time_provider = Arc::new(CertificateClock);
         Ok(Arc::new(config))
     }
 
@@ -127,6 +128,7 @@ impl NodeCredentials {
             .and_then(|builder| builder.with_client_auth_cert(chain, key))
             .map_err(describe_file_error(&self.directory))?;
         config.resumption = Resumption::disabled();
+        config.time_provider = Arc::new(CertificateClock);
         Ok(Arc::new(config))
     }
 }
