@@ -34,9 +34,13 @@ pub fn list_referenced_columns(plan: &Plan) -> ColumnSet {
 
 /// Whether `plan` references a column of an enclosing query.
 pub fn is_correlated(plan: &Plan) -> bool {
+    !list_outer_columns(plan).is_empty()
+}
+
+pub fn list_outer_columns(plan: &Plan) -> ColumnSet {
     let mut defined_columns = ColumnSet::new();
     plan.visit_operators(&mut |operator| defined_columns.extend(operator.get_column_ids()));
-    !list_referenced_columns(plan).is_subset(&defined_columns)
+    &list_referenced_columns(plan) - &defined_columns
 }
 
 pub fn has_exactly_one_row(plan: &Plan) -> bool {

@@ -187,6 +187,12 @@ pub fn format_offset(offset_seconds: i64) -> String {
     }
 }
 
+pub(crate) fn is_postgresql_abbreviation(name: &str) -> bool {
+    include_str!("zone_abbreviations.txt")
+        .split_ascii_whitespace()
+        .any(|other| other.eq_ignore_ascii_case(name))
+}
+
 fn is_bare_offset(text: &str) -> bool {
     text.bytes().all(|byte| matches!(byte, b'+' | b'-' | b':' | b'0'..=b'9'))
 }
@@ -198,6 +204,13 @@ fn split_fixed_zone(name: &str) -> Option<(&str, &str)> {
 }
 
 fn create_unknown_zone_error(text: &str) -> Error {
+    let is_rule =
+        text.contains(|character: char| character.is_ascii_digit()) && !text.contains('/');
+    if is_rule || is_postgresql_abbreviation(text) {
+        return Error::unsupported(format_args!(
+            "time zone \"{text}\", which is not an IANA name,"
+        ));
+    }
     Error::invalid_parameter(format!("time zone \"{text}\" not recognized"))
 }
 

@@ -224,7 +224,7 @@ fn format_date_field(field: TemplateField<'_>, days: i64) -> Option<String> {
         "W" => (date.day + 6) / 7,
         "IW" => iso_week,
         "DDD" => get_day_of_year(days),
-        "IDDD" => 7 * (iso_week - 1) + weekday,
+        "IDDD" => return Some(field.format_number(7 * (iso_week - 1) + weekday, 3)),
         "DD" => date.day,
         "D" => weekday % 7 + 1,
         "ID" => return Some(field.format_number(weekday, 1)),
@@ -249,11 +249,17 @@ pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64, Opti
             _ if parser.remainder.is_empty() => break,
             Token::Field(field) => {
                 let next_unsigned_field = next_field.filter(|&pattern| pattern != "TZH");
-                parser.read_field(field, next_unsigned_field.and_then(get_input_width).is_some())?
+                parser.read_field(
+                    field,
+                    next_unsigned_field
+                        .and_then(|next| get_input_width(next).or(get_fraction_width(next)))
+                        .is_some(),
+                )?
             }
             Token::Literal(_) if next_field == Some("TZH") && parser.remainder.starts_with('-') => {
-                let message = format!("the minus in \"{text}\" may be a sign or a separator");
-                return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
+                return Err(Error::unsupported(format_args!(
+                    "the minus in \"{text}\", which may be a sign or a separator,"
+                )));
             }
             Token::Literal(literal) => {
                 let is_skipped =
@@ -310,6 +316,12 @@ impl TemplateParser<'_> {
                 )
             }
         };
+        if value.is_none() && input.starts_with(|first: char| first.is_ascii_punctuation()) {
+            return Err(Error::unsupported(format_args!(
+                "the sign or separator in \"{input}\" for \"{}\"",
+                field.spelling
+            )));
+        }
         if value.is_none_or(|value| *self.fields.entry(key).or_insert(value) != value) {
             let message = format!("invalid value \"{input}\" for \"{}\"", field.spelling);
             return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
@@ -331,6 +343,9 @@ impl TemplateParser<'_> {
 
     fn read_number(&mut self, pattern: &str, max_width: usize) -> Option<i64> {
         let width = self.remainder.bytes().take(max_width).take_while(u8::is_ascii_digit).count();
+        if width < max_width && max_width != usize::MAX {
+            return None;
+        }
         let number = i64::from(self.remainder[..width].parse::<i32>().ok()?);
         self.remainder = &self.remainder[width..];
         Some(match get_fraction_width(pattern) {

@@ -3,7 +3,7 @@
 //! The textbook formulas, such as `n * sum(x * x) - sum(x)^2`, cancel catastrophically in floating
 //! point. Here their terms are exact, so the only rounding is that of the result.
 
-use cutwise_types::{DataType, ExactFloat, FloatFormat, Numeric, Result, Value};
+use cutwise_types::{DataType, Error, ExactFloat, FloatFormat, Numeric, Result, Value};
 use dashu_base::{BitTest, DivRem, SquareRootRem, UnsignedAbs};
 
 use super::Call;
@@ -12,6 +12,9 @@ use super::cast::{convert_to_exact_float, convert_to_numeric};
 use super::numeric_math::compute_square_root;
 use crate::Finalizer::{self, *};
 use crate::Function;
+
+/// The square of a numeric with more fractional digits is rounded.
+const MAX_VARIANCE_SCALE: u16 = 8191;
 
 pub fn apply_finalizer(finalizer: Finalizer, call: &Call<'_>, values: &[Value]) -> Result<Value> {
     let create_error = || call.create_mismatch_error(values);
@@ -31,6 +34,11 @@ pub fn apply_finalizer(finalizer: Finalizer, call: &Call<'_>, values: &[Value]) 
         (Average, [sum], DataType::Numeric(_)) => convert(sum)?.divide(&count).map(Value::Numeric),
         (_, [sum, square_sum], DataType::Numeric(_)) => {
             let sum = convert(sum)?;
+            if sum.scale > MAX_VARIANCE_SCALE {
+                return Err(Error::unsupported(format_args!(
+                    "the variance of numerics with a scale above {MAX_VARIANCE_SCALE}"
+                )));
+            }
             let spread = &(&count * &convert(square_sum)?) - &(&sum * &sum);
             let variance =
                 if spread.is_zero() { Numeric::from(0) } else { spread.divide(&divisor)? };

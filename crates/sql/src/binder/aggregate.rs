@@ -9,7 +9,6 @@ use super::comparison::list_row_elements;
 use super::function::Call;
 use super::scope::Clause;
 use super::{Binder, reject_features};
-use crate::predicate::ColumnSet;
 
 #[derive(Clone, Copy)]
 enum Definition {
@@ -92,13 +91,18 @@ impl LoweredAggregate {
 
 impl Binder<'_> {
     pub(super) fn bind_aggregate(&mut self, call: &Call) -> Result<Expr> {
+        let subquery_count = self.get_level().subqueries.len();
+        let clause = Clause::Scalar("the arguments of an aggregate function");
+        let lowered = self.enter_clause(clause, |binder| binder.lower_aggregate(call))?;
+        let arguments = lowered.calls.iter().flat_map(AggregateCall::list_expressions);
+        let bind = |binder: &mut Self| binder.bind_aggregate(call);
+        if let Some(result) = self.bind_in_owning_level(arguments, subquery_count, bind)? {
+            return Ok(result);
+        }
         if let Clause::Scalar(name) = self.get_level().clause {
             let message = format!("aggregate functions are not allowed in {name}");
             return Err(Error::new(SqlState::GROUPING_ERROR, message));
         }
-        let clause = Clause::Scalar("the arguments of an aggregate function");
-        let lowered = self.enter_clause(clause, |binder| binder.lower_aggregate(call))?;
-        self.reject_outer_aggregate(&lowered)?;
         Ok(lowered.into_expr(|call| {
             let new_id = self.factory.columns.allocate_id();
             let aggregates = &mut self.get_level().aggregates;
@@ -109,16 +113,6 @@ impl Binder<'_> {
                 });
             Expr::column(aggregates[index].0, aggregates[index].1.data_type.clone())
         }))
-    }
-
-    /// In SQL, an aggregate of only outer columns belongs to the enclosing query.
-    fn reject_outer_aggregate(&self, aggregate: &LoweredAggregate) -> Result<()> {
-        let exprs = aggregate.calls.iter().flat_map(AggregateCall::list_expressions);
-        let columns: ColumnSet = exprs.flat_map(Expr::get_columns).collect();
-        let outer_scopes = self.levels.iter().rev().skip(1).flat_map(|level| &level.scope.columns);
-        let outer_columns = outer_scopes.flat_map(|column| column.expr.get_columns()).collect();
-        let is_outer = !columns.is_empty() && columns.is_subset(&outer_columns);
-        reject_features(&[(is_outer, "an aggregate of only an enclosing query's columns")])
     }
 
     pub(super) fn lower_aggregate(&mut self, call: &Call) -> Result<LoweredAggregate> {

@@ -6,6 +6,7 @@ use sqlparser::ast::{self, BinaryOperator};
 
 use super::expression::{get_operator_name, strip_parentheses};
 use super::precedence::check_precedence;
+use super::unsupported::classify_function_error;
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::predicate::{build_is_null, build_is_true, build_not, negate_if};
@@ -73,11 +74,12 @@ impl Binder<'_> {
     }
 
     fn bind_operator(&mut self, left: &ast::Expr, name: &str, right: &ast::Expr) -> Result<Expr> {
+        let classify = |error| classify_function_error(error, name, 2);
         if list_row_elements(left).len() == 1 {
-            return self.bind_call(name, &[left, right]);
+            return self.bind_call(name, &[left, right]).map_err(classify);
         }
         let left = self.bind_row(left)?;
-        self.compare_with_syntax(&left, name, right)
+        self.compare_with_syntax(&left, name, right).map_err(classify)
     }
 
     pub(super) fn compare_with_syntax(

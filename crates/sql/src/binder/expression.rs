@@ -1,7 +1,7 @@
 //! Scalar expressions. Overload resolution and coercion belong to `cutwise_expression`.
 
 use cutwise_expression::{Coercion, Expr, Function, Operand, evaluate_constant, resolve_signature};
-use cutwise_types::{DataType, Error, Interval, Result, Value};
+use cutwise_types::{DataType, Error, Interval, Result, SqlState, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::Binder;
@@ -157,13 +157,24 @@ impl Binder<'_> {
             Syntax::Interval(interval) => self.bind_interval(interval),
             Syntax::Collate { expr, collation } => {
                 match get_unqualified_name(collation)?.as_str() {
-                    "C" | "POSIX" | "default" | "ucs_basic" => self.bind_expr(expr),
+                    "default" => self.bind_expr(expr),
+                    name @ ("C" | "POSIX" | "ucs_basic") => {
+                        // They order alike, but PostgreSQL rejects an operator whose operands name two.
+                        if self.collation.get_or_insert_with(|| name.into()) != name {
+                            return Err(Error::unsupported("a statement with several collations"));
+                        }
+                        self.bind_expr(expr)
+                    }
                     name => Err(Error::unsupported(format_args!("collation \"{name}\""))),
                 }
             }
             Syntax::Case { operand, conditions, else_result, .. } => {
                 self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
             }
+            Syntax::Array(array) if array.elem.is_empty() => Err(Error::new(
+                SqlState::INDETERMINATE_DATATYPE,
+                "cannot determine type of empty array",
+            )),
             Syntax::Array(array) => self.bind_call("array", &Vec::from_iter(&array.elem)),
             Syntax::Extract { field, expr, .. } => {
                 let unit = field.to_string().trim_matches('\'').to_lowercase();
@@ -280,7 +291,8 @@ impl Binder<'_> {
         results.extend(branches.iter().map(|branch| &branch.result));
         let (mut results, data_type) = self.bind_to_common_type("CASE", &results)?;
         results.rotate_left(1);
-        let arguments = itertools::interleave(conditions, results).collect();
+        let arguments: Vec<Expr> = itertools::interleave(conditions, results).collect();
+        self.reject_conditional_sets(&arguments, "CASE")?;
         Ok(Expr::call(Function::Case, arguments, data_type))
     }
 

@@ -7,8 +7,10 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::function::list_arguments;
 use super::naming::get_unqualified_name;
+use super::recursion::reject_recursion;
 use super::scope::{Clause, Relation, Scope};
 use super::table_function::TableCall;
+use super::unsupported::classify_function_error;
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::decorrelate::build_dependent_join;
 use crate::predicate::{build_coalesce, simplify_predicate};
@@ -55,10 +57,20 @@ impl Binder<'_> {
         tree: &ast::TableWithJoins,
         preceding: &[&Scope],
     ) -> Result<Relation> {
-        let mut left = self.bind_table_factor(&tree.relation, preceding)?;
+        use JoinOperator::{FullOuter, Left, LeftOuter, Right, RightOuter};
+        let (mut left, mut left_table) =
+            self.track_recursion(|binder| binder.bind_table_factor(&tree.relation, preceding))?;
         for join in &tree.joins {
-            let right =
-                self.bind_table_factor(&join.relation, &[preceding, &[&left.scope]].concat())?;
+            let (right, right_table) = self.track_recursion(|binder| {
+                binder.bind_table_factor(&join.relation, &[preceding, &[&left.scope]].concat())
+            })?;
+            if let Left(_) | LeftOuter(_) | FullOuter(_) = join.join_operator {
+                reject_recursion(&right_table, "within an outer join")?;
+            }
+            if let Right(_) | RightOuter(_) | FullOuter(_) = join.join_operator {
+                reject_recursion(&left_table, "within an outer join")?;
+            }
+            left_table = left_table.or(right_table);
             left = self.bind_join(left, right, &join.join_operator)?;
         }
         Ok(left)
@@ -80,8 +92,9 @@ impl Binder<'_> {
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let scope = if *lateral { build_lateral_scope() } else { Scope::default() };
+                let clause = Clause::Scalar("the FROM clause of their own query level");
                 let query =
-                    self.enter_level(scope, Clause::Output, |binder| binder.bind_query(subquery))?;
+                    self.enter_level(scope, clause, |binder| binder.bind_query(subquery))?;
                 (Relation::new(query.plan, None, query.names), alias)
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
@@ -93,7 +106,9 @@ impl Binder<'_> {
                 let relation = self.enter_level(build_lateral_scope(), clause, |binder| {
                     binder.bind_table_function(&call)
                 });
-                (relation?, call.alias)
+                let classify =
+                    |error| classify_function_error(error, &call.name, call.arguments.len());
+                (relation.map_err(classify)?, call.alias)
             }
         };
         if let Some(alias) = alias {

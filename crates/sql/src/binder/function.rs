@@ -1,12 +1,13 @@
 //! Function calls, and the functions that read the session.
 
-use cutwise_expression::{Coercion, Expr};
+use cutwise_expression::{Coercion, Expr, Operand};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
 use super::catalog_type::format_type_name;
 use super::naming::get_unqualified_name;
 use super::scope::Clause;
+use super::unsupported::classify_function_error;
 use super::{Binder, reject_features};
 use crate::parser::fold_identifier;
 
@@ -116,6 +117,17 @@ impl Binder<'_> {
         if super::aggregate::is_aggregate(&call.name) {
             return self.bind_aggregate(&call);
         }
+        if super::window::FUNCTION_NAMES.contains(&call.name.as_str())
+            && syntax.within_group.is_empty()
+        {
+            let message = format!("window function {} requires an OVER clause", call.name);
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
+        self.bind_plain_call(&call)
+            .map_err(|error| classify_function_error(error, &call.name, call.arguments.len()))
+    }
+
+    fn bind_plain_call(&mut self, call: &Call) -> Result<Expr> {
         call.reject_aggregate_clauses()?;
         if let Some(array) = self.bind_set_function(&call.name, &call.arguments)? {
             return self.add_set_function(array);
@@ -131,6 +143,8 @@ impl Binder<'_> {
             ("current_setting", [name, rest @ ..]) if rest.len() < 2 => {
                 self.bind_current_setting(name, rest.first().copied())
             }
+            // Its second argument is a keyword.
+            ("normalize", _) => Err(Error::unsupported("function normalize")),
             ("pg_typeof", [operand]) => {
                 let name = self.bind_operand(operand)?.get_type().map(format_type_name);
                 Ok(Expr::text(name.as_deref().unwrap_or("unknown")))
@@ -151,6 +165,10 @@ impl Binder<'_> {
         let operands = self.bind_operands(arguments)?;
         if let ("nullif", [value, _]) = (name, &operands[..]) {
             self.copy_operand(value)?;
+        }
+        if name == "coalesce" {
+            let exprs = Vec::from_iter(operands.iter().cloned().map(Operand::into_expr));
+            self.reject_conditional_sets(&exprs, "COALESCE")?;
         }
         self.resolve_bound_call(name, arguments, operands)
     }
@@ -207,6 +225,21 @@ impl Binder<'_> {
             )),
             _ => Ok(Expr::null(DataType::Text)),
         }
+    }
+
+    /// The rows of a set-returning function cannot depend on a branch of `construct`.
+    pub(super) fn reject_conditional_sets(
+        &mut self,
+        arguments: &[Expr],
+        construct: &str,
+    ) -> Result<()> {
+        let columns = self.list_input_columns(arguments);
+        if self.get_level().arrays.iter().any(|(id, _)| columns.contains(id)) {
+            return Err(Error::unsupported(format_args!(
+                "a set-returning function in {construct}"
+            )));
+        }
+        Ok(())
     }
 
     /// Returns the column that holds each element of `array` in turn.

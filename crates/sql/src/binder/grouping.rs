@@ -1,6 +1,6 @@
 //! `GROUP BY` and grouping sets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
@@ -12,7 +12,7 @@ use super::comparison::{list_row_elements, match_keyword_call};
 use super::expression::strip_parentheses;
 use super::literal::build_integer;
 use super::scope::{Clause, Level};
-use super::select::OutputItem;
+use super::select::{OutputItem, find_output_item};
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
 use crate::predicate::{
@@ -28,21 +28,43 @@ type GroupingSet = BTreeSet<usize>;
 
 pub struct Grouping {
     keys: Vec<Expr>,
+    /// For each key, the index of the select item that it names or else first equals.
+    item_indexes: Vec<Option<usize>>,
     sets: Vec<GroupingSet>,
 }
 
 impl Default for Grouping {
     fn default() -> Self {
-        Self { keys: Vec::new(), sets: vec![GroupingSet::new()] }
+        Self { keys: Vec::new(), item_indexes: Vec::new(), sets: vec![GroupingSet::new()] }
     }
 }
 
 impl Grouping {
-    fn add_key(&mut self, key: Expr) -> usize {
-        self.keys.iter().position(|other| *other == key).unwrap_or_else(|| {
+    fn add_key(&mut self, key: Expr, item_index: Option<usize>) -> usize {
+        let mut keys = self.keys.iter().zip(&self.item_indexes);
+        keys.position(|other| other == (&key, &item_index)).unwrap_or_else(|| {
             self.keys.push(key);
+            self.item_indexes.push(item_index);
             self.keys.len() - 1
         })
+    }
+
+    /// Two select items with one expression are separate keys, of which a set may have only one.
+    /// The later item becomes `coalesce(NULL, ..., key)`, which constant folding undoes.
+    fn separate_equal_items(&mut self, items: &mut [OutputItem]) {
+        let mut copy_counts: HashMap<Expr, usize> = HashMap::new();
+        let keys = self.keys.iter_mut().zip(&self.item_indexes);
+        let keys = keys.filter_map(|(key, &index)| Some((key, index?)));
+        for (key, index) in keys.sorted_by_key(|(_, index)| *index) {
+            let copy_count =
+                *copy_counts.entry(key.clone()).and_modify(|count| *count += 1).or_default();
+            if copy_count > 0 {
+                let mut arguments = vec![Expr::null(key.get_type().clone()); copy_count];
+                arguments.push(key.clone());
+                *key = Expr::call(Function::Coalesce, arguments, key.get_type().clone());
+                items[index].expr = key.clone();
+            }
+        }
     }
 
     fn is_always_grouped(&self, column: ColumnId) -> bool {
@@ -61,7 +83,7 @@ impl Binder<'_> {
     pub(super) fn bind_group_by(
         &mut self,
         syntax: &ast::GroupByExpr,
-        items: &[OutputItem],
+        items: &mut [OutputItem],
     ) -> Result<Option<Grouping>> {
         let ast::GroupByExpr::Expressions(elements, modifiers) = syntax else {
             return Err(Error::unsupported("GROUP BY ALL"));
@@ -76,6 +98,7 @@ impl Binder<'_> {
             let pairs = grouping.sets.iter().cartesian_product(&sets);
             grouping.sets = pairs.map(|(first, second)| first | second).collect();
         }
+        grouping.separate_equal_items(items);
         Ok((!elements.is_empty()).then_some(grouping))
     }
 
@@ -131,23 +154,32 @@ impl Binder<'_> {
         items: &[OutputItem],
         grouping: &mut Grouping,
     ) -> Result<GroupingSet> {
-        keys.iter().map(|key| Ok(grouping.add_key(self.bind_group_key(key, items)?))).collect()
+        let keys = keys.iter().map(|key| self.bind_group_key(key, items));
+        keys.map_ok(|(key, item_index)| grouping.add_key(key, item_index)).collect()
     }
 
     /// Unlike in `ORDER BY`, an input column takes precedence over an output column's name.
-    fn bind_group_key(&mut self, syntax: &ast::Expr, items: &[OutputItem]) -> Result<Expr> {
+    /// Also returns the index of the key's select item.
+    fn bind_group_key(
+        &mut self,
+        syntax: &ast::Expr,
+        items: &[OutputItem],
+    ) -> Result<(Expr, Option<usize>)> {
+        let find_equal_item = |key: &Expr| items.iter().position(|item| item.expr == *key);
         if let ast::Expr::Identifier(name) = strip_parentheses(syntax)
             && let Some(column) =
                 self.get_level().scope.find_column(None, &fold_identifier(name))?
         {
-            return Ok(column.clone());
+            return Ok((column.clone(), find_equal_item(column)));
         }
         let key = self.bind_output_reference(syntax, items, "GROUP BY")?;
+        let item_index = find_output_item(syntax, items, "GROUP BY")?.or(find_equal_item(&key));
+        let columns = self.list_input_columns([&key]);
         let level = self.get_level();
         let later_columns = (level.aggregates.iter().map(|(id, _)| *id))
             .chain(level.grouping_calls.iter().map(|(field, _)| field.id))
             .chain(level.windows.iter().flat_map(Plan::get_column_ids));
-        if references_any(&key, &later_columns.collect()) {
+        if !columns.is_disjoint(&later_columns.collect()) {
             let message = "aggregate and window functions are not allowed in GROUP BY";
             return Err(Error::new(SqlState::GROUPING_ERROR, message));
         }
@@ -156,20 +188,25 @@ impl Binder<'_> {
             is_set && level.arrays.len() > 1,
             "GROUP BY over several set-returning functions",
         )])?;
-        Ok(key)
+        Ok((key, item_index))
     }
 
     pub(super) fn bind_grouping_call(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        if arguments.len() > 31 {
+            return Err(create_limit_error("GROUPING arguments", 31));
+        }
+        let subquery_count = self.get_level().subqueries.len();
+        let keys: Vec<Expr> = self.enter_clause(Clause::Scalar("GROUPING"), |binder| {
+            arguments.iter().map(|argument| binder.bind_expr(argument)).collect()
+        })?;
+        let bind = |binder: &mut Self| binder.bind_grouping_call(arguments);
+        if let Some(result) = self.bind_in_owning_level(&keys, subquery_count, bind)? {
+            return Ok(result);
+        }
         if let Clause::Scalar(name) = self.get_level().clause {
             let message = format!("grouping operations are not allowed in {name}");
             return Err(Error::new(SqlState::GROUPING_ERROR, message));
         }
-        if arguments.len() > 31 {
-            return Err(create_limit_error("GROUPING arguments", 31));
-        }
-        let keys: Vec<Expr> = self.enter_clause(Clause::Scalar("GROUPING"), |binder| {
-            arguments.iter().map(|argument| binder.bind_expr(argument)).collect()
-        })?;
         let field = self.factory.columns.allocate_field(DataType::Integer);
         self.get_level().grouping_calls.push((field.clone(), keys));
         Ok(Expr::Column(field))

@@ -54,9 +54,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_interval(&mut self, syntax: &ast::Interval) -> Result<Expr> {
-        let has_precision = syntax.leading_precision.or(syntax.fractional_seconds_precision);
+        let is_second = syntax.leading_field == Some(ast::DateTimeField::Second);
+        let has_leading_precision = syntax.fractional_seconds_precision.is_some()
+            || syntax.leading_precision.is_some() && !is_second;
         reject_features(&[
-            (has_precision.is_some(), "an interval precision"),
+            (has_leading_precision, "this interval precision"),
             (syntax.last_field.is_some(), "an interval literal with a field range"),
         ])?;
         let Operand::Unknown(Some(text)) = self.bind_operand(&syntax.value)? else {
@@ -68,7 +70,9 @@ impl Binder<'_> {
         let is_bare_number = text.trim().parse::<f64>().is_ok();
         let text = if is_bare_number { format!("{text} {field}").into() } else { text };
         let interval = parse_value(&text, &DataType::Interval)?.as_interval().unwrap_or_default();
-        Ok(Expr::literal(Value::Interval(truncate_interval(interval, field)?), DataType::Interval))
+        let interval =
+            round_interval(truncate_interval(interval, field)?, syntax.leading_precision)?;
+        Ok(Expr::literal(Value::Interval(interval), DataType::Interval))
     }
 }
 
@@ -87,6 +91,14 @@ pub fn bind_number(text: &str) -> Result<Expr> {
 
 pub fn build_integer(value: i64) -> Expr {
     Expr::literal(Value::Integer(value), DataType::Integer)
+}
+
+/// Rounds half away from zero to `precision` fractional digits of a second.
+fn round_interval(interval: Interval, precision: Option<u64>) -> Result<Interval> {
+    let unit = 10i128.pow(6 - precision.unwrap_or(6).min(6) as u32);
+    let time = i128::from(interval.microseconds);
+    let rounded = (time + time.signum() * (unit / 2)) / unit * unit;
+    Interval::from_wide_fields(interval.months.into(), interval.days.into(), rounded)
 }
 
 /// Discards the parts of `interval` that are less significant than `field`.

@@ -18,6 +18,7 @@ mod naming;
 mod precedence;
 mod prepared;
 mod query;
+mod recursion;
 mod scope;
 mod select;
 mod set_operation;
@@ -25,6 +26,7 @@ mod statement;
 mod subquery;
 mod table;
 mod table_function;
+mod unsupported;
 mod view;
 mod window;
 
@@ -88,6 +90,10 @@ struct Binder<'a> {
     levels: Vec<Level>,
     /// The visible CTEs, innermost last.
     ctes: Vec<Cte>,
+    /// The index in `ctes` of the unbound CTE whose reference caused the current error.
+    forward_reference: Option<usize>,
+    /// The first collation other than the default that the statement names.
+    collation: Option<String>,
     not_null: NotNullColumns,
     key_dependencies: Vec<KeyDependency>,
     /// The tables and views that the statement reads.
@@ -108,6 +114,8 @@ impl<'a> Binder<'a> {
             factory: PlanFactory::default(),
             levels: Vec::new(),
             ctes: Vec::new(),
+            forward_reference: None,
+            collation: None,
             not_null: NotNullColumns::new(),
             key_dependencies: Vec::new(),
             relation_names: BTreeSet::new(),

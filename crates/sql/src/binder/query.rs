@@ -51,7 +51,7 @@ pub struct Ordering<'a> {
     pub keys: &'a [ast::OrderByExpr],
     offset: u64,
     limit: Option<u64>,
-    includes_ties: bool,
+    pub includes_ties: bool,
 }
 
 impl Binder<'_> {

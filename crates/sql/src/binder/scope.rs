@@ -9,7 +9,10 @@ use sqlparser::ast;
 
 use super::Binder;
 use super::subquery::Subquery;
+use super::unsupported::create_column_error;
 use crate::parser::fold_identifier;
+use crate::predicate::{ColumnSet, references_any};
+use crate::properties::measure_size;
 
 #[derive(Clone)]
 pub struct ScopeColumn {
@@ -158,6 +161,14 @@ pub struct Level {
     pub arrays: Vec<(ColumnId, Expr)>,
 }
 
+impl Level {
+    fn defines_any(&self, columns: &ColumnSet) -> bool {
+        self.scope.columns.iter().any(|column| references_any(&column.expr, columns))
+            || self.aggregates.iter().any(|(id, _)| columns.contains(id))
+            || self.grouping_calls.iter().any(|(field, _)| columns.contains(&field.id))
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn get_level(&mut self) -> &mut Level {
         self.levels.last_mut().expect("expressions are bound inside a level")
@@ -202,6 +213,33 @@ impl Binder<'_> {
         })
     }
 
+    /// An aggregate or a `GROUPING` call belongs to the innermost query whose columns its
+    /// `arguments` read. If that is an enclosing query, binds the call there with `bind`.
+    pub(super) fn bind_in_owning_level<'e>(
+        &mut self,
+        arguments: impl IntoIterator<Item = &'e Expr>,
+        first_subquery_index: usize,
+        bind: impl FnOnce(&mut Self) -> Result<Expr>,
+    ) -> Result<Option<Expr>> {
+        let columns = self.list_input_columns(arguments);
+        let index = self.levels.iter().rposition(|level| level.defines_any(&columns));
+        let Some(index) = index.filter(|index| index + 1 < self.levels.len()) else {
+            return Ok(None);
+        };
+        for subquery in self.get_level().subqueries.split_off(first_subquery_index) {
+            if subquery.plan.contains_operator(&|plan| matches!(plan, Plan::Reference { .. })) {
+                return Err(Error::unsupported(
+                    "a shared CTE in an aggregate of an enclosing query",
+                ));
+            }
+            self.factory.record_copy(measure_size(&subquery.plan))?;
+        }
+        let inner_levels = self.levels.split_off(index + 1);
+        let result = bind(self);
+        self.levels.extend(inner_levels);
+        result.map(Some)
+    }
+
     /// Returns the innermost scope that has `relation`.
     pub(super) fn find_relation_scope(&self, relation: &str) -> Result<&Scope> {
         let mut scopes = self.levels.iter().map(|level| &level.scope);
@@ -222,8 +260,10 @@ impl Binder<'_> {
                 .transpose()?,
         };
         column.cloned().ok_or_else(|| {
-            let message = format!("column \"{}\" does not exist", names.join("."));
-            Error::new(SqlState::UNDEFINED_COLUMN, message)
+            create_column_error(
+                &names,
+                names.len() == 1 && self.find_relation_scope(&names[0]).is_ok(),
+            )
         })
     }
 }

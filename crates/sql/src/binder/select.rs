@@ -3,12 +3,13 @@
 
 use cutwise_algebra::{Plan, SortKey};
 use cutwise_expression::{Expr, Operand};
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::expression::strip_parentheses;
 use super::naming::{derive_column_name, get_unqualified_name};
 use super::query::{BoundQuery, Ordering, build_sort_key};
+use super::recursion::reject_recursion;
 use super::scope::{Clause, Relation, ScopeColumn};
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error, fold_identifier};
@@ -40,6 +41,10 @@ struct Output<'a> {
 }
 
 impl Output<'_> {
+    fn list_keys(&self) -> impl Iterator<Item = &Expr> {
+        self.sort_keys.iter().map(|key| &key.expr).chain(&self.distinct_keys)
+    }
+
     fn list_expressions(&mut self) -> impl Iterator<Item = &mut Expr> {
         (self.items.iter_mut().map(|item| &mut item.expr))
             .chain(&mut self.having)
@@ -55,14 +60,21 @@ impl Binder<'_> {
         ordering: Ordering,
     ) -> Result<BoundQuery> {
         reject_foreign_clauses(select)?;
+        let working_tables = self.list_unread_working_tables();
         let Relation { plan, scope } = self.bind_from(None, &select.from)?;
+        let working_table = self.find_read_working_table(&working_tables, self.levels.len());
         self.enter_level(scope, Clause::Output, |binder| {
             binder.get_level().named_windows.clone_from(&select.named_window);
             let mut plan = binder.bind_where(plan, select.selection.as_ref())?;
-            let mut output = binder.bind_output(select, ordering.keys)?;
-            let grouping = binder.bind_group_by(&select.group_by, &output.items)?;
+            let mut items = binder.bind_select_list(&select.projection)?;
+            let grouping = binder.bind_group_by(&select.group_by, &mut items)?;
+            let mut output = binder.bind_output(select, items, ordering.keys)?;
+            binder.check_named_windows(&select.named_window)?;
             let level = binder.get_level();
             let has_aggregates = !level.aggregates.is_empty() || !level.grouping_calls.is_empty();
+            if has_aggregates {
+                reject_recursion(&working_table, "in a query with aggregate functions")?;
+            }
             if grouping.is_some() || output.having.is_some() || has_aggregates {
                 plan = binder.apply_grouping(
                     plan,
@@ -73,13 +85,11 @@ impl Binder<'_> {
             if let Some(predicate) = output.having.take() {
                 plan = binder.apply_predicate(plan, predicate)?;
             }
-            plan = binder.apply_pending_functions(plan)?;
-            plan = binder.attach_subqueries(plan, output.list_expressions().map(|expr| &*expr))?;
-            match select.distinct {
-                Some(ast::Distinct::Distinct) => plan = binder.apply_distinct(plan, &mut output)?,
-                Some(ast::Distinct::On(_)) => plan = binder.apply_distinct_on(plan, &output)?,
-                _ => {}
+            for window in std::mem::take(&mut binder.get_level().windows) {
+                plan = binder.apply_operator(plan, window)?;
             }
+            let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
+            plan = binder.apply_output(plan, &mut output, is_distinct, ordering.includes_ties)?;
             plan = binder.apply_ordering(plan, output.sort_keys, ordering);
             Ok(binder.project_items(plan, output.items))
         })
@@ -97,10 +107,10 @@ impl Binder<'_> {
 
     fn bind_output<'a>(
         &mut self,
-        select: &'a ast::Select,
+        select: &ast::Select,
+        items: Vec<OutputItem<'a>>,
         order_by: &[ast::OrderByExpr],
     ) -> Result<Output<'a>> {
-        let items = self.bind_select_list(&select.projection)?;
         let having = self.enter_clause(Clause::Grouped("HAVING"), |binder| {
             select.having.as_ref().map(|predicate| binder.bind_boolean(predicate)).transpose()
         })?;
@@ -183,48 +193,56 @@ impl Binder<'_> {
         items: &[OutputItem],
         clause: &str,
     ) -> Result<Expr> {
-        match strip_parentheses(syntax) {
-            ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
-                let position = literal.to_string().parse::<usize>();
-                let position = position.map_err(|_| {
-                    create_syntax_error(format!("non-integer constant in {clause}"))
-                })?;
-                let item = items.get(position.wrapping_sub(1)).ok_or_else(|| {
-                    let message = format!("{clause} position {position} is not in select list");
-                    Error::new(SqlState::INVALID_COLUMN_REFERENCE, message)
-                })?;
-                Ok(item.expr.clone())
-            }
-            ast::Expr::Identifier(identifier) => {
-                let name = fold_identifier(identifier);
-                let mut matches = items.iter().filter(|item| item.name == name);
-                let Some(first) = matches.next() else { return self.bind_expr(syntax) };
-                if matches.any(|other| other.expr != first.expr) {
-                    let message = format!("{clause} \"{name}\" is ambiguous");
-                    return Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message));
-                }
-                Ok(first.expr.clone())
-            }
-            _ => match items.iter().find(|item| item.syntax == Some(syntax)) {
-                Some(item) => Ok(item.expr.clone()),
-                None => self.bind_expr(syntax),
-            },
+        match find_output_item(syntax, items, clause)? {
+            Some(index) => Ok(items[index].expr.clone()),
+            None => self.bind_expr(syntax),
         }
     }
 
-    /// Adds the operators that compute window functions and then set-returning functions.
-    fn apply_pending_functions(&mut self, mut plan: Plan) -> Result<Plan> {
-        let mut operators = std::mem::take(&mut self.get_level().windows);
+    /// Gives `operator` the input `plan`, joined with the subqueries that the operator needs.
+    fn apply_operator(&mut self, plan: Plan, mut operator: Plan) -> Result<Plan> {
+        let input = self.attach_subqueries(plan, operator.list_expressions())?;
+        *operator.list_children_mut()[0] = input;
+        check_depth(operator)
+    }
+
+    /// Adds the set-returning functions, the remaining subqueries and `DISTINCT`. As in PostgreSQL,
+    /// a sorted query whose keys need no set-returning function expands its rows last.
+    fn apply_output(
+        &mut self,
+        mut plan: Plan,
+        output: &mut Output,
+        is_distinct: bool,
+        includes_ties: bool,
+    ) -> Result<Plan> {
         let arrays = std::mem::take(&mut self.get_level().arrays);
         if !arrays.is_empty() {
-            operators.push(Plan::Unnest { input: Box::default(), arrays, ordinality: None });
+            let key_columns = self.list_input_columns(output.list_keys());
+            let mut ordinality = None;
+            if !is_distinct
+                && !output.sort_keys.is_empty()
+                && arrays.iter().all(|(id, _)| !key_columns.contains(id))
+            {
+                plan = self.apply_distinct_on(plan, output)?;
+                if !includes_ties {
+                    let field = self.factory.columns.allocate_field(DataType::BigInt);
+                    ordinality = Some(field.id);
+                    output.sort_keys.push(SortKey {
+                        expr: field.to_expr(),
+                        is_descending: false,
+                        nulls_first: false,
+                    });
+                }
+            }
+            plan = self
+                .apply_operator(plan, Plan::Unnest { input: Box::default(), arrays, ordinality })?;
         }
-        for mut operator in operators {
-            let input = self.attach_subqueries(plan, operator.list_expressions())?;
-            *operator.list_children_mut()[0] = input;
-            plan = check_depth(operator)?;
+        plan = self.attach_subqueries(plan, output.list_expressions().map(|expr| &*expr))?;
+        if is_distinct {
+            self.apply_distinct(plan, output)
+        } else {
+            self.apply_distinct_on(plan, output)
         }
-        Ok(plan)
     }
 
     fn apply_distinct(&mut self, plan: Plan, output: &mut Output) -> Result<Plan> {
@@ -244,7 +262,12 @@ impl Binder<'_> {
         Ok(plan.aggregate(keys, Vec::new()))
     }
 
-    fn apply_distinct_on(&mut self, plan: Plan, output: &Output) -> Result<Plan> {
+    /// Consumes the `distinct_keys` of `output`.
+    fn apply_distinct_on(&mut self, plan: Plan, output: &mut Output) -> Result<Plan> {
+        if output.distinct_keys.is_empty() {
+            return Ok(plan);
+        }
+        let plan = self.attach_subqueries(plan, output.list_keys())?;
         let Output { sort_keys, distinct_keys, .. } = output;
         let prefix_length =
             sort_keys.iter().take_while(|key| distinct_keys.contains(&key.expr)).count();
@@ -254,7 +277,7 @@ impl Binder<'_> {
             let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
-        let ranking = Ranking::number_rows(distinct_keys.clone(), order_by.into());
+        let ranking = Ranking::number_rows(std::mem::take(distinct_keys), order_by.into());
         Ok(self.factory.limit_partitions(plan, ranking, 0, Some(1)))
     }
 
@@ -262,6 +285,38 @@ impl Binder<'_> {
         let (names, exprs, is_untyped): (_, Vec<Expr>, _) =
             items.into_iter().map(|item| (item.name, item.expr, item.is_untyped)).collect();
         BoundQuery { plan: plan.project(self.factory.assign_ids(exprs)), names, is_untyped }
+    }
+}
+
+/// Returns the index of the item that `syntax` names by position or name, or repeats.
+pub fn find_output_item(
+    syntax: &ast::Expr,
+    items: &[OutputItem],
+    clause: &str,
+) -> Result<Option<usize>> {
+    match strip_parentheses(syntax) {
+        ast::Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_)) => {
+            let position = literal.to_string().parse::<usize>();
+            let position = position
+                .map_err(|_| create_syntax_error(format!("non-integer constant in {clause}")))?;
+            if !(1..=items.len()).contains(&position) {
+                let message = format!("{clause} position {position} is not in select list");
+                return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
+            Ok(Some(position - 1))
+        }
+        ast::Expr::Identifier(identifier) => {
+            let name = fold_identifier(identifier);
+            let Some(index) = items.iter().position(|item| item.name == name) else {
+                return Ok(None);
+            };
+            if items.iter().any(|other| other.name == name && other.expr != items[index].expr) {
+                let message = format!("{clause} \"{name}\" is ambiguous");
+                return Err(Error::new(SqlState::AMBIGUOUS_COLUMN, message));
+            }
+            Ok(Some(index))
+        }
+        _ => Ok(items.iter().position(|item| item.syntax == Some(syntax))),
     }
 }
 

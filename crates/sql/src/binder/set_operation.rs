@@ -6,6 +6,7 @@ use cutwise_types::{DataType, Error, Result};
 use sqlparser::ast::{self, SetOperator};
 
 use super::query::{BoundQuery, Ordering};
+use super::recursion::reject_recursion;
 use super::{Binder, check_depth, create_syntax_error};
 use crate::predicate::{build_coalesce, build_null_safe_keys};
 
@@ -44,9 +45,18 @@ impl Binder<'_> {
             operations.push((op, is_distinct(set_quantifier)?, right));
             body = left;
         }
-        let mut query = self.bind_query_body(body, Ordering::default())?;
+        let bind_operand = |binder: &mut Self, body| {
+            binder.track_recursion(|binder| binder.bind_query_body(body, Ordering::default()))
+        };
+        let (mut query, mut left_table) = bind_operand(self, body)?;
         for (operator, is_distinct, right) in operations.into_iter().rev() {
-            let right = self.bind_query_body(right, Ordering::default())?;
+            let (right, right_table) = bind_operand(self, right)?;
+            left_table = left_table.or(right_table.clone());
+            match (operator, is_distinct) {
+                (SetOperator::Union, _) | (SetOperator::Intersect, true) => {}
+                (_, true) => reject_recursion(&right_table, "within EXCEPT")?,
+                (_, false) => reject_recursion(&left_table, &format!("within {operator} ALL"))?,
+            }
             query = self.combine_queries(query, operator, is_distinct, right)?;
         }
         Ok(query)

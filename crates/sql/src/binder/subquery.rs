@@ -6,13 +6,16 @@ use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
 use super::comparison::Row;
+use super::recursion::reject_recursion;
 use super::{Binder, check_depth, create_syntax_error};
 use crate::decorrelate::build_dependent_join;
 use crate::predicate::{
     ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, negate_if,
     references_any, simplify_predicate,
 };
-use crate::properties::{find_non_null_columns, is_correlated, is_never_null, plan_references};
+use crate::properties::{
+    find_non_null_columns, is_correlated, is_never_null, list_outer_columns, plan_references,
+};
 
 pub struct Subquery {
     pub kind: JoinKind,
@@ -58,6 +61,21 @@ impl Binder<'_> {
             )?)?;
         }
         Ok(plan)
+    }
+
+    /// Returns the columns that `exprs` read, also through the level's pending subqueries.
+    pub(super) fn list_input_columns<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> ColumnSet {
+        let mut columns: ColumnSet = exprs.into_iter().flat_map(Expr::get_columns).collect();
+        for subquery in self.get_level().subqueries.iter().rev() {
+            if !subquery.get_output_columns().is_disjoint(&columns) {
+                columns.extend(list_outer_columns(&subquery.plan));
+                columns.extend(subquery.conditions.iter().flat_map(Expr::get_columns));
+            }
+        }
+        columns
     }
 
     /// Returns a column of each pending subquery that does not depend on `columns`.
@@ -112,13 +130,19 @@ impl Binder<'_> {
         columns.try_into().expect("an ungrouped aggregate outputs one column for each call")
     }
 
+    fn bind_subquery(&mut self, query: &ast::Query) -> Result<Plan> {
+        let (query, working_table) = self.track_recursion(|binder| binder.bind_query(query))?;
+        reject_recursion(&working_table, "within a subquery")?;
+        Ok(query.plan)
+    }
+
     pub(super) fn bind_row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
-        let plan = self.bind_query(query)?.plan;
+        let plan = self.bind_subquery(query)?;
         Ok(self.add_single_join(plan))
     }
 
     fn bind_one_column_query(&mut self, query: &ast::Query) -> Result<(Plan, Expr)> {
-        let plan = self.bind_query(query)?.plan;
+        let plan = self.bind_subquery(query)?;
         match &plan.get_fields()[..] {
             [field] => Ok((plan, field.to_expr())),
             _ => Err(create_syntax_error("subquery must return only one column")),
@@ -141,7 +165,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_exists(&mut self, query: &ast::Query) -> Result<Expr> {
-        let plan = self.bind_query(query)?.plan;
+        let plan = self.bind_subquery(query)?;
         Ok(self.add_mark_join(strip_for_existence(plan), Expr::boolean(true)))
     }
 
@@ -158,7 +182,7 @@ impl Binder<'_> {
         query: &ast::Query,
     ) -> Result<Expr> {
         let left = self.bind_row(left)?;
-        let plan = self.bind_query(query)?.plan;
+        let plan = self.bind_subquery(query)?;
         let copy = self.factory.copy_plan(&plan)?;
         let test = self.build_row_test(&left, operator, is_all, &plan)?;
         let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;

@@ -5,14 +5,30 @@ use cutwise_algebra::{
 };
 use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
+use itertools::Itertools;
 use sqlparser::ast::{self, WindowFrameBound};
 
 use super::aggregate::is_aggregate;
 use super::function::Call;
 use super::literal::build_integer;
 use super::scope::Clause;
+use super::unsupported::classify_function_error;
 use super::{Binder, reject_features};
 use crate::parser::fold_identifier;
+
+pub const FUNCTION_NAMES: [&str; 11] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "percent_rank",
+    "cume_dist",
+    "ntile",
+    "first_value",
+    "last_value",
+    "nth_value",
+    "lag",
+    "lead",
+];
 
 struct BoundWindow {
     partition_by: Vec<Expr>,
@@ -43,7 +59,12 @@ impl Binder<'_> {
         self.enter_clause(Clause::Grouped("a window function call"), |binder| {
             let window = binder.bind_window(&specification)?;
             if !is_aggregate(&call.name) {
-                let (function, arguments, data_type) = binder.resolve_window_function(call)?;
+                let (function, arguments, data_type) = binder
+                    .resolve_window_function(call)
+                    .map_err(|error| match FUNCTION_NAMES.contains(&call.name.as_str()) {
+                        true => error,
+                        false => classify_function_error(error, &call.name, call.arguments.len()),
+                    })?;
                 return Ok(binder.add_window_call(&window, function, arguments, data_type));
             }
             let has_clauses = call.is_distinct || !call.order_by.is_empty();
@@ -56,6 +77,22 @@ impl Binder<'_> {
                 let function = WindowFunction::Aggregate(Box::new(call));
                 binder.add_window_call(&window, function, Vec::new(), data_type)
             }))
+        })
+    }
+
+    /// Checks also the definitions that no call uses.
+    pub(super) fn check_named_windows(
+        &mut self,
+        definitions: &[ast::NamedWindowDefinition],
+    ) -> Result<()> {
+        let names = definitions.iter().map(|definition| fold_identifier(&definition.0));
+        if let Some(name) = names.duplicates().next() {
+            return Err(create_window_error(format!("window \"{name}\" is already defined")));
+        }
+        definitions.iter().try_for_each(|definition| {
+            let specification = find_named_window(&definition.0, definitions)?;
+            let clause = Clause::Grouped("a window definition");
+            self.enter_clause(clause, |binder| binder.bind_window(&specification)).map(drop)
         })
     }
 

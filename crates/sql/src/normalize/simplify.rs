@@ -2,7 +2,8 @@
 //! redundant sorts.
 
 use cutwise_algebra::{
-    Aggregate, AggregateFunction, Join, JoinKind, Plan, SortKey, WindowFunction,
+    Aggregate, AggregateFunction, FrameBound, FrameUnit, Join, JoinKind, Plan, SortKey, Window,
+    WindowFunction,
 };
 use cutwise_expression::{Expr, Function, fold_constants};
 use cutwise_types::Result;
@@ -40,11 +41,7 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
             Some(simplify_sort(*input, keys, offset, limit))
         }
         Plan::Window(mut window) => {
-            if window.order_by.is_empty()
-                && window.calls.iter().all(|(_, call)| follows_input_order(&call.function))
-            {
-                window.order_by = get_sort_keys(&window.input);
-            }
+            adopt_input_order(&mut window);
             Some(Plan::Window(window))
         }
         _ => Some(plan),
@@ -55,10 +52,29 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
     })
 }
 
-/// Whether the function, without `ORDER BY`, sees a sorted subquery's order in PostgreSQL.
-fn follows_input_order(function: &WindowFunction) -> bool {
-    use WindowFunction::{Lag, Lead, Ntile, RowNumber};
-    matches!(function, RowNumber | Ntile | Lag | Lead)
+/// In PostgreSQL, a window without `ORDER BY` sees the order of a sorted subquery.
+fn adopt_input_order(window: &mut Window) {
+    use WindowFunction::{Aggregate, CumeDist, DenseRank, PercentRank, Rank};
+    let mut calls = window.calls.iter().map(|(_, call)| call);
+    let needs_peers = calls
+        .clone()
+        .any(|call| matches!(call.function, Rank | DenseRank | PercentRank | CumeDist));
+    let needs_order = calls.any(|call| match &call.function {
+        Aggregate(aggregate) => {
+            call.frame.unit == FrameUnit::Rows || is_order_sensitive(aggregate.function)
+        }
+        _ => true,
+    });
+    let keys = get_sort_keys(&window.input);
+    if !window.order_by.is_empty() || keys.is_empty() || needs_peers || !needs_order {
+        return;
+    }
+    window.order_by = keys;
+    // All rows of a partition were peers.
+    for (_, call) in window.calls.iter_mut().filter(|(_, call)| call.frame.unit != FrameUnit::Rows)
+    {
+        (call.frame.start, call.frame.end) = (FrameBound::Unbounded, FrameBound::Unbounded);
+    }
 }
 
 fn get_sort_keys(plan: &Plan) -> Vec<SortKey> {

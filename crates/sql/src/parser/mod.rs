@@ -230,7 +230,13 @@ fn parse_text<T>(text: &str, parse: impl FnOnce(&mut Parser) -> ParseResult<T>) 
     limits::check_tree_depth(&tokens)?;
     let tokens = subquery_marker::mark_subqueries(tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH);
-    parse(&mut parser.with_tokens_with_locations(tokens)).map_err(|error| error.0)
+    let mut parser = parser.with_tokens_with_locations(tokens);
+    parse(&mut parser).map_err(|ParseError(error)| match error.state {
+        SqlState::SYNTAX_ERROR => {
+            tokens::find_unparsed_feature(&parser.into_tokens()).map_or(error, Error::unsupported)
+        }
+        _ => error,
+    })
 }
 
 fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
@@ -252,6 +258,9 @@ fn parse_statement(parser: &mut Parser) -> ParseResult<Syntax> {
             name,
             arguments: parse_optional_list(parser, Parser::parse_expr)?,
         });
+    }
+    if parser.peek_keyword(Keyword::TABLE) {
+        return Ok(Syntax::General(Box::new(ast::Statement::Query(parser.parse_query()?))));
     }
     let start_index = parser.index();
     Ok(match parser.parse_statement()? {

@@ -34,16 +34,20 @@ pub fn mark_subqueries(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 /// Returns the index of each parenthesized query that is the first operand of a subquery, and of
-/// each `VALUES` after `ANY`.
+/// each `VALUES` that may be an operand.
 fn find_parenthesized_operands(tokens: &[TokenWithSpan]) -> Vec<usize> {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
     let (mut open_indexes, mut operands) = (Vec::new(), Vec::new());
     for (index, pair) in tokens.windows(2).enumerate() {
         if pair[0] == Token::LParen {
             open_indexes.push(index);
-            let previous = index.checked_sub(1).map(|index| get_keyword(&tokens[index]));
-            if matches!(previous, Some(Keyword::ANY | Keyword::SOME))
+            let starts_operand = tokens[..index].last().is_some_and(|previous| {
+                matches!(get_keyword(previous), Keyword::ANY | Keyword::SOME | SELECT)
+                    || !matches!(previous.token, Token::Word(_) | Token::LParen | Token::RParen)
+            });
+            if starts_operand
                 && get_keyword(&pair[1]) == VALUES
+                && tokens.get(index + 2).is_some_and(|next| *next == Token::LParen)
             {
                 operands.push(index + 1);
             }

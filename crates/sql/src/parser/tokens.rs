@@ -1,6 +1,7 @@
 //! Tokenization, corrected where sqlparser's differs from PostgreSQL's.
 
-use cutwise_types::Error;
+use cutwise_types::{Error, SqlState};
+use itertools::Itertools;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::ParserError;
@@ -15,15 +16,23 @@ pub fn get_keyword(token: &TokenWithSpan) -> Keyword {
 /// Leaves out whitespace and comments.
 pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    if tokens.is_err() && text.to_ascii_uppercase().contains("UESCAPE") {
+        return Err(Error::unsupported("UESCAPE").into());
+    }
     let mut tokens = tokens.map_err(ParserError::from)?;
+    reject_trailing_letters(&tokens)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    reject_unparsed_clauses(&tokens)?;
+    reject_continued_strings(&tokens)?;
+    let tokens = correct_string_literals(tokens)?;
     if tokens.iter().all(|token| find_replacement(&token.token).is_none()) {
         return Ok(tokens);
     }
     let mut corrected = Vec::new();
     for token in tokens {
-        match find_replacement(&token.token) {
+        let is_name = corrected.last().is_some_and(|previous| {
+            get_keyword(previous) == Keyword::AS || *previous == Token::Period
+        });
+        match find_replacement(&token.token).filter(|_| !is_name) {
             Some(text) => corrected.extend(
                 tokenize_text(&text)?
                     .into_iter()
@@ -55,25 +64,118 @@ fn find_replacement(token: &Token) -> Option<String> {
     }
 }
 
-/// Reports valid SQL that sqlparser cannot read as unsupported, not as a syntax error.
-fn reject_unparsed_clauses(tokens: &[TokenWithSpan]) -> Result<(), Error> {
-    use Keyword::{BETWEEN, CURRENT, EXCLUDE, GROUP, NO, SYMMETRIC, TIES};
-    let is_string = |token: &TokenWithSpan| {
-        matches!(token.token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_))
+/// sqlparser reads `123abc` as a number and an alias.
+fn reject_trailing_letters(tokens: &[TokenWithSpan]) -> Result<(), Error> {
+    for (index, token) in tokens.iter().enumerate() {
+        let has_letters = match &token.token {
+            Token::Number(digits, has_suffix) => *has_suffix || digits.contains('_'),
+            Token::Placeholder(_) => false,
+            _ => continue,
+        };
+        let next = tokens.get(index + 1).map(|next| &next.token);
+        if has_letters || matches!(next, Some(Token::Word(Word { quote_style: None, .. }))) {
+            let message =
+                format!("trailing junk after numeric literal {token}{}", token.span.start);
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        }
+    }
+    Ok(())
+}
+
+/// sqlparser discards the precision in `INTERVAL (0) '1.6'`, and reads a frame offset that starts
+/// with a string as an interval literal. They become `INTERVAL '1.6' SECOND (0)` and `('1')`.
+fn correct_string_literals(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, Error> {
+    use Keyword::{
+        AND, BETWEEN, DAY, FOLLOWING, GROUPS, HOUR, INTERVAL, MINUTE, MONTH, PRECEDING, RANGE, ROW,
+        ROWS, SECOND, TO, YEAR,
     };
+    if !tokens.iter().any(|token| matches!(get_keyword(token), INTERVAL | PRECEDING | FOLLOWING)) {
+        return Ok(tokens);
+    }
+    let mut corrected: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        let (length, span) = (corrected.len(), token.span);
+        let add_span = |token| TokenWithSpan::new(token, span);
+        let preceding = [4, 3, 2, 1].map(|distance| {
+            length
+                .checked_sub(distance)
+                .map_or(Keyword::NoKeyword, |index| get_keyword(&corrected[index]))
+        });
+        match preceding {
+            _ if !is_string(&token) => corrected.push(token),
+            [INTERVAL, ..] if corrected[length - 3] == Token::LParen => {
+                corrected.splice(
+                    length - 3..length - 3,
+                    [token, add_span(Token::make_keyword("SECOND"))],
+                );
+            }
+            [.., INTERVAL, YEAR | MONTH | DAY | HOUR | MINUTE | SECOND]
+            | [INTERVAL, _, TO, _]
+            | [SECOND, ..]
+                if preceding[0] != SECOND || corrected[length - 3] == Token::LParen =>
+            {
+                let message =
+                    format!("syntax error: the fields of an interval must follow {token}");
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+            [.., RANGE | ROWS | GROUPS]
+            | [.., RANGE | ROWS | GROUPS, BETWEEN]
+            | [.., PRECEDING | FOLLOWING | ROW, AND] => {
+                corrected.extend([add_span(Token::LParen), token, add_span(Token::RParen)]);
+            }
+            _ => corrected.push(token),
+        }
+    }
+    Ok(corrected)
+}
+
+fn is_string(token: &TokenWithSpan) -> bool {
+    use Token::{
+        DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral,
+    };
+    matches!(
+        token.token,
+        SingleQuotedString(_)
+            | EscapedStringLiteral(_)
+            | UnicodeStringLiteral(_)
+            | DollarQuotedString(_)
+    )
+}
+
+/// sqlparser would read the second string as an alias.
+fn reject_continued_strings(tokens: &[TokenWithSpan]) -> Result<(), Error> {
     if tokens.windows(2).any(|pair| pair.iter().all(is_string)) {
         return Err(Error::unsupported("a string literal that continues another"));
     }
-    tokens.windows(3).try_for_each(|window| {
-        match [0, 1, 2].map(|index| get_keyword(&window[index])) {
-            [BETWEEN, SYMMETRIC, _] => Err(Error::unsupported("BETWEEN SYMMETRIC")),
-            [
-                Keyword::ROW | Keyword::PRECEDING | Keyword::FOLLOWING,
-                EXCLUDE,
-                CURRENT | GROUP | TIES | NO,
-            ] => Err(Error::unsupported("EXCLUDE in a window frame")),
-            _ => Ok(()),
-        }
+    Ok(())
+}
+
+/// Returns a feature of PostgreSQL in `tokens` that sqlparser reports as a syntax error.
+pub(super) fn find_unparsed_feature(tokens: &[TokenWithSpan]) -> Option<&'static str> {
+    let get_text = |token: &TokenWithSpan| {
+        if is_string(token) { String::new() } else { token.to_string().to_ascii_uppercase() }
+    };
+    tokens.iter().map(get_text).tuple_windows().find_map(|(first, second, third)| {
+        Some(match (&*first, &*second, &*third) {
+            ("BETWEEN", "SYMMETRIC" | "ASYMMETRIC", _) => "BETWEEN SYMMETRIC or ASYMMETRIC",
+            ("ROW" | "PRECEDING" | "FOLLOWING", "EXCLUDE", _) => "EXCLUDE in a window frame",
+            ("(" | ",", "VARIADIC", _) => "VARIADIC",
+            ("(" | ",", "GROUPING", "SETS") => "nesting GROUPING SETS",
+            ("GROUP", "BY", "ALL" | "DISTINCT") => "GROUP BY ALL or DISTINCT",
+            (_, "SIMILAR", next) if next != "TO" => "SUBSTRING with SIMILAR",
+            ("COLLATION", "FOR", "(") => "COLLATION FOR",
+            ("SEARCH", "DEPTH" | "BREADTH", "FIRST") | (")", "CYCLE", _) => "SEARCH or CYCLE",
+            ("ROWS", "FROM", "(") => "ROWS FROM",
+            (")", ".", "*") => "a field selection",
+            (_, name, "(") if name.starts_with("XML") => "XML",
+            (_, name, "(") if name.starts_with("JSON") && name.contains("_RECORD") => {
+                "a function that returns records"
+            }
+            (_, "IS" | "NOT", "DOCUMENT") => "XML",
+            (_, "UESCAPE", _) => "UESCAPE",
+            ("U", "&", name) if name.starts_with('"') => "an identifier with Unicode escapes",
+            _ => return None,
+        })
     })
 }
 

@@ -58,7 +58,7 @@ fn errors_name_their_cause() {
         ("SELECT 2 ^ -1 ^ 2", SqlState::UNSUPPORTED, "parentheses"),
         ("SELECT 2 BETWEEN SYMMETRIC 3 AND 1", SqlState::UNSUPPORTED, "SYMMETRIC"),
         ("SELECT * FROM meters TABLESAMPLE SYSTEM (1)", SqlState::UNSUPPORTED, "TABLESAMPLE"),
-        ("SELECT (SELECT max(m.id)) FROM meters m", SqlState::UNSUPPORTED, "enclosing query"),
+        ("SELECT m FROM meters m", SqlState::UNSUPPORTED, "whole row"),
         ("SELECT * FROM marginals('meters', NULL)", SqlState::UNDEFINED_COLUMN, "factor_id"),
         ("SELECT * FROM marginals('model', NULL, '[1]')", SqlState::INVALID_PARAMETER, "evidence"),
         ("SELECT 1\nFROM meters WHERE )", SqlState::SYNTAX_ERROR, "Line: 2, Column: 19"),

@@ -5,6 +5,7 @@ use crate::calendar::{
     CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, WEEKDAY_NAMES,
     build_timestamp, split_timestamp,
 };
+use crate::time_zone::is_postgresql_abbreviation;
 use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone, format_offset};
 
 const UNSUPPORTED_WORDS: [&str; 6] =
@@ -53,6 +54,9 @@ pub fn parse_datetime(text: &str, data_type: &DataType, default_zone: &TimeZone)
     let value =
         Fields::parse(&lowercase).and_then(|fields| fields.convert_to(data_type, default_zone));
     value.map_err(|error| match error {
+        FieldError::Syntax if lowercase.split_ascii_whitespace().any(is_unsupported_word) => {
+            Error::unsupported(format_args!("the date/time notation \"{text}\""))
+        }
         FieldError::Syntax => create_syntax_error(text, data_type),
         FieldError::Range => Error::new(
             SqlState::DATETIME_OVERFLOW,
@@ -60,6 +64,17 @@ pub fn parse_datetime(text: &str, data_type: &DataType, default_zone: &TimeZone)
         ),
         FieldError::Other(error) => error,
     })
+}
+
+/// Recognizes the words that only PostgreSQL reads: Julian days, labelled fields, a day of the year,
+/// a time without colons, a date with an offset, and most zone abbreviations.
+fn is_unsupported_word(word: &str) -> bool {
+    let shape = word.replace(|character: char| character.is_ascii_digit(), "9");
+    ["j9", "y9999m9", "t9999", "999999.9", "999999+9", "999999-9", "9999-99-99+9"]
+        .iter()
+        .any(|prefix| shape.starts_with(prefix))
+        || matches!(shape.as_str(), "9999.999" | "allballs")
+        || is_postgresql_abbreviation(word) && TimeZone::from_name(word).is_err()
 }
 
 enum Zone {
@@ -142,8 +157,9 @@ impl<'a> Fields<'a> {
             self.date_numbers = vec![year, &month_and_day[..2], &month_and_day[2..]];
             self.is_year_first = true;
         } else {
-            for part in date.split(['-', '/', '.']) {
+            for (index, part) in date.split(['-', '/', '.']).enumerate() {
                 match find_month(part) {
+                    Some(_) if index == 2 => return Err(FieldError::Syntax),
                     Some(month) => set_once(&mut self.named_month, month)?,
                     None => self.date_numbers.push(part),
                 }

@@ -62,7 +62,9 @@ impl IntervalSum {
             let (number, suffix) = split_number(unsigned);
             let (unit_name, suffix) =
                 split_prefix(suffix.trim_ascii_start(), char::is_ascii_alphabetic);
-            remainder = suffix.trim_start_matches(',').trim_ascii_start();
+            remainder = suffix.trim_start_matches(|next: char| {
+                next.is_ascii_whitespace() || matches!(next, ',' | '@')
+            });
             if !unit_name.is_empty() {
                 self.add_quantity(
                     sign,
@@ -76,9 +78,15 @@ impl IntervalSum {
                     return Err(FieldError::Other(Error::unsupported(feature)));
                 }
                 self.microseconds += sign * i128::from(parse_time(number)?);
-                [TimeUnit::Hour, TimeUnit::Minute, TimeUnit::Second]
-                    .into_iter()
-                    .try_for_each(|unit| self.mark_used(unit))?;
+                [
+                    TimeUnit::Hour,
+                    TimeUnit::Minute,
+                    TimeUnit::Second,
+                    TimeUnit::Millisecond,
+                    TimeUnit::Microsecond,
+                ]
+                .into_iter()
+                .try_for_each(|unit| self.mark_used(unit))?;
             } else if let Some((years, months)) = number.split_once('-') {
                 if parse_digits(months)? > 11 {
                     return Err(FieldError::Range);
@@ -105,6 +113,7 @@ impl IntervalSum {
                 let (sign, unsigned) = split_sign(quantity);
                 let (number, designator) = split_number(unsigned);
                 let unit = match (designator, is_time) {
+                    _ if number == "." => return Err(FieldError::Syntax),
                     ("Y", false) => TimeUnit::Year,
                     ("M", false) => TimeUnit::Month,
                     ("W", false) => TimeUnit::Week,
@@ -112,6 +121,13 @@ impl IntervalSum {
                     ("H", true) => TimeUnit::Hour,
                     ("M", true) => TimeUnit::Minute,
                     ("S", true) => TimeUnit::Second,
+                    _ if !number.is_empty()
+                        && (designator.is_empty() || designator.starts_with('e')) =>
+                    {
+                        let feature =
+                            "an ISO 8601 interval without designators or with an exponent";
+                        return Err(FieldError::Other(Error::unsupported(feature)));
+                    }
                     _ => return Err(FieldError::Syntax),
                 };
                 self.add_quantity(sign, number, unit)?;
@@ -135,6 +151,10 @@ impl IntervalSum {
         }
         self.mark_used(unit)?;
         let (digits, fraction) = split_fraction(number)?;
+        if unit == TimeUnit::Second && fraction != 0.0 {
+            self.mark_used(TimeUnit::Millisecond)?;
+            self.mark_used(TimeUnit::Microsecond)?;
+        }
         let count = if digits.is_empty() { Ok(0) } else { digits.parse::<u64>() };
         let count = sign * i128::from(count.map_err(|_| FieldError::Range)?);
         let fraction = sign as f64 * fraction;
