@@ -42,13 +42,14 @@ def test_describe_commands_show_tables_and_views(dsn):
     assert "FOREIGN KEY (feeder_id) REFERENCES feeders(id)" in description
     assert 'TABLE "meters" CONSTRAINT' in run_psql(dsn, r"\d feeders")
     assert "public|meters_pkey|index|cutwise|meters" in run_psql(dsn, r"\di")
+    assert "|=r/cutwise|" in run_psql(dsn, "GRANT SELECT ON meters TO PUBLIC", r"\dp")
     assert "Options: nodes=a,b" in run_psql(dsn, r"\d+ meters")
     assert "rating|numeric(6,2)" in run_psql(dsn, r"\d+ ratings")
 
 
 @pytest.mark.parametrize(
     ("command", "expected"),
-    [(r"\l", "cutwise|"), (r"\dn", "public|"), (r"\du", "operator|")],
+    [(r"\l", "cutwise|"), (r"\dn", "public|"), (r"\du", "operator|Superuser")],
 )
 def test_list_commands(dsn, command, expected):
     assert expected in run_psql(dsn, command)

@@ -12,7 +12,7 @@ use cutwise_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates, choose_voters};
-use crate::{CatalogSnapshot, Role, ScramVerifier, Seal, View};
+use crate::{AccessChange, CatalogSnapshot, Role, ScramVerifier, Seal, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogChange {
@@ -49,7 +49,7 @@ pub enum CatalogChange {
     AlterRole {
         name: String,
         verifier: Option<ScramVerifier>,
-        is_read_only: Option<bool>,
+        is_restricted: Option<bool>,
     },
     DropRole {
         name: String,
@@ -106,6 +106,7 @@ pub enum CatalogChange {
         expected_topology_version: u64,
         nodes: NodeSet,
     },
+    Access(AccessChange),
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -127,9 +128,14 @@ impl CatalogSnapshot {
     pub fn apply_change(&self, change: &CatalogChange) -> Result<Self> {
         let mut next = self.clone();
         next.apply_in_place(change)?;
-        let has_writer = |snapshot: &Self| snapshot.roles.values().any(|role| !role.is_read_only);
-        let message = "the cluster must keep at least one read-write role".to_owned();
-        require(has_writer(&next) || !has_writer(self), SqlState::INVALID_PARAMETER, message)?;
+        let has_administrator =
+            |snapshot: &Self| snapshot.roles.values().any(|role| !role.is_restricted);
+        let message = "the cluster must keep at least one administrator".to_owned();
+        require(
+            has_administrator(&next) || !has_administrator(self),
+            SqlState::INVALID_PARAMETER,
+            message,
+        )?;
         next.version += u64::from(next != *self);
         Ok(next)
     }
@@ -139,7 +145,7 @@ impl CatalogSnapshot {
         match change {
             CreateTable { schema, if_not_exists } => self.create_table(schema, *if_not_exists),
             DropTable { name, if_exists, cascade } => match self.tables.remove(name) {
-                Some(_) => self.drop_dependent_views(name, *cascade),
+                Some(_) => self.drop_dependent_objects(name, *cascade),
                 None => {
                     require(*if_exists, SqlState::UNDEFINED_TABLE, describe_missing("table", name))
                 }
@@ -152,7 +158,7 @@ impl CatalogSnapshot {
             }
             CreateView { view, or_replace } => self.create_view(view, *or_replace),
             DropView { name, if_exists, cascade } => match self.views.remove(name) {
-                Some(_) => self.drop_dependent_views(name, *cascade),
+                Some(_) => self.drop_dependent_objects(name, *cascade),
                 None => {
                     require(*if_exists, SqlState::UNDEFINED_TABLE, describe_missing("view", name))
                 }
@@ -161,10 +167,12 @@ impl CatalogSnapshot {
                 let is_new = self.roles.insert(role.name.clone(), role.clone()).is_none();
                 require(is_new, SqlState::DUPLICATE_OBJECT, describe_duplicate("role", &role.name))
             }
-            AlterRole { name, verifier, is_read_only } => {
-                self.alter_role(name, verifier.as_ref(), *is_read_only)
+            AlterRole { name, verifier, is_restricted } => {
+                self.alter_role(name, verifier.as_ref(), *is_restricted)
             }
+            Access(change) => self.change_access(change),
             DropRole { name, if_exists } => {
+                self.access.remove_role(name);
                 let is_valid = self.roles.remove(name).is_some() || *if_exists;
                 require(is_valid, SqlState::UNDEFINED_OBJECT, describe_missing("role", name))
             }
@@ -291,13 +299,15 @@ impl CatalogSnapshot {
         dependents
     }
 
-    fn drop_dependent_views(&mut self, name: &str, cascade: bool) -> Result<()> {
+    fn drop_dependent_objects(&mut self, name: &str, cascade: bool) -> Result<()> {
         for view_name in self.list_dependent_views(name) {
             let message =
                 format!("cannot drop \"{name}\" because view \"{view_name}\" depends on it");
             require(cascade, SqlState::DEPENDENT_OBJECTS, message)?;
             self.views.remove(&view_name);
+            self.access.grants.remove(&view_name);
         }
+        self.access.grants.remove(name);
         Ok(())
     }
 
@@ -305,13 +315,13 @@ impl CatalogSnapshot {
         &mut self,
         name: &str,
         verifier: Option<&ScramVerifier>,
-        is_read_only: Option<bool>,
+        is_restricted: Option<bool>,
     ) -> Result<()> {
         let Some(role) = self.roles.get_mut(name) else {
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, describe_missing("role", name)));
         };
         role.verifier = verifier.unwrap_or(&role.verifier).clone();
-        role.is_read_only = is_read_only.unwrap_or(role.is_read_only);
+        role.is_restricted = is_restricted.unwrap_or(role.is_restricted);
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use cutwise_types::{NodeSet, Result, TableId, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::placement::{assign_missing_candidates, choose_voters};
-use crate::{CatalogChange, CatalogSnapshot, Role};
+use crate::{AccessControl, CatalogChange, CatalogSnapshot, Role};
 
 pub(crate) const GENESIS_VERSION: u64 = 1;
 
@@ -37,6 +37,7 @@ impl CatalogSnapshot {
             seals: BTreeMap::new(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
+            access: AccessControl::default(),
             leaving_nodes: NodeSet::new(),
             dropped_tables: BTreeMap::new(),
             confirmed_retentions: BTreeSet::new(),

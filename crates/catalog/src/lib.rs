@@ -4,6 +4,7 @@
 //! its neighbours. Each node derives version 1 from its configuration, so a cluster starts without
 //! a consensus round, and reading the catalog never waits.
 
+mod access;
 mod catalog;
 mod change;
 mod consensus;
@@ -15,6 +16,7 @@ mod history;
 mod placement;
 mod snapshot;
 
+pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
 pub use placement::MAX_CANDIDATE_COUNT;

@@ -7,6 +7,8 @@ use cutwise_topology::Topology;
 use cutwise_types::{NodeId, NodeSet, Position, TableId, TableSchema, ViewEnvironment};
 use serde::{Deserialize, Serialize};
 
+use crate::AccessControl;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogSnapshot {
     /// Identifies the genesis, and is set when the catalog starts. A flooded change applies only
@@ -38,6 +40,8 @@ pub struct CatalogSnapshot {
     /// The tables whose retention of seconds or minutes is known to have been given with its unit.
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]
     pub confirmed_retentions: BTreeSet<TableId>,
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub access: AccessControl,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +58,9 @@ pub struct View {
 pub struct Role {
     pub name: String,
     pub verifier: ScramVerifier,
-    pub is_read_only: bool,
+    /// False for an administrator. The serialized name is that of the field in `roles.json`.
+    #[serde(rename = "is_read_only")]
+    pub is_restricted: bool,
 }
 
 /// What a server stores for SCRAM-SHA-256 (RFC 5802, section 3).

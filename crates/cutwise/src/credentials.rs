@@ -51,7 +51,7 @@ fn create_roles(directory: &Path) -> Result<String> {
     Ok(serde_json::to_string(&[Role {
         name: OPERATOR_ROLE.into(),
         verifier,
-        is_read_only: false,
+        is_restricted: false,
     }])?)
 }
 

@@ -7,7 +7,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
 use cutwise_sql::{
     BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
-    OutputColumn, ParsedStatement,
+    OutputColumn, ParsedStatement, Privilege,
 };
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
@@ -31,6 +31,7 @@ pub struct SessionContext {
     /// The names of the views that the binder has resolved.
     pub bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub user: Arc<str>,
+    pub is_administrator: bool,
     pub settings: Settings,
     pub transaction_time: i64,
     pub is_describing_view: bool,
@@ -46,6 +47,7 @@ impl SessionContext {
             is_catalog_current: true,
             bound_views: Arc::default(),
             user: "".into(),
+            is_administrator: true,
             settings: Settings::default(),
             transaction_time: 0,
             is_describing_view: false,
@@ -73,6 +75,21 @@ impl BindContext for SessionContext {
             Some("public") => self.get_user_relation(name),
             Some(schema) => read_system_table(self, schema, name),
         })
+    }
+
+    fn check_privilege(&self, relation: &str, privilege: Privilege) -> Result<()> {
+        let (catalog, user, privilege) = (&self.catalog, &self.user, privilege.get_name());
+        let kind = match relation {
+            _ if self.is_administrator || catalog.has_privilege(user, relation, privilege) => {
+                return Ok(());
+            }
+            name if catalog.tables.contains_key(name) => "table",
+            name if catalog.views.contains_key(name) => "view",
+            _ => return Ok(()),
+        };
+        let message =
+            format!("permission denied for {kind} {relation}: role \"{user}\" lacks {privilege}");
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
 
     fn get_nodes(&self) -> NodeSet {

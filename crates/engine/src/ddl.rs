@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot, Role, View};
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, View};
 use cutwise_runtime::run_compute;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, TableId};
 
 use crate::retention::may_lack_unit;
-use crate::roles::{resolve_read_only, resolve_verifier};
+use crate::roles::{build_access_changes, describe_kept_privilege};
 use crate::{Session, StatementResult};
 
 /// Tables that an open transaction created have identifiers from here on, until it commits.
@@ -33,13 +33,24 @@ impl Session {
             dependencies.retain(|name| tables.contains_key(name) || views.contains_key(name));
         }
         let salt_seed = self.node.config.seed ^ catalog.version;
-        let (change, tag) = run_compute(move || build_catalog_change(statement, salt_seed)).await?;
+        let access_statement = match &statement {
+            Statement::Access(statement) => Some(statement.clone()),
+            _ => None,
+        };
+        let user = self.get_user();
+        let (change, tag) =
+            run_compute(move || build_catalog_change(statement, &user, salt_seed)).await?;
         let changed =
             CatalogSnapshot { version: catalog.version, ..catalog.apply_change(&change)? };
-        if let CatalogChange::AlterRole { name, verifier: Some(verifier), .. } = &change
-            && let Some(login) = &mut self.login
-        {
-            login.record_password_change(name, verifier);
+        if let Some(statement) = &access_statement {
+            self.notices.extend(describe_kept_privilege(statement, &changed));
+        }
+        if let Some(login) = &mut self.login {
+            let changes = &mut self.transaction.writes.catalog_changes;
+            if changes.is_empty() && !catalog.is_administrator(&login.user) {
+                changes.push(login.build_password_check());
+            }
+            login.record_password_change(&change);
         }
         let writes = &mut self.transaction.writes;
         writes.tables.retain(|&id, _| {
@@ -56,6 +67,7 @@ impl Session {
 /// Returns the change and the command tag.
 pub fn build_catalog_change(
     statement: Statement,
+    user: &str,
     salt_seed: u64,
 ) -> Result<(CatalogChange, &'static str)> {
     Ok(match statement {
@@ -82,19 +94,9 @@ pub fn build_catalog_change(
             build_batch(names, |name| CatalogChange::DropView { name, if_exists, cascade }),
             "DROP VIEW",
         ),
-        Statement::CreateRole { name, options } => {
-            let verifier = resolve_verifier(&name, &options, salt_seed)?
-                .ok_or_else(|| Error::unsupported("a role without a PASSWORD"))?;
-            let is_read_only = resolve_read_only(&options)?.unwrap_or(true);
-            (CatalogChange::CreateRole(Role { name, verifier, is_read_only }), "CREATE ROLE")
-        }
-        Statement::AlterRole { name, options } => {
-            let verifier = resolve_verifier(&name, &options, salt_seed)?;
-            let is_read_only = resolve_read_only(&options)?;
-            (CatalogChange::AlterRole { name, verifier, is_read_only }, "ALTER ROLE")
-        }
-        Statement::DropRole { names, if_exists } => {
-            (build_batch(names, |name| CatalogChange::DropRole { name, if_exists }), "DROP ROLE")
+        Statement::Access(statement) => {
+            let tag = statement.get_tag();
+            (CatalogChange::Batch(build_access_changes(statement, user, salt_seed)?), tag)
         }
         _ => return Err(Error::internal("the statement does not change the catalog")),
     })

@@ -32,6 +32,6 @@ fn add_relation(catalog: &CatalogSnapshot, statement: Statement) -> Result<Arc<C
             "in an initial schema, a statement other than CREATE TABLE or CREATE VIEW",
         ));
     }
-    let (change, _) = build_catalog_change(statement, 0)?;
+    let (change, _) = build_catalog_change(statement, "", 0)?;
     Ok(Arc::new(CatalogSnapshot { version: catalog.version, ..catalog.apply_change(&change)? }))
 }

@@ -1,5 +1,6 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
+mod authorization;
 mod bind_context;
 mod catalog_barrier;
 mod command;
@@ -13,6 +14,7 @@ mod genesis;
 mod login;
 mod membership;
 mod node;
+mod passwords;
 mod prepared;
 mod query;
 mod replica_controller;
@@ -33,9 +35,9 @@ pub use cutwise_execution::AdmissionLimits;
 pub use export::CopyOut;
 pub use genesis::create_genesis;
 pub use node::{Node, NodeConfig, WallClock};
+pub use passwords::{create_verifier, verify_password};
 pub use prepared::PreparedStatement;
 pub use result::{Outcome, ResultSet, StatementResult};
-pub use roles::{create_verifier, verify_password};
 pub use session::{CancelHandle, Session};
 pub use test_cluster::TestCluster;
 pub use transaction::TransactionStatus;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogSnapshot, Role, ScramVerifier};
+use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, ScramVerifier};
 use cutwise_types::{Error, Result, SqlState};
 
 pub struct Login {
@@ -18,20 +18,34 @@ impl Login {
         Self { user: user.into(), verifier, changed_verifier: None }
     }
 
-    pub fn record_password_change(&mut self, role_name: &str, verifier: &ScramVerifier) {
-        if role_name == &*self.user {
-            self.changed_verifier = Some(verifier.clone());
+    pub fn record_password_change(&mut self, change: &CatalogChange) {
+        match change {
+            CatalogChange::AlterRole { name, verifier: Some(verifier), .. }
+                if *name == *self.user =>
+            {
+                self.changed_verifier = Some(verifier.clone());
+            }
+            CatalogChange::Batch(changes) => {
+                changes.iter().for_each(|change| self.record_password_change(change))
+            }
+            _ => {}
         }
+    }
+
+    /// Returns a change that makes its transaction fail if the role's password was replaced.
+    pub fn build_password_check(&self) -> CatalogChange {
+        let (role, verifier) = (self.user.to_string(), self.verifier.clone());
+        CatalogChange::Access(AccessChange::CheckVerifier { role, verifier })
     }
 
     /// Fails once the role is dropped or another session changes its password, so that either
     /// locks out a client that connected with a leaked password.
-    pub fn find_role<'a>(&mut self, catalog: &'a CatalogSnapshot) -> Result<&'a Role> {
+    pub fn check_role(&mut self, catalog: &CatalogSnapshot) -> Result<()> {
         let cause = match catalog.roles.get(&*self.user) {
-            Some(role) if role.verifier == self.verifier => return Ok(role),
+            Some(role) if role.verifier == self.verifier => return Ok(()),
             Some(role) if Some(&role.verifier) == self.changed_verifier.as_ref() => {
                 self.verifier = role.verifier.clone();
-                return Ok(role);
+                return Ok(());
             }
             Some(_) => "has a new password; connect again",
             None => "was dropped",

@@ -15,9 +15,9 @@ use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::dropped_tables::inspect_dropped_fragments;
 use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
+use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
-use crate::roles::{create_decoy_verifier, derive_decoy_seed};
 
 /// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
 /// expiry and the order in which queries are served.

@@ -170,6 +170,7 @@ impl Session {
             catalog: self.bound_catalog.clone(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
             sql: self.statement_text.to_string(),
+            role_name: self.get_user(),
             submission_time: (self.node.config.wall_clock)(),
             options,
             overlay,

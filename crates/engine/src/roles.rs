@@ -1,130 +1,193 @@
-//! Password verifiers and the options of `CREATE ROLE` and `ALTER ROLE`.
+//! Translates role commands, `GRANT` and `REVOKE` into changes of the catalog.
 
-use std::num::NonZeroU32;
-
-use base64::prelude::{BASE64_STANDARD, Engine};
-use cutwise_catalog::{CatalogSnapshot, ScramVerifier};
-use cutwise_sql::RoleOptions;
+use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, PredefinedRole, Role};
+use cutwise_sql::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
 use cutwise_types::{Error, Result, SqlState};
-use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
-use ring::{hmac, pbkdf2};
 
-/// PostgreSQL's default, and the least that RFC 7677 recommends.
-const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
-/// Bounds the work of checking an HTTP request's password.
-const MAX_ITERATION_COUNT: u32 = 100_000;
-const SALT_BYTES: usize = 16;
+use crate::passwords::resolve_verifier;
+use crate::settings::{READ_ONLY, find_definition};
 
-/// Derives the SCRAM-SHA-256 keys of `password`, with a salt from `user` and the random `seed`.
-pub fn create_verifier(user: &str, password: &str, seed: u64) -> ScramVerifier {
-    derive_keys(create_decoy_verifier(user, seed), password)
-}
+/// Every node stores a role's settings, and receives them over its links.
+const MAX_SETTING_BYTES: usize = 256;
 
-pub fn verify_password(verifier: &ScramVerifier, password: &str) -> bool {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &verifier.server_key);
-    let expected = hmac::sign(&key, &verifier.stored_key);
-    // Unlike a direct comparison of the keys, this takes constant time.
-    hmac::verify(&key, &derive_keys(verifier.clone(), password).stored_key, expected.as_ref())
-        .is_ok()
-}
-
-/// Returns `verifier` with the keys of `password`.
-fn derive_keys(verifier: ScramVerifier, password: &str) -> ScramVerifier {
-    // Like PostgreSQL, use a password as it is if SASLprep rejects it or removes all of it.
-    let prepared = stringprep::saslprep(password).ok().filter(|prepared| !prepared.is_empty());
-    let password = prepared.unwrap_or(password.into());
-    let mut salted_password = [0; SHA256_OUTPUT_LEN];
-    pbkdf2::derive(
-        pbkdf2::PBKDF2_HMAC_SHA256,
-        NonZeroU32::new(verifier.iteration_count).unwrap_or(ITERATION_COUNT),
-        &verifier.salt,
-        password.as_bytes(),
-        &mut salted_password,
-    );
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &salted_password);
-    ScramVerifier {
-        stored_key: digest(&SHA256, hmac::sign(&key, b"Client Key").as_ref()).as_ref().to_vec(),
-        server_key: hmac::sign(&key, b"Server Key").as_ref().to_vec(),
-        ..verifier
-    }
-}
-
-/// Returns a secret that is equal on all nodes and across restarts. Otherwise the changing salt of
-/// an unknown role would show that it does not exist.
-pub(crate) fn derive_decoy_seed(genesis: &CatalogSnapshot) -> u64 {
-    let key = genesis.roles.values().find_map(|role| role.verifier.server_key.first_chunk());
-    key.map_or(0, |bytes| u64::from_le_bytes(*bytes))
-}
-
-/// Returns a verifier that no password matches. Its salt is stable, as that of a real role is.
-pub(crate) fn create_decoy_verifier(user: &str, seed: u64) -> ScramVerifier {
-    let hash = digest(&SHA256, &[&seed.to_le_bytes(), user.as_bytes()].concat());
-    ScramVerifier {
-        iteration_count: ITERATION_COUNT.get(),
-        salt: hash.as_ref()[..SALT_BYTES].to_vec(),
-        stored_key: vec![0; SHA256_OUTPUT_LEN],
-        server_key: vec![0; SHA256_OUTPUT_LEN],
-    }
-}
-
-/// Returns the verifier that `options` set, if any.
-pub(crate) fn resolve_verifier(
+/// `user` is the session's role.
+pub fn build_access_changes(
+    statement: AccessStatement,
     user: &str,
-    options: &RoleOptions,
-    seed: u64,
-) -> Result<Option<ScramVerifier>> {
-    let Some(password) = &options.password else { return Ok(None) };
-    let password = password.as_deref().unwrap_or_default();
-    let is_md5_digest =
-        |digest: &str| digest.len() == 32 && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
-    // psql's `\password` sends a verifier, so that the server never sees the password.
-    Ok(Some(if let Some(fields) = password.strip_prefix("SCRAM-SHA-256$") {
-        parse_verifier(fields).ok_or_else(|| {
-            Error::invalid_parameter(format!(
-                "the SCRAM verifier is malformed, or has over {MAX_ITERATION_COUNT} iterations"
-            ))
-        })?
-    } else if password.strip_prefix("md5").is_some_and(is_md5_digest) {
-        return Err(Error::unsupported("an MD5 password hash"));
-    } else if password.is_empty() {
-        create_decoy_verifier(user, seed)
-    } else {
-        create_verifier(user, password, seed)
-    }))
-}
-
-/// Parses `<iteration count>:<salt>$<stored key>:<server key>`, the format of RFC 5803.
-fn parse_verifier(text: &str) -> Option<ScramVerifier> {
-    let [iteration_count, salt, stored_key, server_key] =
-        Vec::from_iter(text.split([':', '$'])).try_into().ok()?;
-    let decode_key =
-        |key| BASE64_STANDARD.decode(key).ok().filter(|key| key.len() == SHA256_OUTPUT_LEN);
-    Some(ScramVerifier {
-        iteration_count: iteration_count
-            .parse()
-            .ok()
-            .filter(|count| (1..=MAX_ITERATION_COUNT).contains(count))?,
-        salt: BASE64_STANDARD.decode(salt).ok()?,
-        stored_key: decode_key(stored_key)?,
-        server_key: decode_key(server_key)?,
+    salt_seed: u64,
+) -> Result<Vec<CatalogChange>> {
+    Ok(match statement {
+        AccessStatement::CreateRole { name, options } => {
+            if name.is_empty() || name == "public" || name.starts_with("pg_") {
+                return Err(Error::invalid_parameter(format!("role name \"{name}\" is reserved")));
+            }
+            let verifier = resolve_verifier(&name, &options, salt_seed)?
+                .ok_or_else(|| Error::unsupported("a role without a PASSWORD"))?;
+            let role = Role { name: name.clone(), verifier, is_restricted: true };
+            let mut changes = vec![CatalogChange::CreateRole(role)];
+            if !options.parent_roles.is_empty() {
+                changes.push(set_membership(&name, PredefinedRole::ReadAllData, false));
+            }
+            [changes, build_option_changes(&name, &options)?].concat()
+        }
+        AccessStatement::AlterRole { name, change } => {
+            build_role_changes(name.unwrap_or(user.into()), change, salt_seed)?
+        }
+        AccessStatement::DropRole { names, if_exists } => {
+            names.into_iter().map(|name| CatalogChange::DropRole { name, if_exists }).collect()
+        }
+        AccessStatement::Grant { subject, grantees, is_granted } => {
+            let changes =
+                grantees.into_iter().map(|grantee| build_grant(&subject, grantee, is_granted));
+            changes.collect::<Result<Vec<_>>>()?.concat()
+        }
     })
 }
 
-/// Returns whether `options` make a role read-only, or `None` if they do not say.
-pub(crate) fn resolve_read_only(options: &RoleOptions) -> Result<Option<bool>> {
-    let mut is_read_only = None;
-    for name in options.attributes.iter().chain(&options.parent_roles) {
-        match name.as_str() {
-            "login" => {}
-            "readonly" | "pg_read_all_data" => is_read_only = is_read_only.or(Some(true)),
-            "readwrite" | "pg_write_all_data" => is_read_only = Some(false),
-            _ => {
-                let message = format!(
-                    "the role option \"{name}\" is not supported; use READONLY or READWRITE"
-                );
-                return Err(Error::new(SqlState::UNSUPPORTED, message));
+fn build_role_changes(
+    role: String,
+    change: RoleChange,
+    salt_seed: u64,
+) -> Result<Vec<CatalogChange>> {
+    let change = match change {
+        RoleChange::Options(options) => {
+            let mut changes = build_option_changes(&role, &options)?;
+            let verifier = resolve_verifier(&role, &options, salt_seed)?;
+            changes.push(CatalogChange::AlterRole { name: role, verifier, is_restricted: None });
+            return Ok(changes);
+        }
+        RoleChange::Set { name, value } => {
+            let definition = find_definition(&name)?;
+            if definition.name == READ_ONLY {
+                return Err(Error::unsupported(format_args!("{READ_ONLY} as a setting of a role")));
+            }
+            if value.len() > MAX_SETTING_BYTES {
+                let message =
+                    format!("a setting of a role may have at most {MAX_SETTING_BYTES} bytes");
+                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+            }
+            let value = definition.normalize_value(&value)?;
+            AccessChange::SetSetting { role, name: definition.name.into(), value }
+        }
+        RoleChange::Reset(name) => {
+            let definition = name.as_deref().map(find_definition).transpose()?;
+            AccessChange::ResetSetting { role, name: definition.map(|setting| setting.name.into()) }
+        }
+    };
+    Ok(vec![CatalogChange::Access(change)])
+}
+
+/// Covers the options other than the password.
+fn build_option_changes(role: &str, options: &RoleOptions) -> Result<Vec<CatalogChange>> {
+    let set_restricted = |is_restricted| CatalogChange::AlterRole {
+        name: role.into(),
+        verifier: None,
+        is_restricted: Some(is_restricted),
+    };
+    let remove_rights = |privileges: &[Privilege]| {
+        vec![
+            set_restricted(true),
+            set_membership(
+                role,
+                PredefinedRole::ReadAllData,
+                !privileges.contains(&Privilege::Select),
+            ),
+            set_membership(role, PredefinedRole::WriteAllData, false),
+            set_privileges(Some(role.into()), None, privileges, false),
+        ]
+    };
+    let attributes = options.attributes.iter().map(String::as_str).filter(|&name| name != "login");
+    let mut changes = match Vec::from_iter(attributes)[..] {
+        [] => Vec::new(),
+        ["superuser" | "readwrite"] => vec![set_restricted(false)],
+        ["nosuperuser"] => vec![set_restricted(true)],
+        ["readonly"] => remove_rights(&Privilege::WRITES),
+        ["noaccess"] => remove_rights(&Privilege::ALL),
+        ref names => {
+            let message = format!(
+                "the role option \"{}\" is not supported; use one of SUPERUSER, NOSUPERUSER, \
+                 READONLY and NOACCESS",
+                names.join(" ")
+            );
+            return Err(Error::new(SqlState::UNSUPPORTED, message));
+        }
+    };
+    for name in &options.parent_roles {
+        changes.push(set_membership(role, find_predefined_role(name)?, true));
+    }
+    Ok(changes)
+}
+
+fn build_grant(
+    subject: &GrantSubject,
+    grantee: Option<String>,
+    is_granted: bool,
+) -> Result<Vec<CatalogChange>> {
+    match subject {
+        GrantSubject::Privileges { privileges, relations } => {
+            Ok(vec![set_privileges(grantee, relations.clone(), privileges, is_granted)])
+        }
+        GrantSubject::Roles(names) => {
+            let role = grantee.ok_or_else(|| Error::unsupported("PUBLIC as a member of a role"))?;
+            let parents = names.iter().map(|name| find_predefined_role(name));
+            parents.map(|parent| Ok(set_membership(&role, parent?, is_granted))).collect()
+        }
+    }
+}
+
+fn find_predefined_role(name: &str) -> Result<PredefinedRole> {
+    PredefinedRole::ALL.into_iter().find(|role| role.get_name() == name).ok_or_else(|| {
+        let message = format!(
+            "membership in role \"{name}\" is not supported; only pg_read_all_data and \
+             pg_write_all_data have members"
+        );
+        Error::new(SqlState::UNSUPPORTED, message)
+    })
+}
+
+fn set_membership(role: &str, parent: PredefinedRole, is_member: bool) -> CatalogChange {
+    CatalogChange::Access(AccessChange::SetMembership { role: role.into(), parent, is_member })
+}
+
+fn set_privileges(
+    grantee: Option<String>,
+    relations: Option<Vec<String>>,
+    privileges: &[Privilege],
+    is_granted: bool,
+) -> CatalogChange {
+    let privileges = privileges.iter().map(|privilege| privilege.get_name().into()).collect();
+    CatalogChange::Access(AccessChange::SetPrivileges {
+        grantee,
+        relations,
+        privileges,
+        is_granted,
+    })
+}
+
+/// Returns a notice if a role keeps a privilege in `catalog` although `statement` revoked it.
+pub fn describe_kept_privilege(
+    statement: &AccessStatement,
+    catalog: &CatalogSnapshot,
+) -> Option<String> {
+    let AccessStatement::Grant {
+        subject: GrantSubject::Privileges { privileges, relations },
+        grantees,
+        is_granted: false,
+    } = statement
+    else {
+        return None;
+    };
+    let list_all = || catalog.tables.keys().cloned().collect();
+    for relation in relations.clone().unwrap_or_else(list_all) {
+        for role in grantees.iter().flatten() {
+            let mut names = privileges.iter().map(|privilege| privilege.get_name());
+            if let Some(name) = names.find(|name| catalog.has_privilege(role, &relation, name)) {
+                return Some(format!(
+                    "role \"{role}\" keeps {name} on \"{relation}\" through SUPERUSER, PUBLIC, \
+                     pg_read_all_data or pg_write_all_data"
+                ));
             }
         }
     }
-    Ok(is_read_only)
+    None
 }

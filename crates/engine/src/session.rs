@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::authorization::build_role_settings;
 use crate::bind_context::SessionContext;
 use crate::command::{Command, parse_request};
 use crate::cursors::Cursor;
@@ -64,15 +65,17 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(node: Node, user: Option<&str>) -> Self {
+        let catalog = node.catalog.get_snapshot();
+        let settings = user.map(|user| build_role_settings(&catalog, user)).unwrap_or_default();
         Self {
-            bound_catalog: node.catalog.get_snapshot(),
+            bound_catalog: catalog,
             bound_views: Arc::default(),
             login: user.map(|user| Login::new(user, node.get_verifier(user))),
             node,
             prepared_statements: PreparedStatements::default(),
             cursors: BTreeMap::new(),
-            initial_settings: Settings::default(),
-            committed_settings: Settings::default(),
+            initial_settings: settings.clone(),
+            committed_settings: settings,
             transaction: Transaction::default(),
             latest_savepoint_id: 0,
             notices: Vec::new(),
@@ -200,10 +203,9 @@ impl Session {
         statement: Statement,
         is_retry: bool,
     ) -> Result<Outcome> {
-        let is_read_only_role = match &mut self.login {
-            Some(login) => login.find_role(&self.node.catalog.get_snapshot())?.is_read_only,
-            None => false,
-        };
+        if let Some(login) = &mut self.login {
+            login.check_role(&self.node.catalog.get_snapshot())?;
+        }
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
@@ -218,6 +220,11 @@ impl Session {
             }
             Statement::CopyOut { query, options } => {
                 return self.begin_export(query, options).await.map(Outcome::CopyOut);
+            }
+            Statement::Analyze | Statement::Vacuum { .. } if !self.is_administrator() => {
+                let tag = if statement == Statement::Analyze { "ANALYZE" } else { "VACUUM" };
+                self.notices.push(format!("skipping {tag}: only an administrator can run it"));
+                StatementResult::from_tag(tag)
             }
             Statement::Analyze => self.analyze_tables().await?,
             Statement::Vacuum { is_analyze } => {
@@ -261,16 +268,12 @@ impl Session {
             Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
-            _ if is_read_only_role => {
-                let message =
-                    format!("permission denied: role \"{}\" is read-only", self.get_user());
-                return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
-            }
             write => return self.execute_write(write, is_retry).await,
         }))
     }
 
     async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
+        self.authorize_write(&statement)?;
         if self.is_read_only() {
             let message = "cannot write in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
@@ -309,7 +312,7 @@ impl Session {
         Ok(StatementResult::from_tag("DISCARD ALL"))
     }
 
-    fn get_user(&self) -> Arc<str> {
+    pub(crate) fn get_user(&self) -> Arc<str> {
         self.login.as_ref().map(|login| login.user.clone()).unwrap_or_default()
     }
 
@@ -358,6 +361,7 @@ impl Session {
             is_catalog_current: false,
             bound_views: Arc::default(),
             user: self.get_user(),
+            is_administrator: self.is_administrator(),
             prepared_statements: self.prepared_statements.clone(),
             cursor_columns: self
                 .cursors
@@ -424,7 +428,7 @@ impl Session {
             self.initial_settings.set_value(name, value)?;
         }
         self.committed_settings = self.initial_settings.clone();
-        Ok(())
+        self.authorize_settings(&self.initial_settings)
     }
 
     /// Returns the reported settings that changed since the last call.

@@ -135,7 +135,7 @@ pub fn find_definition(name: &str) -> Result<Definition> {
 
 impl Definition {
     /// Returns the canonical spelling of `value`.
-    fn normalize_value(&self, value: &str) -> Result<String> {
+    pub fn normalize_value(&self, value: &str) -> Result<String> {
         let find_spelling = |spellings: &[&'static str]| {
             spellings.iter().copied().find(|spelling| spelling.eq_ignore_ascii_case(value))
         };

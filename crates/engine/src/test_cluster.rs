@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::roles::create_decoy_verifier;
+use crate::passwords::create_decoy_verifier;
 use crate::{Node, NodeConfig, Session, StatementResult, create_genesis};
 
 /// 2025-01-01 00:00:00 UTC, in microseconds.
@@ -43,7 +43,7 @@ struct Machine {
 }
 
 impl TestCluster {
-    /// The read-write role of [`Self::open_session`]. It has no password.
+    /// The administrator of [`Self::open_session`]. It has no password.
     pub const USER: &str = "operator";
 
     /// Starts every node of `topology` with the tables of `schema_sql`, and waits until all are
@@ -63,7 +63,7 @@ impl TestCluster {
         let role = Role {
             name: Self::USER.into(),
             verifier: create_decoy_verifier(Self::USER, seed),
-            is_read_only: false,
+            is_restricted: false,
         };
         let cluster = Self {
             network: MemoryNetwork::new(),

@@ -10,7 +10,8 @@ use cutwise_storage::{BulkLoad, WriteGuard};
 use cutwise_types::{Error, Result, SqlState, TableId};
 
 use crate::settings::{
-    DEFAULT_READ_ONLY, READ_ONLY, Settings, find_definition, format_boolean, list_definitions,
+    DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
+    list_definitions,
 };
 use crate::write_set::WriteSet;
 use crate::{ResultSet, Session, StatementResult};
@@ -216,9 +217,12 @@ impl Session {
         is_local: bool,
     ) -> Result<StatementResult> {
         let value = value.unwrap_or(self.initial_settings.get_value(name)?);
+        let mut changed = Settings::default();
+        changed.set_value(name, value)?;
+        if name == MAX_QUERY_TIME {
+            self.authorize_settings(&changed)?;
+        }
         if name == READ_ONLY {
-            let mut changed = Settings::default();
-            changed.set_value(name, value)?;
             self.change_access_mode(changed.has_value(name, "on"))?;
             return Ok(StatementResult::from_tag("SET"));
         }

@@ -8,12 +8,17 @@ use cutwise_types::{
     ViewEnvironment,
 };
 
-use crate::{CatalogFunction, OutputColumn, ParsedStatement, Statement};
+use crate::{CatalogFunction, OutputColumn, ParsedStatement, Privilege, Statement};
 
 pub trait BindContext {
     /// Looks up `schema.name`. Both are already case-folded, and `schema` is `None` for an
     /// unqualified name.
     fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>>;
+
+    /// Fails if `relation` is a user's table or view on which the current role lacks `privilege`.
+    fn check_privilege(&self, _relation: &str, _privilege: Privilege) -> Result<()> {
+        Ok(())
+    }
 
     /// Returns every node of the topology, reachable or not.
     fn get_nodes(&self) -> NodeSet;

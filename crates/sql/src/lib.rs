@@ -3,6 +3,7 @@
 //! [`parse`] builds syntax trees. [`bind`] resolves their names and types, turns subqueries into
 //! joins, and normalizes the result into the form that the planner consumes.
 
+mod access;
 mod binder;
 mod context;
 mod decorrelate;
@@ -14,6 +15,7 @@ mod predicate;
 mod properties;
 mod statement;
 
+pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
 pub use binder::{HOME_COLUMN_NAME, bind, build_lookup, describe, get_json_type};
 pub use context::{
     BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,
@@ -25,5 +27,5 @@ pub use parser::{
 };
 pub use statement::{
     CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
-    OnConflict, OutputColumn, Query, Returning, RoleOptions, Statement, TransactionModes,
+    OnConflict, OutputColumn, Query, Returning, Statement, TransactionModes,
 };

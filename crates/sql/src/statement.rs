@@ -6,7 +6,7 @@ use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
 use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value, ViewEnvironment};
 
-use crate::{Description, ParsedStatement};
+use crate::{AccessStatement, Description, ParsedStatement};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -58,18 +58,7 @@ pub enum Statement {
         if_exists: bool,
         is_cascade: bool,
     },
-    CreateRole {
-        name: String,
-        options: RoleOptions,
-    },
-    AlterRole {
-        name: String,
-        options: RoleOptions,
-    },
-    DropRole {
-        names: Vec<String>,
-        if_exists: bool,
-    },
+    Access(AccessStatement),
     /// `json` is the content of a topology file.
     SetTopology {
         json: String,
@@ -211,16 +200,6 @@ pub enum CopyFormat {
     Text,
     Csv,
     Binary,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RoleOptions {
-    /// `Some(None)` for `PASSWORD NULL`.
-    pub password: Option<Option<String>>,
-    /// The other keywords in lower case, such as `login` or `superuser`. The executor checks them.
-    pub attributes: Vec<String>,
-    /// The names after `IN ROLE`.
-    pub parent_roles: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -48,9 +48,9 @@ fn views_protect_their_dependencies_and_form_no_cycle() {
 fn the_last_read_write_role_cannot_be_dropped() {
     let verifier =
         ScramVerifier { iteration_count: 1, salt: vec![], stored_key: vec![], server_key: vec![] };
-    let role = Role { name: "operator".to_owned(), verifier, is_read_only: false };
+    let role = Role { name: "operator".to_owned(), verifier, is_restricted: false };
     let snapshot = apply_changes(vec![CatalogChange::CreateRole(role.clone())]).unwrap();
     let result =
         snapshot.apply_change(&CatalogChange::DropRole { name: role.name, if_exists: false });
-    assert_eq!(result.unwrap_err().message, "the cluster must keep at least one read-write role");
+    assert_eq!(result.unwrap_err().message, "the cluster must keep at least one administrator");
 }

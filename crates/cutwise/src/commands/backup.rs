@@ -15,6 +15,7 @@ use cutwise_types::{quote_identifier, quote_literal};
 use futures::{SinkExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use super::load::fetch_columns;
 use crate::client::ConnectionArguments;
@@ -110,7 +111,11 @@ async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<(
         quote_identifier(&header.table),
         quote_literal(&header.node)
     );
-    client.batch_execute("SET cutwise.max_query_time = 0").await?;
+    match client.batch_execute("SET cutwise.max_query_time = 0").await {
+        // The role's own limit then applies.
+        Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {}
+        result => result?,
+    }
     let mut chunks = pin!(client.copy_out(&statement).await?);
     while let Some(chunk) = chunks.try_next().await? {
         encoder.write_all(&chunk)?;

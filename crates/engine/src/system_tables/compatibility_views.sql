@@ -10,11 +10,25 @@ SELECT 1 AS oid, 'cutwise' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datco
     true AS datallowconn, false AS datistemplate;
 
 CREATE VIEW pg_catalog.pg_roles AS
-SELECT role_name AS rolname, false AS rolsuper, true AS rolinherit,
-    NOT is_read_only AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin,
-    -1 AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
-    false AS rolbypassrls, oid
-FROM cutwise.roles;
+SELECT rolname, rolsuper, true AS rolinherit, rolsuper AS rolcreaterole, false AS rolcreatedb,
+    rolcanlogin, -1 AS rolconnlimit, NULL::timestamptz AS rolvaliduntil, false AS rolreplication,
+    false AS rolbypassrls, nullif(settings, '{}') AS rolconfig, oid
+FROM (
+    SELECT role_name, is_administrator, true, settings, oid FROM cutwise.roles
+    UNION ALL
+    SELECT 'pg_read_all_data', false, false, NULL, 6181
+    UNION ALL
+    SELECT 'pg_write_all_data', false, false, NULL, 6182
+) AS roles (rolname, rolsuper, rolcanlogin, settings, oid);
+
+CREATE VIEW pg_catalog.pg_auth_members AS
+SELECT parents.oid AS roleid, roles.oid AS member, 10 AS grantor, false AS admin_option
+FROM cutwise.roles JOIN pg_catalog.pg_roles AS parents ON rolname = ANY (member_of);
+
+CREATE VIEW pg_catalog.pg_db_role_setting AS
+SELECT 0 AS setdatabase, oid AS setrole, settings AS setconfig
+FROM cutwise.roles
+WHERE settings <> '{}';
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT *, 2200 AS relnamespace, 10 AS relowner,
@@ -23,7 +37,18 @@ SELECT *, 2200 AS relnamespace, 10 AS relowner,
     'p' AS relpersistence, 'd' AS relreplident, 0 AS relam, 0 AS relchecks, 0 AS reloftype,
     0 AS reltype, 0 AS reltablespace, 0 AS reltoastrelid, false AS relhasrules,
     false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
-    NULL::text AS relpartbound
+    NULL::text AS relpartbound,
+    (
+        SELECT array_agg(concat(role_name, '=', letters, '/cutwise') ORDER BY role_name)
+        FROM (
+            SELECT table_name, role_name, string_agg(letter, '' ORDER BY letter_index) AS letters
+            FROM cutwise.privileges
+            JOIN unnest('{INSERT,SELECT,UPDATE,DELETE,TRUNCATE}'::text[], '{a,r,w,d,D}'::text[])
+                WITH ORDINALITY AS letters (privilege, letter, letter_index) USING (privilege)
+            GROUP BY table_name, role_name
+        ) AS grants
+        WHERE table_name = relname
+    ) AS relacl
 FROM (
     SELECT oid, table_name AS relname,
         CASE WHEN view_definition IS NULL THEN 'r' ELSE 'v' END AS relkind,
@@ -93,9 +118,6 @@ WHERE view_definition IS NOT NULL;
 CREATE VIEW pg_catalog.pg_am AS
 SELECT 0 AS oid, '' AS amname WHERE false;
 
-CREATE VIEW pg_catalog.pg_auth_members AS
-SELECT 0 AS roleid, 0 AS member, 0 AS grantor, false AS admin_option WHERE false;
-
 CREATE VIEW pg_catalog.pg_collation AS
 SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
 
@@ -152,3 +174,8 @@ SELECT 'cutwise' AS table_catalog, 'public' AS table_schema, table_name, column_
     ordinal_position, column_default, CASE WHEN is_nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
     coalesce(types.data_type, 'ARRAY') AS data_type
 FROM cutwise.columns LEFT JOIN cutwise.types ON types.oid = type_oid;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT 'cutwise' AS grantor, coalesce(role_name, 'PUBLIC') AS grantee, 'cutwise' AS table_catalog,
+    'public' AS table_schema, table_name, privilege AS privilege_type, 'NO' AS is_grantable
+FROM cutwise.privileges;

@@ -3,6 +3,7 @@
 //! The tables of the `cutwise` schema are built from memory and cause no traffic. Those of
 //! `pg_catalog` and `information_schema` are views of them.
 
+mod access;
 mod functions;
 mod objects;
 mod operations;
@@ -45,11 +46,12 @@ pub fn read_system_table(
         "links" => operations::list_links(node),
         "fragments" => operations::list_fragments(node),
         "replicas" => operations::list_replicas(node),
-        "queries" => operations::list_queries(node),
+        "queries" => operations::list_queries(node, &context.user),
         "tables" => schema::list_tables(&context.catalog),
         "columns" => schema::list_columns(context),
         "constraints" => schema::list_constraints(&context.catalog),
-        "roles" => schema::list_roles(&context.catalog),
+        "roles" => access::list_roles(&context.catalog),
+        "privileges" => access::list_privileges(&context.catalog),
         "types" => schema::list_types(),
         _ => return None,
     })

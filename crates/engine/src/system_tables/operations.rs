@@ -70,9 +70,9 @@ pub fn list_replicas(node: &Node) -> CatalogRelation {
         .build()
 }
 
-pub fn list_queries(node: &Node) -> CatalogRelation {
+pub fn list_queries(node: &Node, role: &str) -> CatalogRelation {
     let current_time = (node.config.wall_clock)();
-    TableBuilder::new(node.executor.list_queries())
+    TableBuilder::new(node.list_visible_queries(role))
         .add_column("id", |query| query.id as i64)
         .add_column("started_at", |query| {
             Timestamp(current_time - query.start_time.elapsed().as_micros() as i64)
@@ -90,6 +90,7 @@ pub fn list_queries(node: &Node) -> CatalogRelation {
         })
         .add_column("error", |query| Some(query.outcome.clone()?.err()?.message))
         .add_column("query", |query| query.sql.clone())
+        .add_column("role_name", |query| query.role_name.to_string())
         .build()
 }
 

@@ -1,4 +1,4 @@
-//! The system tables of relations, columns, constraints, roles and types.
+//! The system tables of relations, columns, constraints and types.
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{CatalogRelation, format_identifier};
@@ -166,14 +166,6 @@ pub fn format_names(names: &[String]) -> String {
 
 fn list_column_names(table: &TableSchema, columns: &[usize]) -> Vec<String> {
     columns.iter().filter_map(|&index| Some(table.columns.get(index)?.name.clone())).collect()
-}
-
-pub fn list_roles(catalog: &CatalogSnapshot) -> CatalogRelation {
-    TableBuilder::new(catalog.roles.values())
-        .add_column("role_name", |role| role.name.clone())
-        .add_column("is_read_only", |role| role.is_read_only)
-        .add_column("oid", |role| compute_oid(&role.name))
-        .build()
 }
 
 pub fn list_types() -> CatalogRelation {

@@ -27,15 +27,17 @@ pub async fn run_statement(session: &mut Session, text: &str) -> String {
 }
 
 /// Each line of `script` is `SESSION: STATEMENT => EXPECTED`. A session's name starts with its
-/// node's index. An expected error is its SQLSTATE and any part of its message.
+/// node's index, and may end with `@ROLE`.
+/// An expected error is its SQLSTATE and any part of its message.
 pub async fn check_script(cluster: &TestCluster, script: &str) {
     let mut sessions = std::collections::BTreeMap::new();
     for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (name, step) = line.split_once(": ").unwrap();
         let (text, expected) = step.split_once(" => ").unwrap();
-        let session = sessions
-            .entry(name)
-            .or_insert_with(|| cluster.open_session(NodeId(name[..1].parse().unwrap())));
+        let session = sessions.entry(name).or_insert_with(|| {
+            let role = name.split_once('@').map_or(TestCluster::USER, |(_, role)| role);
+            cluster.get_node(NodeId(name[..1].parse().unwrap())).unwrap().open_session(role)
+        });
         let actual = run_statement(session, text).await;
         if expected.starts_with(|character: char| character.is_ascii_digit()) {
             let (state, message) = expected.split_at(5);

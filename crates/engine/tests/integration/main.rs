@@ -8,6 +8,7 @@ mod harness;
 mod membership;
 mod outages;
 mod overload;
+mod privileges;
 mod replica_changes;
 mod retention;
 mod roles;

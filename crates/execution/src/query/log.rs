@@ -22,6 +22,7 @@ pub struct QueryRecord {
     pub id: u64,
     /// Truncated to 4,096 bytes.
     pub sql: String,
+    pub role_name: Arc<str>,
     pub start_time: Instant,
     /// `None` while the query runs, as is `outcome`.
     pub duration: Option<Duration>,
@@ -60,13 +61,14 @@ pub(crate) struct OpenRecord<'a> {
 }
 
 impl QueryLog {
-    pub fn open_record(&self, sql: &str) -> OpenRecord<'_> {
+    pub fn open_record(&self, sql: &str, role_name: Arc<str>) -> OpenRecord<'_> {
         let mut records = self.records.lock();
         let id = records.front().map_or(1, |newest| newest.id + 1);
         records.truncate(RECORD_CAPACITY - 1);
         records.push_front(QueryRecord {
             id,
             sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].to_owned(),
+            role_name,
             start_time: Instant::now(),
             duration: None,
             outcome: None,

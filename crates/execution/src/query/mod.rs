@@ -31,6 +31,8 @@ pub struct QueryRequest {
     pub view_names: Vec<String>,
     /// The statement's text, for the query log.
     pub sql: String,
+    /// The role that submitted the statement, for the query log.
+    pub role_name: Arc<str>,
     /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
     pub submission_time: i64,
     pub options: QueryOptions,

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::message::Response;
 
-pub fn find_resource(node: &Node, path: &str) -> Option<Response> {
+pub fn find_resource(node: &Node, role: &str, path: &str) -> Option<Response> {
     let serve_script = |content| Response::new("text/javascript", content);
     let serve_json = |value: Value| Response::new("application/json", value.to_string());
     Some(match path {
@@ -17,11 +17,11 @@ pub fn find_resource(node: &Node, path: &str) -> Option<Response> {
         "/map.js" => serve_script(include_str!("assets/map.js")),
         "/api/mesh" => serve_json(describe_mesh(node)),
         "/api/queries" => {
-            serve_json(node.executor.list_queries().iter().map(summarize_query).collect())
+            serve_json(node.list_visible_queries(role).iter().map(summarize_query).collect())
         }
         _ => {
             let id: u64 = path.strip_prefix("/api/queries/")?.parse().ok()?;
-            let queries = node.executor.list_queries();
+            let queries = node.list_visible_queries(role);
             serve_json(describe_query(queries.iter().find(|query| query.id == id)?))
         }
     })
@@ -97,4 +97,32 @@ fn describe_query(query: &QueryRecord) -> Value {
         });
     }
     description
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_engine::TestCluster;
+    use cutwise_topology::Topology;
+    use cutwise_types::NodeId;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn text_and_plan_of_a_query_are_hidden_from_other_roles() {
+        let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+        let cluster =
+            TestCluster::start(topology, "CREATE TABLE people (name TEXT)", 1).await.unwrap();
+        for text in
+            ["CREATE ROLE viewer PASSWORD 'example'", "SELECT * FROM people WHERE name = 'secret'"]
+        {
+            cluster.run_sql(NodeId(0), text).await.unwrap();
+        }
+        let node = cluster.get_node(NodeId(0)).unwrap();
+        for path in ["/api/queries", "/api/queries/1"] {
+            for (role, expected) in [(TestCluster::USER, true), ("viewer", false)] {
+                let response = find_resource(&node, role, path).unwrap().encode_message(true);
+                assert_eq!(response.contains("secret"), expected, "{response}");
+            }
+        }
+    }
 }

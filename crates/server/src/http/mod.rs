@@ -20,9 +20,10 @@ async fn handle_request(
     peer: Peer,
     request: &Request,
 ) -> Response {
-    if let Err(refusal) = authenticate_request(node, limiter, peer, request).await {
-        return refusal;
-    }
+    let role = match authenticate_request(node, limiter, peer, request).await {
+        Ok(role) => role,
+        Err(refusal) => return refusal,
+    };
     if !["GET", "HEAD"].contains(&&*request.method) {
         return Response::from_status(StatusCode::NOT_IMPLEMENTED, "use GET or HEAD");
     }
@@ -30,7 +31,8 @@ async fn handle_request(
         "/metrics" => metrics::render_metrics(node),
         "/health/live" => Response::from_status(StatusCode::OK, "ok"),
         "/health/ready" => check_readiness(node),
-        path => dashboard::find_resource(node, path)
+        path => role
+            .and_then(|role| dashboard::find_resource(node, &role, path))
             .unwrap_or_else(|| Response::from_status(StatusCode::NOT_FOUND, "not found")),
     }
 }

@@ -16,7 +16,7 @@ use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
 };
-use crate::{CopyIn, Insert, OnConflict, Statement};
+use crate::{CopyIn, Insert, OnConflict, Privilege, Statement};
 
 fn is_default_keyword(syntax: &ast::Expr) -> bool {
     matches!(syntax, ast::Expr::Identifier(name)
@@ -92,6 +92,7 @@ impl Binder<'_> {
 
     fn find_local_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
         let table = self.find_table(name)?;
+        self.check_privilege(&table.name, Privilege::Insert)?;
         let current_node = self.context.get_current_node();
         let Some(homes) = table.pinned_nodes.as_ref().filter(|homes| !homes.contains(current_node))
         else {
@@ -228,9 +229,13 @@ impl Binder<'_> {
             );
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
+        if clause.conflict_target.is_some() {
+            self.check_privilege(&table.name, Privilege::Select)?;
+        }
         let ast::OnConflictAction::DoUpdate(update) = &clause.action else {
             return Ok(OnConflict::DoNothing);
         };
+        self.check_privilege(&table.name, Privilege::Update)?;
         let mut scope = self.build_row_scope(table, alias, 0);
         scope.append(self.build_row_scope(table, "excluded", table.columns.len()))?;
         self.enter_row_level(scope, "ON CONFLICT DO UPDATE", |binder| {

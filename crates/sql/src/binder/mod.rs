@@ -43,6 +43,7 @@ use crate::properties::{NotNullColumns, measure_depth};
 use crate::{BindContext, Description, Parameter, ParsedStatement, Statement};
 pub use catalog_type::{build_lookup, get_json_type};
 use cte::Cte;
+pub(crate) use definition::get_public_name;
 use grouping::KeyDependency;
 use scope::Level;
 pub use table::HOME_COLUMN_NAME;
@@ -102,6 +103,8 @@ struct Binder<'a> {
     column_counts: BTreeMap<String, usize>,
     /// The same at the creation of the view that is being bound.
     visible_column_counts: BTreeMap<String, usize>,
+    /// A view reads its relations with the privileges of the administrator who created it.
+    is_in_view: bool,
     nesting_depth: usize,
 }
 
@@ -121,6 +124,7 @@ impl<'a> Binder<'a> {
             relation_names: BTreeSet::new(),
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
+            is_in_view: false,
             nesting_depth: 0,
         }
     }

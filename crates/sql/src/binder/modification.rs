@@ -15,11 +15,13 @@ use super::table::find_column_indexes;
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::fold_identifier;
 use crate::plan_factory::Ranking;
-use crate::{Modification, OutputColumn, Returning};
+use crate::predicate::{ColumnSet, references_any};
+use crate::properties::plan_references;
+use crate::{Modification, OutputColumn, Privilege, Returning};
 
 /// The clauses that the three statements share.
 struct Clauses<'a> {
-    command: &'static str,
+    command: Privilege,
     name: &'a ast::ObjectName,
     alias: Option<&'a ast::TableAlias>,
     other_tables: &'a [ast::TableWithJoins],
@@ -29,7 +31,7 @@ struct Clauses<'a> {
 }
 
 impl<'a> Clauses<'a> {
-    fn new(command: &'static str, name: &'a ast::ObjectName) -> Self {
+    fn new(command: Privilege, name: &'a ast::ObjectName) -> Self {
         Self {
             command,
             name,
@@ -41,7 +43,7 @@ impl<'a> Clauses<'a> {
         }
     }
 
-    fn from_target(command: &'static str, targets: &'a [ast::TableWithJoins]) -> Result<Self> {
+    fn from_target(command: Privilege, targets: &'a [ast::TableWithJoins]) -> Result<Self> {
         match targets {
             [
                 ast::TableWithJoins {
@@ -49,7 +51,10 @@ impl<'a> Clauses<'a> {
                     joins,
                 },
             ] if joins.is_empty() => Ok(Self { alias: alias.as_ref(), ..Self::new(command, name) }),
-            _ => Err(create_syntax_error(format!("the target of {command} must be one table"))),
+            _ => Err(create_syntax_error(format!(
+                "the target of {} must be one table",
+                command.get_name()
+            ))),
         }
     }
 }
@@ -69,7 +74,7 @@ impl Binder<'_> {
             selection: update.selection.as_ref(),
             assignments: &update.assignments,
             returning: update.returning.as_deref(),
-            ..Clauses::from_target("UPDATE", std::slice::from_ref(&update.table))?
+            ..Clauses::from_target(Privilege::Update, std::slice::from_ref(&update.table))?
         })
     }
 
@@ -84,7 +89,7 @@ impl Binder<'_> {
             other_tables: delete.using.as_deref().unwrap_or_default(),
             selection: delete.selection.as_ref(),
             returning: delete.returning.as_deref(),
-            ..Clauses::from_target("DELETE", targets)?
+            ..Clauses::from_target(Privilege::Delete, targets)?
         })
     }
 
@@ -95,14 +100,16 @@ impl Binder<'_> {
         ])?;
         let targets = truncate.table_names.iter();
         let deletions: Vec<Modification> = targets
-            .map(|target| self.bind_modification(Clauses::new("TRUNCATE", &target.name)))
+            .map(|target| self.bind_modification(Clauses::new(Privilege::Truncate, &target.name)))
             .try_collect()?;
         Ok(deletions.into_iter().unique_by(|deletion| deletion.table.id).collect())
     }
 
     fn bind_modification(&mut self, clauses: Clauses) -> Result<Modification> {
         let table = self.find_table(clauses.name)?;
+        self.check_privilege(&table.name, clauses.command)?;
         let (mut scan, mut scope) = self.build_scan(&table);
+        let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
         let row_id = self.factory.columns.allocate_field(DataType::BigInt);
         scan.columns.push((ScanColumn::RowId, row_id.clone()));
         if let Some(alias) = clauses.alias {
@@ -112,21 +119,32 @@ impl Binder<'_> {
         let returning = self.bind_returning(&table, &name, clauses.returning)?;
         let target = Relation { plan: Plan::Scan(scan), scope };
         let Relation { plan, scope } = self.bind_from(Some(target), clauses.other_tables)?;
-        let plan = self.enter_level(scope, Clause::Scalar(clauses.command), |binder| {
-            let mut plan = binder.bind_where(plan, clauses.selection)?;
-            if !clauses.other_tables.is_empty() {
-                // A row with several join partners is changed once, with an arbitrary partner.
-                let ranking = Ranking::number_rows(vec![row_id.to_expr()], Vec::new());
-                plan = binder.factory.limit_partitions(plan, ranking, 0, Some(1));
-            }
-            let mut exprs = vec![row_id.to_expr()];
-            if !clauses.assignments.is_empty() || returning.is_some() {
-                exprs.extend(binder.bind_assignments(&table, clauses.assignments)?);
-            }
-            Ok(binder.attach_subqueries(plan, &exprs)?.project(binder.factory.assign_ids(exprs)))
-        })?;
+        let plan =
+            self.enter_level(scope, Clause::Scalar(clauses.command.get_name()), |binder| {
+                let mut plan = binder.bind_where(plan, clauses.selection)?;
+                if !clauses.other_tables.is_empty() {
+                    // A row with several join partners is changed once, with an arbitrary partner.
+                    let ranking = Ranking::number_rows(vec![row_id.to_expr()], Vec::new());
+                    plan = binder.factory.limit_partitions(plan, ranking, 0, Some(1));
+                }
+                let mut exprs = vec![row_id.to_expr()];
+                if !clauses.assignments.is_empty() || returning.is_some() {
+                    exprs.extend(binder.bind_assignments(&table, clauses.assignments)?);
+                }
+                let plan = binder.attach_subqueries(plan, &exprs)?;
+                let stored_columns: ColumnSet = old_row.iter().map(|field| field.id).collect();
+                let values = exprs[1..].iter().zip(&old_row);
+                let mut assigned =
+                    values.filter(|(new, old)| **new != old.to_expr()).map(|(new, _)| new);
+                if plan_references(&plan, &stored_columns)
+                    || assigned.any(|value| references_any(value, &stored_columns))
+                {
+                    binder.check_privilege(&table.name, Privilege::Select)?;
+                }
+                Ok(plan.project(binder.factory.assign_ids(exprs)))
+            })?;
         let plan = self.finish_plan(plan)?;
-        self.check_confinement(&plan, &table, clauses.command)?;
+        self.check_confinement(&plan, &table, clauses.command.get_name())?;
         Ok(Modification { table, plan, returning })
     }
 
@@ -219,6 +237,9 @@ impl Binder<'_> {
         for item in
             self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?
         {
+            if !item.expr.get_columns().is_empty() {
+                self.check_privilege(&table.name, Privilege::Select)?;
+            }
             returning
                 .columns
                 .push(OutputColumn { name: item.name, data_type: item.expr.get_type().clone() });

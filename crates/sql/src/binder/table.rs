@@ -12,7 +12,7 @@ use super::Binder;
 use super::grouping::KeyDependency;
 use super::naming::split_object_name;
 use super::scope::{Relation, Scope};
-use crate::CatalogRelation;
+use crate::{CatalogRelation, Privilege};
 
 /// The hidden column that names a row's home node.
 pub const HOME_COLUMN_NAME: &str = "cutwise_node";
@@ -57,6 +57,14 @@ impl Binder<'_> {
         })
     }
 
+    /// As in PostgreSQL, a prepared statement is checked at each execution.
+    pub(super) fn check_privilege(&self, relation: &str, privilege: Privilege) -> Result<()> {
+        if self.is_in_view || self.is_describing() {
+            return Ok(());
+        }
+        self.context.check_privilege(relation, privilege)
+    }
+
     pub(super) fn find_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
         let (schema, name) = split_object_name(name)?;
         match self.find_relation(schema.as_deref(), &name)? {
@@ -90,6 +98,7 @@ impl Binder<'_> {
             }
         };
         if schema.is_none_or(|schema| schema == "public") {
+            self.check_privilege(&name, Privilege::Select)?;
             self.hide_added_columns(name, &mut relation.scope);
         }
         Ok(relation)

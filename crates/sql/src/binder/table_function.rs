@@ -9,6 +9,7 @@ use super::Binder;
 use super::literal::build_integer;
 use super::scope::Relation;
 use super::table::find_column_index;
+use crate::Privilege;
 use crate::parser::{fold_identifier, parse_object_name};
 
 pub struct TableCall<'a> {
@@ -112,6 +113,7 @@ impl Binder<'_> {
 
     fn scan_factors(&mut self, table_name: &str) -> Result<cutwise_algebra::Scan> {
         let table = self.find_table(&parse_object_name(table_name)?)?;
+        self.check_privilege(&table.name, Privilege::Select)?;
         let (mut scan, _) = self.build_scan(&table);
         let all_columns = std::mem::take(&mut scan.columns);
         for (name, expected_type) in [

@@ -89,9 +89,10 @@ impl Binder<'_> {
             std::mem::take(&mut self.levels),
             std::mem::take(&mut self.ctes),
             std::mem::replace(&mut self.visible_column_counts, column_counts),
+            std::mem::replace(&mut self.is_in_view, true),
         );
         let query = self.enter_literal_zone(zone, |binder| binder.bind_query(&query));
-        (self.levels, self.ctes, self.visible_column_counts) = enclosing;
+        (self.levels, self.ctes, self.visible_column_counts, self.is_in_view) = enclosing;
         query
     }
 }

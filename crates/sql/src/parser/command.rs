@@ -1,15 +1,16 @@
-//! Session, transaction and role commands. sqlparser covers only part of their grammar.
+//! Session and transaction commands. sqlparser covers only part of their grammar.
 
 use cutwise_types::Error;
 use sqlparser::ast::{TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
+use super::access::parse_access_statement;
 use super::{
     ParseResult, consume_any_words, consume_words, is_at_statement_end, parse_name,
     parse_option_value, parse_optional_list,
 };
-use crate::{IsolationLevel, RoleOptions, Statement, TransactionModes};
+use crate::{IsolationLevel, Statement, TransactionModes};
 
 /// Returns `None`, and consumes nothing, if the next statement is not a command.
 pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement>> {
@@ -56,15 +57,8 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
         Statement::Analyze
     } else if consume_words(parser, "vacuum") {
         Statement::Vacuum { is_analyze: parse_maintenance_clauses(parser)? }
-    } else if consume_any_words(parser, &["create role", "create user"]) {
-        Statement::CreateRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
-    } else if consume_any_words(parser, &["alter role", "alter user"]) {
-        Statement::AlterRole { name: parse_name(parser)?, options: parse_role_options(parser)? }
-    } else if consume_any_words(parser, &["drop role", "drop user"]) {
-        let if_exists = consume_words(parser, "if exists");
-        Statement::DropRole { names: parser.parse_comma_separated(parse_name)?, if_exists }
     } else {
-        return Ok(None);
+        return Ok(parse_access_statement(parser)?.map(Statement::Access));
     }))
 }
 
@@ -111,7 +105,7 @@ fn parse_transaction_end(parser: &mut Parser) -> ParseResult<()> {
     }
 }
 
-fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
+pub(super) fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
     let is_session = consume_words(parser, "session characteristics as transaction");
     if is_session || consume_words(parser, "transaction") {
         let modes = parse_transaction_modes(parser)?;
@@ -136,7 +130,7 @@ fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
     Ok(Statement::Set { name, value, is_local })
 }
 
-fn parse_name_or_all(parser: &mut Parser) -> ParseResult<Option<String>> {
+pub(super) fn parse_name_or_all(parser: &mut Parser) -> ParseResult<Option<String>> {
     if consume_words(parser, "all") { Ok(None) } else { parse_setting_name(parser).map(Some) }
 }
 
@@ -154,21 +148,4 @@ fn parse_setting_name(parser: &mut Parser) -> ParseResult<String> {
         parts.push(parse_name(parser)?);
     }
     Ok(parts.join(".").to_ascii_lowercase())
-}
-
-fn parse_role_options(parser: &mut Parser) -> ParseResult<RoleOptions> {
-    let mut options = RoleOptions::default();
-    consume_words(parser, "with");
-    while !is_at_statement_end(parser) {
-        if consume_words(parser, "password null") {
-            options.password = Some(None);
-        } else if consume_any_words(parser, &["password", "encrypted password"]) {
-            options.password = Some(Some(parser.parse_literal_string()?));
-        } else if consume_any_words(parser, &["in role", "in group"]) {
-            options.parent_roles.extend(parser.parse_comma_separated(parse_name)?);
-        } else {
-            options.attributes.push(parse_option_value(parser)?);
-        }
-    }
-    Ok(options)
 }

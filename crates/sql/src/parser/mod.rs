@@ -1,5 +1,6 @@
 //! Turns SQL text into syntax trees, within limits that bound memory and stack depth.
 
+mod access;
 mod catalog_function;
 mod command;
 mod copy;
