@@ -10,8 +10,10 @@ use tokio::runtime::Handle;
 
 /// Parsing shorter text costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
-/// The peak memory of parsing and binding a long `VALUES` list (journal/sessions.md).
-const MEMORY_BYTES_PER_SEPARATOR: usize = 350;
+/// The peak memory of parsing, binding and planning (journal/expression-resources.md).
+const MEMORY_BYTES_PER_OPERAND: usize = 750;
+const MEMORY_BYTES_PER_OPERATOR: usize = 450;
+const MEMORY_BYTES_PER_SEPARATOR: usize = 100;
 const MAX_LOGGED_CHARACTERS: usize = 4096;
 
 /// A parsed statement. It is bound again at each execution, with that execution's parameters.
@@ -83,15 +85,24 @@ pub async fn parse_request(text: String, memory: &MemoryBudget) -> Result<Vec<Co
     .await
 }
 
-/// Counts the bytes that separate tokens, outside string literals.
+/// Counts tokens without building them. A string literal counts as one word.
 fn estimate_memory(text: &str) -> usize {
     if text.len() > MAX_STATEMENT_BYTES {
         // The parser rejects it without reading it.
         return 0;
     }
-    let unquoted_bytes = text.split('\'').step_by(2).flat_map(|part| part.bytes().chain(*b"''"));
-    let separator_count = unquoted_bytes.filter(|byte| !byte.is_ascii_alphanumeric()).count();
-    4 * text.len() + MEMORY_BYTES_PER_SEPARATOR * separator_count
+    let (mut byte_count, mut is_in_word) = (4 * text.len(), false);
+    for byte in text.split('\'').step_by(2).flat_map(|part| part.bytes().chain(*b"x")) {
+        let is_word_byte = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | 128..);
+        byte_count += match byte {
+            _ if is_word_byte && is_in_word => 0,
+            _ if is_word_byte => MEMORY_BYTES_PER_OPERAND,
+            b',' | b')' | b']' | b'"' | ..=b' ' => MEMORY_BYTES_PER_SEPARATOR,
+            _ => MEMORY_BYTES_PER_OPERATOR,
+        };
+        is_in_word = is_word_byte;
+    }
+    byte_count
 }
 
 fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<Command>> {

@@ -89,6 +89,7 @@ impl Node {
             memory: resources.memory.open_account(),
             seed: config.seed,
         };
+        cutwise_runtime::set_scratch_budget(resources.memory.clone());
         let mesh = Mesh::start(mesh_config, shutdown.clone());
         let catalog_config = CatalogConfig {
             genesis: CatalogSnapshot::clone(&config.genesis),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cutwise_types::{Batch, Column, ColumnData, Error, Result, Value, find_set_indexes};
 
+use crate::resources::{MemoryScope, record_work, reserve_bytes};
 use crate::scalar::Call;
 use crate::splitting::{check_result_size, split_failed_batch};
 use crate::vector::{Datum, evaluate_call};
@@ -21,15 +22,41 @@ pub fn evaluate(
 ) -> Result<Arc<Column>> {
     with_all_rows(columns, batch, |rows| Ok(rows.evaluate(expr)?.into_column(batch.row_count)))
         .or_else(|error| {
-            let (mut results, mut byte_count) = (Vec::new(), 0);
+            let (mut results, mut byte_count, _scope) = (Vec::new(), 0, MemoryScope::open());
             for rows in split_failed_batch(error, batch.row_count)? {
                 let column = evaluate(expr, columns, &batch.slice(rows.clone()))?;
                 byte_count += column.estimate_bytes();
                 check_result_size(byte_count, batch.row_count)?;
+                reserve_bytes(column.estimate_bytes())?;
                 results.push(Batch::new(vec![column], rows.len()));
             }
             Ok(Batch::concatenate(1, &results).columns.remove(0))
         })
+}
+
+/// Returns a column for each of `exprs`. Earlier results count toward the memory limit of later
+/// ones.
+pub fn evaluate_all<'a>(
+    exprs: impl IntoIterator<Item = &'a Expr>,
+    columns: &[impl AsRef<ColumnId>],
+    batch: &Batch,
+) -> Result<Batch> {
+    let (mut results, _scope) = (Vec::new(), MemoryScope::open());
+    let mut exprs = exprs.into_iter().peekable();
+    while let Some(expr) = exprs.next() {
+        let column = evaluate(expr, columns, batch)?;
+        if expr.as_call().is_some() && exprs.peek().is_some() {
+            // The rows of a constant share one value.
+            let byte_count = if expr.is_constant() && !column.is_empty() {
+                column.get_value(0).estimate_bytes()
+            } else {
+                column.estimate_bytes()
+            };
+            reserve_bytes(byte_count)?;
+        }
+        results.push(column);
+    }
+    Ok(Batch::new(results, batch.row_count))
 }
 
 /// Returns the ascending indexes of the rows for which `predicate` is true.
@@ -54,6 +81,7 @@ pub fn evaluate_predicate(
 
 /// Evaluates an expression that references no column.
 pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
+    let _scope = MemoryScope::open();
     let rows = Rows { find_column: &|_| None, selection: None, row_count: 1 };
     Ok(rows.evaluate(expr)?.get_value(0))
 }
@@ -67,6 +95,7 @@ fn with_all_rows<T>(
         let index = columns.iter().position(|column| *column.as_ref() == id)?;
         batch.columns.get(index).cloned()
     };
+    let _scope = MemoryScope::open();
     action(Rows { find_column: &find_column, selection: None, row_count: batch.row_count })
 }
 
@@ -89,27 +118,35 @@ impl Rows<'_> {
         Rows { find_column: self.find_column, selection, row_count: positions.len() }
     }
 
+    /// The result stays reserved in the caller's scope.
     fn evaluate(&self, expr: &Expr) -> Result<Datum> {
         match expr {
             Expr::Literal { value, .. } => Ok(Datum::Scalar(value.clone())),
             Expr::Column(field) => self.read_column(field.id),
             Expr::Call { .. } if self.row_count == 0 => Ok(Column::nulls(0).into()),
-            Expr::Call { function: Function::And, arguments, .. } => {
-                self.evaluate_connective(arguments, false)
-            }
-            Expr::Call { function: Function::Or, arguments, .. } => {
-                self.evaluate_connective(arguments, true)
-            }
-            Expr::Call { function: Function::Case, arguments, .. } => self.evaluate_case(arguments),
-            Expr::Call { function: Function::Coalesce, arguments, .. } => {
-                self.evaluate_coalesce(arguments)
-            }
             Expr::Call { function, arguments, data_type } => {
-                let mut inputs = Vec::with_capacity(arguments.len());
-                for argument in arguments {
+                record_work(self.row_count + arguments.len())?;
+                let scope = MemoryScope::open();
+                let result = self.evaluate_function(&Call::new(*function, arguments, data_type))?;
+                drop(scope);
+                reserve_bytes(result.estimate_bytes())?;
+                Ok(result)
+            }
+        }
+    }
+
+    fn evaluate_function(&self, call: &Call<'_>) -> Result<Datum> {
+        match call.function {
+            Function::And => self.evaluate_connective(call.arguments, false),
+            Function::Or => self.evaluate_connective(call.arguments, true),
+            Function::Case => self.evaluate_case(call.arguments),
+            Function::Coalesce => self.evaluate_coalesce(call.arguments),
+            _ => {
+                let mut inputs = Vec::with_capacity(call.arguments.len());
+                for argument in call.arguments {
                     inputs.push(self.evaluate(argument)?);
                 }
-                evaluate_call(&Call::new(*function, arguments, data_type), &inputs, self.row_count)
+                evaluate_call(call, &inputs, self.row_count)
             }
         }
     }
@@ -119,7 +156,10 @@ impl Rows<'_> {
             Error::internal(format!("column {id} is not in the expression's input"))
         })?;
         Ok(match &self.selection {
-            Some(selection) => column.take(selection).into(),
+            Some(selection) => {
+                reserve_bytes(8 * selection.len())?;
+                column.take(selection).into()
+            }
             None => Datum::Column(column),
         })
     }
@@ -163,6 +203,7 @@ impl Rows<'_> {
         let mut is_undecided = vec![true; self.row_count];
         let mut nulls = vec![false; self.row_count];
         for argument in arguments {
+            let _scope = MemoryScope::open();
             let result = self.evaluate_where(argument, &is_undecided)?;
             let decisions = result.find_equal(deciding_value, self.row_count);
             is_undecided.iter_mut().zip(&*decisions).for_each(|(flag, decides)| *flag &= !decides);

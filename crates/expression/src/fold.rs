@@ -11,6 +11,13 @@ use crate::{ArrayFunction, ElementTest, Expr, Function, evaluate_constant};
 /// As in PostgreSQL, an error in a constant subexpression is raised here unless a constant
 /// condition makes it unreachable.
 pub fn fold_constants(expr: Expr) -> Result<Expr> {
+    if expr
+        .as_call()
+        .is_some_and(|(function, _)| function != Function::Array(ArrayFunction::GenerateSeries))
+        && expr.is_constant()
+    {
+        return fold_call(expr);
+    }
     let Expr::Call { function, arguments, data_type } = expr else { return Ok(expr) };
     let arguments: Vec<Expr> = match function {
         Function::And | Function::Or => return fold_connective(function, arguments),
@@ -26,9 +33,23 @@ pub fn fold_constants(expr: Expr) -> Result<Expr> {
         && arguments.iter().all(|argument| argument.as_literal().is_some());
     let call = Expr::call(function, arguments, data_type);
     if is_foldable {
-        return Ok(Expr::literal(evaluate_constant(&call)?, call.get_type().clone()));
+        return fold_call(call);
     }
     Ok(simplify_call(function, call.get_arguments()).unwrap_or(call))
+}
+
+/// Keeps a call whose value is much larger than its literals, such as a long `repeat`. A plan is
+/// copied without a reservation, and crosses links.
+fn fold_call(call: Expr) -> Result<Expr> {
+    /// Allows the text of an array to become its elements.
+    const MAX_GROWTH: usize = 32;
+    let (value, mut literal_bytes) = (evaluate_constant(&call)?, size_of::<Value>());
+    call.visit(&mut |expr| literal_bytes += expr.as_literal().map_or(0, Value::estimate_bytes));
+    let growth = if value.as_array().is_some() || literal_bytes < 1024 { MAX_GROWTH } else { 2 };
+    if value.estimate_bytes() > growth * literal_bytes {
+        return Ok(call);
+    }
+    Ok(Expr::literal(value, call.get_type().clone()))
 }
 
 fn is_null_literal(expr: &Expr) -> bool {

@@ -8,6 +8,7 @@ mod expr;
 mod fold;
 mod function;
 mod resolve;
+mod resources;
 mod scalar;
 mod signature;
 mod splitting;
@@ -15,7 +16,7 @@ mod vector;
 mod zoned;
 
 pub use coerce::{Coercion, Operand, Resolver, can_coerce, find_common_type, is_identity_cast};
-pub use evaluate::{evaluate, evaluate_constant, evaluate_predicate};
+pub use evaluate::{evaluate, evaluate_all, evaluate_constant, evaluate_predicate};
 pub use expr::{ColumnId, Expr, Field};
 pub use fold::fold_constants;
 pub use function::{

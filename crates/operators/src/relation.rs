@@ -3,7 +3,8 @@
 use std::borrow::Borrow;
 use std::sync::Arc;
 
-use cutwise_expression::{ColumnId, Expr, Field, evaluate};
+pub(crate) use cutwise_expression::evaluate_all;
+use cutwise_expression::{ColumnId, Field};
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
@@ -49,15 +50,6 @@ pub(crate) fn get_column_ids(fields: &[Field]) -> Vec<ColumnId> {
 }
 
 /// Returns one column for each of `exprs`. `columns` names the columns of `batch`.
-pub(crate) fn evaluate_all<'a>(
-    exprs: impl IntoIterator<Item = &'a Expr>,
-    columns: &[ColumnId],
-    batch: &Batch,
-) -> Result<Batch> {
-    let results = exprs.into_iter().map(|expr| evaluate(expr, columns, batch));
-    Ok(Batch::new(results.collect::<Result<_>>()?, batch.row_count))
-}
-
 pub(crate) fn take_indexes(values: &[u32], indexes: &[u32]) -> Vec<u32> {
     indexes.iter().map(|&index| values[index as usize]).collect()
 }

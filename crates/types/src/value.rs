@@ -93,6 +93,11 @@ impl Value {
         size_of::<Self>()
             + match self {
                 Self::Text(text) => 16 + text.len(),
+                Self::Numeric(numeric) => match numeric.mantissa.as_sign_words().1 {
+                    // Two words are stored inline.
+                    words @ [_, _, _, ..] => size_of_val(words),
+                    _ => 0,
+                },
                 Self::Array(elements) => {
                     16 + elements.iter().map(Self::estimate_bytes).sum::<usize>()
                 }

@@ -4,9 +4,13 @@ use std::cmp::Ordering;
 
 use cutwise_types::{Error, Result, SqlState, TimeZone, Value, format_value};
 
+use foldhash::HashSet;
+
 use super::Call;
+use super::text::reserve_text;
 use super::zoned::add_interval_in_zone;
 use crate::ArrayFunction::{self, *};
+use crate::resources::{ELEMENT_BYTES, record_work, reserve_bytes};
 
 const MAX_SERIES_LENGTH: usize = 10_000_000;
 
@@ -30,6 +34,9 @@ pub fn apply_array(function: ArrayFunction, call: &Call<'_>, values: &[Value]) -
             return Err(Error::unsupported("a NULL initial position"));
         }
         (ToString, [Value::Array(elements), Value::Text(delimiter), null_text @ ..]) => {
+            let null_bytes = null_text.first().and_then(Value::as_text).map_or(0, str::len);
+            let null_count = elements.iter().filter(|element| element.is_null()).count();
+            reserve_text(delimiter.len() * elements.len() + null_bytes * null_count)?;
             let array_type = call.get_argument_type(0);
             let element_type = array_type.get_element_type().unwrap_or(array_type);
             let format_element = |element: &Value| match element {
@@ -60,13 +67,13 @@ fn apply_to_elements(
             Array(elements.get(range).unwrap_or_default().into())
         }
         (Contains, [Array(others)]) => {
-            Boolean(others.iter().all(|other| contains_element(elements, other)))
+            Boolean(others.iter().all(build_membership_test(elements, others)))
         }
         (ContainedBy, [Array(others)]) => {
-            Boolean(elements.iter().all(|element| contains_element(others, element)))
+            Boolean(elements.iter().all(build_membership_test(others, elements)))
         }
         (Overlaps, [Array(others)]) => {
-            Boolean(others.iter().any(|other| contains_element(elements, other)))
+            Boolean(others.iter().any(build_membership_test(elements, others)))
         }
         (Cardinality, []) => Integer(length),
         (Length, [Integer(1)]) if length > 0 => Integer(length),
@@ -100,8 +107,15 @@ fn find_positions(elements: &[Value], target: &Value) -> impl Iterator<Item = i6
         .map(|(position, _)| position)
 }
 
-fn contains_element(elements: &[Value], target: &Value) -> bool {
-    !target.is_null() && find_positions(elements, target).next().is_some()
+/// Hashes `elements` if comparing them with each of `targets` would take long.
+fn build_membership_test(elements: &[Value], targets: &[Value]) -> impl Fn(&Value) -> bool {
+    let keys = (elements.len().min(targets.len()) > 16)
+        .then(|| HashSet::from_iter(elements.iter().map(Value::to_key)));
+    move |target| match &keys {
+        _ if target.is_null() => false,
+        Some(keys) => keys.contains(&target.to_key()),
+        None => find_positions(elements, target).next().is_some(),
+    }
 }
 
 pub fn generate_series(
@@ -130,6 +144,8 @@ pub fn generate_series(
         let length = usize::try_from(((stop - start + step) / step).max(0)).ok();
         let length =
             length.filter(|&length| length <= MAX_SERIES_LENGTH).ok_or_else(create_limit_error)?;
+        reserve_bytes(length * size_of::<Value>())?;
+        record_work(length * size_of::<Value>())?;
         return Ok(Value::Array(
             (0..length)
                 .map(|index| Value::Integer((start + index as i128 * step) as i64))
@@ -141,6 +157,8 @@ pub fn generate_series(
         if series.len() == MAX_SERIES_LENGTH {
             return Err(create_limit_error());
         }
+        reserve_bytes(ELEMENT_BYTES.max(current.estimate_bytes()))?;
+        record_work(current.estimate_bytes())?;
         let next = match (&current, step) {
             (Value::Integer(timestamp), Value::Interval(step)) => {
                 Value::Integer(add_interval_in_zone(*timestamp, *step, zone)?)

@@ -2,6 +2,10 @@
 
 use cutwise_types::{Error, Result, SqlState};
 
+use crate::resources::{record_work, reserve_bytes};
+
+const BYTES_PER_WILDCARD: usize = 192;
+
 /// A pattern split at each `%` into segments, and each segment at each `_` into literals.
 pub struct LikePattern {
     segments: Vec<Vec<String>>,
@@ -9,6 +13,7 @@ pub struct LikePattern {
 
 impl LikePattern {
     pub fn parse(pattern: &str, escape: Option<char>, ignores_case: bool) -> Result<Self> {
+        reserve_bytes(BYTES_PER_WILDCARD * pattern.matches(['%', '_']).count())?;
         let (mut segments, mut literals, mut literal) = (Vec::new(), Vec::new(), String::new());
         let mut characters = pattern.chars();
         while let Some(character) = characters.next() {
@@ -41,15 +46,17 @@ impl LikePattern {
         Ok(Self { segments })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        let Some(remainder) = strip_segment(text, &self.segments[0]) else { return false };
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        let Some(mut remainder) = strip_segment(text, &self.segments[0]) else { return Ok(false) };
         let Some((last, middle)) = self.segments[1..].split_last() else {
-            return remainder.is_empty();
+            return Ok(remainder.is_empty());
         };
         // A segment has a fixed length, so its earliest match leaves the most for the others.
-        let remainder =
-            middle.iter().try_fold(remainder, |text, segment| skip_past_segment(text, segment));
-        remainder.and_then(|text| strip_final_segment(text, last)).is_some()
+        for segment in middle {
+            let Some(next) = skip_past_segment(remainder, segment)? else { return Ok(false) };
+            remainder = next;
+        }
+        Ok(strip_final_segment(remainder, last).is_some())
     }
 }
 
@@ -66,12 +73,14 @@ fn strip_final_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str
     literals[1..].iter().try_rfold(text, strip_literal)?.strip_suffix(&literals[0])
 }
 
-fn skip_past_segment<'a>(mut text: &'a str, literals: &[String]) -> Option<&'a str> {
-    loop {
-        text = &text[text.find(&literals[0])?..];
-        match strip_segment(text, literals) {
-            None => text = text.strip_prefix(|_| true)?,
-            remainder => return remainder,
+fn skip_past_segment<'a>(mut text: &'a str, literals: &[String]) -> Result<Option<&'a str>> {
+    while let Some(start) = text.find(&literals[0]) {
+        if let Some(remainder) = strip_segment(&text[start..], literals) {
+            return Ok(Some(remainder));
         }
+        record_work(literals.iter().map(|literal| 8 + literal.len()).sum())?;
+        let Some(next) = text[start..].strip_prefix(|_| true) else { break };
+        text = next;
     }
+    Ok(None)
 }

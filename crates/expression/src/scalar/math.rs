@@ -17,6 +17,7 @@ use super::numeric_math::{
     compute_power, compute_square_root, create_negative_root_error, select_root_scale,
 };
 use crate::MathFunction::{self, *};
+use crate::resources::record_work;
 
 /// The largest number whose factorial fits a numeric.
 const MAX_FACTORIAL_ARGUMENT: i64 = 32_177;
@@ -188,7 +189,12 @@ fn compute_factorial(value: i64) -> Result<Value> {
     if !(0..=MAX_FACTORIAL_ARGUMENT).contains(&value) {
         return Err(Error::out_of_range(format_args!("factorial argument {value} is")));
     }
-    Ok(Value::Numeric(Numeric::new((1..=value).map(IBig::from).product::<IBig>(), 0)))
+    let mut product = IBig::ONE;
+    for factor in 1..=value as usize {
+        record_work(factor)?;
+        product *= factor;
+    }
+    Ok(Value::Numeric(Numeric::new(product, 0)))
 }
 
 fn find_bucket(value: &Value, start: &Value, end: &Value, count: i64) -> Result<Option<i64>> {

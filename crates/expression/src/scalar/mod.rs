@@ -14,6 +14,7 @@ mod numeric_math;
 mod pattern;
 mod regex;
 mod regex_groups;
+mod regex_search;
 mod text;
 mod zoned;
 
@@ -22,7 +23,8 @@ use std::cell::OnceCell;
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
 
 pub use self::cast::cast_value;
-use crate::{Expr, Function};
+use crate::resources::{ELEMENT_BYTES, MemoryScope, record_work, reserve_bytes};
+use crate::{ArrayFunction, Expr, Function};
 
 /// A call whose function is applied to the values of many rows.
 pub struct Call<'a> {
@@ -50,6 +52,37 @@ impl<'a> Call<'a> {
     }
 
     pub fn apply(&self, values: &[Value]) -> Result<Value> {
+        use Function::{Array, Cast, CheckLength, Datetime, Math, Pattern, Text, Zoned};
+        let _scope = MemoryScope::open();
+        let measure = |value: &Value| match (value, self.function) {
+            (
+                Value::Array(_),
+                Array(
+                    ArrayFunction::Subscript | ArrayFunction::Cardinality | ArrayFunction::Length,
+                )
+                | Function::Any(_)
+                | Function::All(_),
+            ) => 0,
+            _ => value.estimate_bytes(),
+        };
+        let input_bytes: usize = values.iter().map(measure).sum();
+        let bytes_per_input_byte = match (self.function, values) {
+            // Every second byte of an array's text may be an element.
+            (Cast | Zoned(_), [Value::Text(_), ..])
+                if self.result_type.get_element_type().is_some() =>
+            {
+                ELEMENT_BYTES / 2
+            }
+            // Every byte of a template may be a token.
+            (Datetime(_) | Zoned(_) | Math(_), _) => 64,
+            // The result, a temporary copy, and the doubling of quotes.
+            (Text(_) | Pattern(_) | Array(_) | Cast | CheckLength, _) => 4,
+            _ => 0,
+        };
+        reserve_bytes(bytes_per_input_byte * input_bytes)?;
+        // Arithmetic on long numerics is superlinear, and their logarithms are slow at any length.
+        let is_numeric = matches!(self.result_type, DataType::Numeric(_));
+        record_work(if is_numeric { 256 } else { 4 } * input_bytes)?;
         self.apply_function(self.function, values)
     }
 
@@ -113,6 +146,7 @@ impl<'a> Call<'a> {
     ) -> Result<Value> {
         let mut outcome = Value::Boolean(!deciding_value);
         for element in elements {
+            record_work(value.estimate_bytes())?;
             match self.apply_function(test, &[value.clone(), element.clone()])? {
                 Value::Null => outcome = Value::Null,
                 result if result == Value::Boolean(deciding_value) => return Ok(result),

@@ -11,6 +11,8 @@ use cutwise_types::{
 use dashu_base::{BitTest, SquareRoot, UnsignedAbs};
 use dashu_float::DBig;
 
+use crate::resources::record_work;
+
 /// The largest natural logarithm of a result, as in PostgreSQL's `exp`.
 const MAX_EXPONENT: f64 = 6000.0;
 const GUARD_DIGIT_COUNT: usize = 24;
@@ -72,11 +74,22 @@ pub fn compute_logarithm(base: Option<&Numeric>, value: &Numeric) -> Result<Nume
         f64::from(weight.max(0)) * LN_10,
         select_scale(weight, input_scale),
         |precision| {
-            let logarithm =
-                |argument| convert_to_float(argument, precision + usize::from(input_scale)).ln();
+            let logarithm = |argument| compute_natural_logarithm(argument, precision);
             base.map_or_else(|| logarithm(value), |base| logarithm(value) / logarithm(base))
         },
     )
+}
+
+/// Needs only `precision` digits of `value`, however long it is or near to one.
+fn compute_natural_logarithm(value: &Numeric, precision: usize) -> DBig {
+    match value.get_magnitude() {
+        0 | 1 => convert_to_float(&(value - &1.into()), precision).ln_1p(),
+        -30..30 => convert_to_float(value, precision).ln(),
+        magnitude => {
+            let fraction = convert_to_float(value, precision) >> magnitude as isize;
+            fraction.ln() + convert_to_float(&10.into(), precision).ln() * magnitude
+        }
+    }
 }
 
 pub fn compute_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
@@ -111,8 +124,12 @@ pub fn compute_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
         return compute_exact_power(base, exponent, scale);
     }
     let magnitude = compute_bounded(estimate, scale, |precision| {
-        convert_to_float(&base.abs(), precision + usize::from(base.scale))
-            .powf(&convert_to_float(exponent, precision))
+        // The product has up to four integer digits, which add nothing to the result's precision.
+        let logarithm = compute_natural_logarithm(&base.abs(), precision + 8);
+        (logarithm * convert_to_float(exponent, precision + 8))
+            .exp()
+            .with_precision(precision)
+            .value()
     })?;
     let is_negative =
         base.is_negative() && integer_exponent.is_some_and(|exponent| exponent.bit(0));
@@ -154,6 +171,7 @@ fn compute_bounded(
     }
     let precision =
         (logarithm_estimate * LOG10_E) as usize + usize::from(scale) + GUARD_DIGIT_COUNT;
+    record_work(1000 * precision.pow(2))?;
     let (mantissa, exponent) = compute(precision).into_repr().into_parts();
     Ok(Numeric::from_scientific(mantissa, exponent as i64)?.round(scale.into()))
 }

@@ -10,10 +10,12 @@ use super::Call;
 use super::like::LikePattern;
 use super::regex::Regex;
 use super::regex_groups::Match;
-use super::text::check_text_length;
+use super::text::{check_text_length, reserve_text};
 use crate::PatternFunction::{self, *};
+use crate::resources::record_work;
 
 const MAX_CACHED_PATTERNS: usize = 32;
+const MAX_CACHED_PATTERN_BYTES: usize = 4096;
 
 /// The compiled patterns of one call, by the pattern and its escape or flags.
 #[derive(Default)]
@@ -21,7 +23,7 @@ pub struct PatternCache(RefCell<HashMap<(Value, Option<Value>), Matcher>>);
 
 enum Matcher {
     Like(LikePattern),
-    Regex(Regex),
+    Regex(Box<Regex>),
 }
 
 pub fn apply_pattern(
@@ -35,7 +37,8 @@ pub fn apply_pattern(
     let option_value = others.get(usize::from(function == RegexReplace));
     let option = option_value.and_then(Value::as_text);
     let mut matchers = call.patterns.0.borrow_mut();
-    if matchers.len() > MAX_CACHED_PATTERNS {
+    let is_large = |(key, _): &(Value, _)| key.estimate_bytes() > MAX_CACHED_PATTERN_BYTES;
+    if matchers.len() > MAX_CACHED_PATTERNS || matchers.len() > 1 && matchers.keys().any(is_large) {
         matchers.clear();
     }
     let matcher = match matchers.entry((values[1].clone(), option_value.cloned())) {
@@ -44,12 +47,12 @@ pub fn apply_pattern(
     };
     let regex = match matcher {
         Matcher::Like(pattern) if function == Like => {
-            return Ok(Value::Boolean(pattern.is_match(text)));
+            return Ok(Value::Boolean(pattern.is_match(text)?));
         }
         Matcher::Like(pattern) => {
-            return Ok(Value::Boolean(pattern.is_match(&text.to_ascii_lowercase())));
+            return Ok(Value::Boolean(pattern.is_match(&text.to_ascii_lowercase())?));
         }
-        Matcher::Regex(regex) => &*regex,
+        Matcher::Regex(regex) => &**regex,
     };
     let find_groups = || {
         Ok::<_, Error>(regex.find_matches(text, 1)?.first().map(|found| get_groups(text, found)))
@@ -68,7 +71,7 @@ pub fn apply_pattern(
             let replacement = others.first().and_then(Value::as_text).unwrap_or_default();
             replace_matches(text, &regex.find_matches(text, max_count)?, replacement)?.into()
         }
-        _ => Value::Boolean(regex.is_match(text)),
+        _ => Value::Boolean(regex.is_match(text)?),
     })
 }
 
@@ -81,7 +84,9 @@ fn compile_matcher(
         Like | LikeIgnoringCase => {
             LikePattern::parse(pattern, parse_escape(option)?, function != Like).map(Matcher::Like)
         }
-        SimilarTo => Regex::compile_similar(pattern, parse_escape(option)?).map(Matcher::Regex),
+        SimilarTo => {
+            Regex::compile_similar(pattern, parse_escape(option)?).map(Box::new).map(Matcher::Regex)
+        }
         RegexSubstring if option.is_some() => Err(Error::unsupported("SUBSTRING with SIMILAR")),
         _ => {
             let mut ignores_case = function == RegexLikeIgnoringCase;
@@ -96,7 +101,7 @@ fn compile_matcher(
                     }
                 }
             }
-            Regex::compile(pattern, ignores_case).map(Matcher::Regex)
+            Regex::compile(pattern, ignores_case).map(Box::new).map(Matcher::Regex)
         }
     }
 }
@@ -138,7 +143,7 @@ fn split_at_matches(text: &str, matches: &[Match]) -> Value {
 }
 
 fn replace_matches(text: &str, matches: &[Match], replacement: &str) -> Result<String> {
-    let (mut output, mut start) = (String::new(), 0);
+    let (mut output, mut start, mut reserved_length) = (String::new(), 0, 0);
     for Match { range, groups } in matches {
         output.push_str(&text[start..range.start]);
         start = range.end;
@@ -152,8 +157,10 @@ fn replace_matches(text: &str, matches: &[Match], replacement: &str) -> Result<S
                 Some(digit @ '1'..='9') => output.extend(get_group(digit as usize - '1' as usize)),
                 _ => output.push(character),
             }
+            check_text_length(output.len())?;
+            reserve_text(output.len() - std::mem::replace(&mut reserved_length, output.len()))?;
+            record_work(4)?;
         }
-        check_text_length(output.len())?;
     }
     Ok(output + &text[start..])
 }

@@ -8,14 +8,18 @@ use std::cell::OnceCell;
 use std::str::Chars;
 
 use cutwise_types::{Error, Result, SqlState};
-use regex_automata::util::syntax;
-use regex_automata::{Input, MatchKind, meta};
+use regex_automata::MatchKind;
 
 use super::regex_groups::{GroupMatcher, Match};
+use super::regex_search::Searcher;
+use crate::resources::{ELEMENT_BYTES, reserve_bytes};
+
+/// Compiling a pattern cannot be interrupted.
+const MAX_PATTERN_BYTES: usize = 128 << 10;
 
 pub struct Regex {
     source: String,
-    first_matcher: meta::Regex,
+    first_matcher: Searcher,
     group_matcher: OnceCell<Result<GroupMatcher>>,
     ignores_case: bool,
     has_lazy_quantifier: bool,
@@ -23,6 +27,11 @@ pub struct Regex {
 
 impl Regex {
     pub fn compile(pattern: &str, ignores_case: bool) -> Result<Self> {
+        if pattern.len() > MAX_PATTERN_BYTES {
+            let message =
+                format!("a regular expression exceeds the limit of {MAX_PATTERN_BYTES} bytes");
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
         let (pattern, ignores_case) =
             pattern.strip_prefix("(?i)").map_or((pattern, ignores_case), |pattern| (pattern, true));
         let mut translator = Translator {
@@ -33,7 +42,7 @@ impl Regex {
         };
         translator.translate_pattern()?;
         let Translator { output: source, has_lazy_quantifier, .. } = translator;
-        let first_matcher = build_matcher(&source, MatchKind::LeftmostFirst)?;
+        let first_matcher = Searcher::new(&source, MatchKind::LeftmostFirst)?;
         Ok(Self {
             source,
             first_matcher,
@@ -73,8 +82,8 @@ impl Regex {
         Self::compile(&format!("^(?:{regex})$"), false)
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.first_matcher.is_match(&*self.fold_case(text))
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        self.first_matcher.is_match(&self.fold_case(text))
     }
 
     /// Returns up to `max_count` matches that do not overlap.
@@ -88,9 +97,11 @@ impl Regex {
         let (mut matches, mut start) = (Vec::new(), 0);
         while start <= text.len()
             && matches.len() < max_count
-            && let Some(first) = self.first_matcher.search(&Input::new(&*text).range(start..))
+            && let Some(first) = self.first_matcher.find_start(&text, start)?
         {
-            let found = group_matcher.match_at(&text, first.start())?;
+            let found = group_matcher.match_at(&text, first)?;
+            // The caller may make an array element of each match.
+            reserve_bytes(size_of::<Match>() + size_of_val(&*found.groups) + ELEMENT_BYTES)?;
             start = found.range.end;
             if found.range.is_empty() {
                 start += text[start..].chars().next().map_or(1, char::len_utf8);
@@ -104,17 +115,6 @@ impl Regex {
     fn fold_case<'a>(&self, text: &'a str) -> Cow<'a, str> {
         if self.ignores_case { text.to_ascii_lowercase().into() } else { text.into() }
     }
-}
-
-pub fn build_matcher(source: &str, match_kind: MatchKind) -> Result<meta::Regex> {
-    let matcher = meta::Regex::builder()
-        .syntax(syntax::Config::new().dot_matches_new_line(true))
-        .configure(meta::Config::new().match_kind(match_kind))
-        .build(source);
-    matcher.map_err(|error| {
-        let details = error.syntax_error().map_or(error.to_string(), ToString::to_string);
-        create_syntax_error(details.rsplit("error: ").next().unwrap_or_default())
-    })
 }
 
 pub fn create_syntax_error(cause: &str) -> Error {
@@ -213,8 +213,9 @@ impl Translator<'_> {
         if self.ignores_case {
             // The text is in lower case. Folding the ends of a range would change its other members.
             let class =
-                build_matcher(&format!("[{}]", &self.output[start_length..]), MatchKind::All)?;
-            let letters = (b'A'..=b'Z').filter(|&letter| class.is_match(&[letter]));
+                Searcher::new(&format!("[{}]", &self.output[start_length..]), MatchKind::All)?;
+            let letters = (b'A'..=b'Z')
+                .filter(|&letter| class.is_match(&char::from(letter).to_string()) == Ok(true));
             letters.for_each(|letter| self.push_literal(letter.to_ascii_lowercase().into()));
         }
         self.output.push(']');

@@ -7,13 +7,16 @@ use std::ops::Range;
 
 use cutwise_types::{Error, Result, SqlState};
 use foldhash::HashMap;
-use regex_automata::{Anchored, Input, MatchKind, meta};
+use regex_automata::MatchKind;
 use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 
-use super::regex::{build_matcher, create_syntax_error};
+use super::regex::create_syntax_error;
+use super::regex_search::Searcher;
 
 /// Bounds the backtracking of one match, which is quadratic in its length at worst.
 const MAX_RESCANNED_BYTES: u64 = 1 << 32;
+
+const MAX_CACHED_MATCHERS: usize = 64;
 
 pub struct Match {
     pub range: Range<usize>,
@@ -25,7 +28,7 @@ pub struct GroupMatcher {
     source: String,
     syntax: Ast,
     /// By the source of a subexpression.
-    matchers: RefCell<HashMap<String, meta::Regex>>,
+    matchers: RefCell<HashMap<String, Searcher>>,
     rescanned_bytes: Cell<u64>,
 }
 
@@ -156,10 +159,12 @@ impl GroupMatcher {
     fn find_longest(&self, source: &str, text: &str, range: Range<usize>) -> Result<Option<usize>> {
         let mut matchers = self.matchers.borrow_mut();
         if !matchers.contains_key(source) {
-            matchers.insert(source.to_owned(), build_matcher(source, MatchKind::All)?);
+            if matchers.len() == MAX_CACHED_MATCHERS {
+                matchers.clear();
+            }
+            matchers.insert(source.to_owned(), Searcher::new(source, MatchKind::All)?);
         }
-        let input = Input::new(text).range(range).anchored(Anchored::Yes);
-        Ok(matchers[source].search_half(&input).map(|end| end.offset()))
+        matchers[source].find_longest(text, range)
     }
 
     fn get_source(&self, node: &Ast) -> &str {

@@ -2,9 +2,12 @@
 
 use cutwise_types::{Error, Result, SqlState, TimeZone, Value, format_value, truncate_text};
 
+use foldhash::{HashMap, HashSet};
+
 use super::Call;
 use super::cast::convert_to_text;
 use crate::TextFunction::{self, *};
+use crate::resources::{ELEMENT_BYTES, record_work, reserve_bytes};
 
 /// Bounds the results of the functions whose output can be far larger than their input.
 const MAX_TEXT_BYTES: usize = 64 << 20;
@@ -24,10 +27,14 @@ pub fn apply_text(function: TextFunction, call: &Call<'_>, values: &[Value]) -> 
         (Concat, _) => format_arguments(0).flatten().collect::<String>().into(),
         (_, [Value::Null, ..]) => Value::Null,
         (ConcatWithSeparator, [Value::Text(separator), ..]) => {
+            reserve_text(separator.len() * (values.len() - 2))?;
             format_arguments(1).flatten().collect::<Vec<_>>().join(separator).into()
         }
         (Format, [Value::Text(template), ..]) => {
             expand_format(template, format_arguments(1))?.into()
+        }
+        (StringToArray, [Value::Text(text), delimiter, null_text @ ..]) => {
+            split_to_array(text, delimiter.as_text(), null_text.first().and_then(Value::as_text))?
         }
         (QuoteLiteral, [_]) => quote_literal(&cast_argument(0)).into(),
         (Chr, [Value::Integer(code)]) => convert_code_point(*code)?.to_string().into(),
@@ -56,9 +63,6 @@ fn inspect_text(function: TextFunction, text: &str, others: &[Value]) -> Option<
         (Ascii, []) => Value::Integer(text.chars().next().map_or(0, |character| character as i64)),
         (Strpos, [Value::Text(target)]) => Value::Integer(find_position(text, target)),
         (StartsWith, [Value::Text(prefix)]) => Value::Boolean(text.starts_with(&**prefix)),
-        (StringToArray, [delimiter, null_text @ ..]) => {
-            split_to_array(text, delimiter.as_text(), null_text.first().and_then(Value::as_text))
-        }
         _ => return None,
     })
 }
@@ -66,7 +70,11 @@ fn inspect_text(function: TextFunction, text: &str, others: &[Value]) -> Option<
 fn transform_text(function: TextFunction, text: &str, others: &[Value]) -> Result<Option<Value>> {
     use Value::{Integer, Text};
     let characters = others.last().and_then(Value::as_text).unwrap_or(" ");
-    let is_trimmed = |character: char| characters.contains(character);
+    let character_set = std::cell::LazyCell::new(|| HashSet::from_iter(characters.chars()));
+    let is_trimmed = |character: char| match characters.len() {
+        ..64 => characters.contains(character),
+        _ => character_set.contains(&character),
+    };
     Ok(Some(match (function, others) {
         (Lower, []) => text.to_ascii_lowercase().into(),
         (Upper, []) => text.to_ascii_uppercase().into(),
@@ -98,28 +106,27 @@ fn transform_text(function: TextFunction, text: &str, others: &[Value]) -> Resul
         }
         (Replace, [Text(target), _]) if target.is_empty() => text.into(),
         (Replace, [Text(target), Text(replacement)]) => {
-            check_text_length(text.matches(&**target).count().saturating_mul(replacement.len()))?;
+            reserve_text(text.matches(&**target).count().saturating_mul(replacement.len()))?;
             text.replace(&**target, replacement).into()
         }
         (Translate, [Text(sources), Text(targets)]) => {
-            let translate = |character| {
-                sources
-                    .chars()
-                    .position(|source| source == character)
-                    .map_or(Some(character), |index| targets.chars().nth(index))
-            };
+            let (mut replacements, mut targets) = (HashMap::default(), targets.chars());
+            for source in sources.chars() {
+                replacements.entry(source).or_insert(targets.next());
+            }
+            let translate = |character| *replacements.get(&character).unwrap_or(&Some(character));
             text.chars().filter_map(translate).collect::<String>().into()
         }
         (PadLeft | PadRight, [Integer(length), ..]) => {
             let padding_length = (length - count_characters(text)).max(0) as usize;
-            check_text_length(padding_length)?;
+            reserve_text(padding_length * if characters.is_ascii() { 1 } else { 4 })?;
             let padding: String = characters.chars().cycle().take(padding_length).collect();
             let text = split_after(text, *length).0;
             if function == PadLeft { [&padding, text] } else { [text, &padding] }.concat().into()
         }
         (Repeat, [Integer(count)]) => {
             let count = (*count).max(0) as usize;
-            check_text_length(text.len().saturating_mul(count))?;
+            reserve_text(text.len().saturating_mul(count))?;
             text.repeat(count).into()
         }
         (SplitPart, [Text(delimiter), Integer(position)]) => {
@@ -127,6 +134,13 @@ fn transform_text(function: TextFunction, text: &str, others: &[Value]) -> Resul
         }
         _ => return Ok(None),
     }))
+}
+
+/// Prepares to add `byte_count` bytes to a text, which is copied once when it becomes a value.
+pub fn reserve_text(byte_count: usize) -> Result<()> {
+    check_text_length(byte_count)?;
+    record_work(byte_count)?;
+    reserve_bytes(2 * byte_count)
 }
 
 pub fn check_text_length(byte_count: usize) -> Result<()> {
@@ -172,32 +186,29 @@ fn convert_code_point(code: i64) -> Result<char> {
         .ok_or_else(|| Error::new(state, format!("code point {code} is not a valid character")))
 }
 
-fn split_parts<'a>(text: &'a str, delimiter: &str) -> Vec<&'a str> {
-    if delimiter.is_empty() { vec![text] } else { text.split(delimiter).collect() }
-}
-
 fn select_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a str> {
-    let mut parts = split_parts(text, delimiter).into_iter();
-    let part = match position {
+    let index = match position {
         0 => return Err(Error::invalid_parameter("field position must not be zero")),
-        1.. => parts.nth(position as usize - 1),
-        _ => parts.nth_back((-position) as usize - 1),
+        _ if delimiter.is_empty() => return Ok(if position.abs() == 1 { text } else { "" }),
+        1.. => position - 1,
+        _ => text.matches(delimiter).count() as i64 + 1 + position,
     };
-    Ok(part.unwrap_or(""))
+    Ok(usize::try_from(index).ok().and_then(|index| text.split(delimiter).nth(index)).unwrap_or(""))
 }
 
 /// Without a `delimiter`, each character is an element.
-fn split_to_array(text: &str, delimiter: Option<&str>, null_text: Option<&str>) -> Value {
-    let parts = match delimiter {
-        Some(delimiter) if !text.is_empty() => split_parts(text, delimiter),
-        _ => text.split_inclusive(|_| true).collect(),
+fn split_to_array(text: &str, delimiter: Option<&str>, null_text: Option<&str>) -> Result<Value> {
+    let build_element = |part: &str| {
+        reserve_bytes(ELEMENT_BYTES)?;
+        record_work(ELEMENT_BYTES)?;
+        Ok(if Some(part) == null_text { Value::Null } else { part.into() })
     };
-    Value::Array(
-        parts
-            .into_iter()
-            .map(|part| if Some(part) == null_text { Value::Null } else { part.into() })
-            .collect(),
-    )
+    let elements: Result<_> = match delimiter.filter(|_| !text.is_empty()) {
+        Some("") => [text].into_iter().map(build_element).collect(),
+        Some(delimiter) => text.split(delimiter).map(build_element).collect(),
+        None => text.split_inclusive(|_| true).map(build_element).collect(),
+    };
+    elements.map(Value::Array)
 }
 
 fn quote_literal(text: &str) -> String {

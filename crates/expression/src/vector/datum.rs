@@ -34,6 +34,13 @@ impl Datum {
         }
     }
 
+    pub fn estimate_bytes(&self) -> usize {
+        match self {
+            Self::Scalar(value) => value.estimate_bytes(),
+            Self::Column(column) => column.estimate_bytes(),
+        }
+    }
+
     pub fn get_value(&self, row: usize) -> Value {
         match self {
             Self::Scalar(value) => value.clone(),

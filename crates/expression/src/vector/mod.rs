@@ -15,6 +15,7 @@ use std::cmp::Ordering;
 use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value};
 
 pub use self::datum::Datum;
+use crate::resources::reserve_bytes;
 use crate::scalar::Call;
 use crate::splitting::check_result_size;
 use crate::{Function, MathFunction, is_identity_cast};
@@ -118,8 +119,10 @@ fn apply_to_rows(
             }
         }
         let result = call.apply(&values)?;
-        byte_count += result.estimate_bytes();
+        let result_bytes = result.estimate_bytes();
+        byte_count += result_bytes;
         check_result_size(byte_count, row_count)?;
+        reserve_bytes(result_bytes)?;
         results.push(result);
     }
     Ok(Column::from_values(results))

@@ -5,4 +5,5 @@ mod conditionals;
 mod finalizers;
 mod kernels;
 mod postgresql;
+mod resources;
 mod samples;

@@ -7,6 +7,7 @@
 
 mod cores;
 mod preemption;
+mod scope;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -21,6 +22,10 @@ use self::cores::{CoreQueue, Priority};
 use self::preemption::PreemptionSwitch;
 pub(crate) use self::preemption::can_block_thread;
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
+use self::scope::ComputationScope;
+pub use self::scope::{
+    check_cancellation, create_scratch_reservation, replace_computation_state, set_scratch_budget,
+};
 use crate::blocking::{join_task, runs_inline};
 
 /// The longest wait of a new computation for a core that a long one has.
@@ -37,7 +42,7 @@ thread_local! {
 }
 
 /// Runs CPU-bound query work on another thread. A panic fails that work only. Dropping the future
-/// discards `work` if it has not started.
+/// discards `work` if it has not started, and otherwise makes [`check_cancellation`] fail in it.
 pub async fn run_compute<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -53,6 +58,8 @@ pub async fn run_compute_unless<T: Send + 'static>(
         catch_unwind(AssertUnwindSafe(work))
             .unwrap_or_else(|_| Err(Error::internal("an operator panicked")))
     };
+    let scope = ComputationScope::default();
+    let work = scope.enclose_work(work);
     if is_short || runs_inline() {
         return work();
     }

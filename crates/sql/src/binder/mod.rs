@@ -34,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cutwise_algebra::Plan;
 use cutwise_expression::Resolver;
+use cutwise_runtime::{Reservation, check_cancellation, create_scratch_reservation};
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
 
 use crate::normalize::normalize_plan;
@@ -106,6 +107,8 @@ struct Binder<'a> {
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
     nesting_depth: usize,
+    /// Covers the cells of `VALUES` lists that are not literals.
+    computed_values: Reservation,
 }
 
 impl<'a> Binder<'a> {
@@ -126,6 +129,7 @@ impl<'a> Binder<'a> {
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
             nesting_depth: 0,
+            computed_values: create_scratch_reservation(),
         }
     }
 
@@ -138,6 +142,7 @@ impl<'a> Binder<'a> {
         if self.nesting_depth >= MAX_NESTING_DEPTH {
             return Err(create_limit_error("nesting levels", MAX_NESTING_DEPTH));
         }
+        check_cancellation()?;
         self.nesting_depth += 1;
         let result = stacker::maybe_grow(STACK_RESERVE_BYTES, STACK_SEGMENT_BYTES, || bind(self));
         self.nesting_depth -= 1;

@@ -198,11 +198,15 @@ impl Binder<'_> {
             let types = rows[0].iter().map(|expr| expr.get_type().clone());
             let fields =
                 types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect();
-            let evaluate = |expr| match expr {
+            let mut evaluate = |expr| match expr {
                 Expr::Literal { value, .. } => Ok(value),
-                _ => evaluate_constant(&expr),
+                _ => {
+                    let value = evaluate_constant(&expr)?;
+                    self.computed_values.grow(value.estimate_bytes())?;
+                    Ok(value)
+                }
             };
-            let rows = rows.into_iter().map(|row| row.into_iter().map(evaluate).collect());
+            let rows = rows.into_iter().map(|row| row.into_iter().map(&mut evaluate).collect());
             return Ok(Plan::Values { fields, rows: rows.collect::<Result<_>>()? });
         }
         let mut inputs = Vec::new();

@@ -1,0 +1,71 @@
+//! What code inside a computation can reach without a parameter: the computation's cancellation,
+//! the node's memory budget, and state that ends with the computation.
+
+use std::any::Any;
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cutwise_types::{Error, Result, SqlState};
+
+use crate::{MemoryBudget, Reservation};
+
+thread_local! {
+    static BUDGET: RefCell<MemoryBudget> = RefCell::new(MemoryBudget::unlimited());
+    static IS_CANCELLED: RefCell<Option<Arc<AtomicBool>>> = const { RefCell::new(None) };
+    static STATE: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
+}
+
+/// Sets the budget of [`create_scratch_reservation`] for this thread and the computations that it
+/// starts. Simulated nodes share a thread, and so the budget of the last one that started.
+pub fn set_scratch_budget(budget: MemoryBudget) {
+    BUDGET.set(budget);
+}
+
+/// Returns an empty reservation for memory that does not outlive the current computation.
+pub fn create_scratch_reservation() -> Reservation {
+    BUDGET.with_borrow(MemoryBudget::create_reservation)
+}
+
+/// Fails with SQLSTATE 57014 if the future of the current [`run_compute`](crate::run_compute) was
+/// dropped.
+#[inline]
+pub fn check_cancellation() -> Result<()> {
+    if IS_CANCELLED
+        .with_borrow(|flag| flag.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)))
+    {
+        return Err(Error::new(SqlState::CANCELLED, "the query was cancelled"));
+    }
+    Ok(())
+}
+
+/// Replaces a value that is dropped when the current computation ends.
+pub fn replace_computation_state(state: Option<Box<dyn Any>>) -> Option<Box<dyn Any>> {
+    STATE.replace(state)
+}
+
+/// Dropping it cancels the computation.
+#[derive(Default)]
+pub(super) struct ComputationScope(Arc<AtomicBool>);
+
+impl ComputationScope {
+    /// `work` must not panic.
+    pub fn enclose_work<T, F: FnOnce() -> T>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
+        let (budget, is_cancelled) = (BUDGET.with_borrow(MemoryBudget::clone), self.0.clone());
+        move || {
+            let previous =
+                (BUDGET.replace(budget), IS_CANCELLED.replace(Some(is_cancelled)), STATE.take());
+            let output = work();
+            BUDGET.set(previous.0);
+            IS_CANCELLED.set(previous.1);
+            STATE.set(previous.2);
+            output
+        }
+    }
+}
+
+impl Drop for ComputationScope {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
