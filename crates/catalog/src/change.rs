@@ -12,7 +12,7 @@ use cutwise_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates, choose_voters};
-use crate::{AccessChange, CatalogSnapshot, Role, ScramVerifier, Seal, View};
+use crate::{AccessChange, CatalogSnapshot, RecoveryChange, Role, ScramVerifier, Seal, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogChange {
@@ -107,6 +107,10 @@ pub enum CatalogChange {
         nodes: NodeSet,
     },
     Access(AccessChange),
+    Recovery {
+        node: NodeId,
+        change: RecoveryChange,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -206,6 +210,7 @@ impl CatalogSnapshot {
                 self.retired_nodes.extend(is_retired.then_some(*node));
                 self.replace_voters()
             }
+            Recovery { node, change } => self.apply_recovery_change(*node, change),
             Batch(changes) => changes.iter().try_for_each(|change| self.apply_in_place(change)),
             Transaction { id, changes } => {
                 let previous_tables = self.tables.clone();

@@ -35,6 +35,7 @@ impl CatalogSnapshot {
             topology_version: GENESIS_VERSION,
             candidates: Arc::new(candidates),
             seals: BTreeMap::new(),
+            recovery: Default::default(),
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
             access: AccessControl::default(),

@@ -14,10 +14,12 @@ mod flooding;
 mod genesis;
 mod history;
 mod placement;
+mod recovery_state;
 mod snapshot;
 
 pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
 pub use placement::MAX_CANDIDATE_COUNT;
+pub use recovery_state::{Handover, RecoveryChange, RecoveryState};
 pub use snapshot::{CatalogSnapshot, Role, ScramVerifier, Seal, View};

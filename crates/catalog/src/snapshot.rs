@@ -42,6 +42,8 @@ pub struct CatalogSnapshot {
     pub confirmed_retentions: BTreeSet<TableId>,
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]
     pub access: AccessControl,
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub recovery: crate::RecoveryState,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ enum Command {
     Load(commands::load::Arguments),
     /// Summarize the health of the cluster, as one node sees it.
     Status(commands::status::Arguments),
+    /// Declare the disks of nodes that stay off lost, and read their rows from their replicas.
+    Recover(commands::recover::Arguments),
     /// Show or change the topology of a running cluster.
     #[command(subcommand)]
     Topology(commands::topology::Arguments),
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Sql(arguments) => commands::sql::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Recover(arguments) => commands::recover::run(arguments),
         Command::Topology(arguments) => commands::topology::run(arguments),
         Command::Backup(arguments) => commands::backup::run_backup(arguments),
         Command::Restore(arguments) => commands::backup::run_restore(arguments),

@@ -12,6 +12,7 @@ mod dropped_tables;
 mod export;
 mod genesis;
 mod login;
+mod lost_nodes;
 mod membership;
 mod node;
 mod passwords;

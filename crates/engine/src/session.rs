@@ -294,6 +294,9 @@ impl Session {
                 StatementResult::from_tag("CREATE INDEX")
             }
             Statement::DropIndex => StatementResult::from_tag("DROP INDEX"),
+            Statement::DeclareLost { node_names, is_forced } => {
+                self.declare_nodes_lost(&node_names, is_forced).await?
+            }
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
             }

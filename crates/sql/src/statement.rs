@@ -59,6 +59,11 @@ pub enum Statement {
         is_cascade: bool,
     },
     Access(AccessStatement),
+    /// `node_names` is separated by commas.
+    DeclareLost {
+        node_names: String,
+        is_forced: bool,
+    },
     /// `json` is the content of a topology file.
     SetTopology {
         json: String,

@@ -141,7 +141,7 @@ impl BulkLoad {
         let mut result = Ok(());
         for _ in 0..MAX_UPLOAD_ATTEMPTS {
             wait_until_writable(&self.context, &self.rows.copy).await?;
-            let candidates = self.rows.copy.lock_state().fragment.candidates.clone();
+            let candidates = self.rows.copy.read_state().fragment.candidates.clone();
             let upload = |candidate| stage_segments(&self.context, candidate, &ids).boxed();
             result = select_ok(candidates.into_iter().map(upload)).await.map(drop);
             if result.is_ok() {

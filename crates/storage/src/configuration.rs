@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_runtime::Stopwatch;
 use cutwise_types::{NodeId, NodeSet, TableId};
 
 use crate::Position;
+use crate::fragment::Fragment;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfiguration {
@@ -13,15 +15,20 @@ pub struct StoreConfiguration {
     /// Whether the node has compared its catalog with its neighbours' since it started. Until then
     /// it accepts no entries.
     pub is_synchronized: bool,
-    /// Whether a quorum has confirmed the catalog since this process started. Until then the
-    /// catalog may come from a restored disk, with a seal that was lifted or without one that holds.
-    pub is_confirmed: bool,
+    /// Runs since the start of the last quorum read, whose result this version includes. Without
+    /// one, the catalog may come from a restored disk and have wrong seals.
+    pub quorum_read: Option<Stopwatch>,
+    /// Whether no catalog change can be committed without this node.
+    pub is_in_every_quorum: bool,
     /// The ordered replica candidates of each home, indexed by node. A changed list takes effect
     /// when the home has logged it.
     pub candidates: Arc<Vec<Vec<NodeId>>>,
     pub seals: BTreeMap<NodeId, SealState>,
     /// Has a value for a dropped table: the homes that still keep their fragments of it.
     pub tables: BTreeMap<TableId, Option<NodeSet>>,
+    pub handovers: BTreeMap<NodeId, HandoverState>,
+    /// The nodes whose disks an operator has declared lost.
+    pub lost_nodes: NodeSet,
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
 }
@@ -33,6 +40,16 @@ pub struct SealState {
     pub version: Option<u64>,
     /// The last entry. Under a confirmed catalog, any copy at this position is readable by itself.
     pub position: Option<Position>,
+    /// The home is replacing its candidates, so they must not answer queries.
+    pub are_reads_revoked: bool,
+}
+
+/// A candidate list that replaces the logged one without the confirmation of an old candidate.
+#[derive(Clone, Debug)]
+pub struct HandoverState {
+    /// The last entry that an old candidate can have confirmed or served.
+    pub position: Position,
+    pub candidates: Vec<NodeId>,
 }
 
 impl StoreConfiguration {
@@ -48,6 +65,23 @@ impl StoreConfiguration {
     }
 
     pub(crate) fn get_sealed_position(&self, home: NodeId) -> Option<Position> {
-        self.seals.get(&home)?.position.filter(|_| self.is_confirmed)
+        self.seals.get(&home)?.position.filter(|_| self.quorum_read.is_some())
+    }
+
+    /// Returns the handover that supersedes the list of a copy at `position`. The home starts a new
+    /// incarnation after each one.
+    pub(crate) fn find_handover(&self, home: NodeId, position: Position) -> Option<&HandoverState> {
+        let handover = self.handovers.get(&home)?;
+        (position.incarnation <= handover.position.incarnation).then_some(handover)
+    }
+
+    /// Returns the nodes that may have confirmed the entry after the last one of `fragment`.
+    pub(crate) fn get_confirming_candidates<'a>(
+        &'a self,
+        home: NodeId,
+        fragment: &'a Fragment,
+    ) -> &'a [NodeId] {
+        let handover = self.find_handover(home, fragment.position);
+        handover.map_or(&fragment.candidates, |handover| &handover.candidates)
     }
 }

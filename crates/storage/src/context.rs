@@ -31,7 +31,7 @@ pub(crate) struct Context {
     pub disk: Arc<dyn Disk>,
     pub shutdown: CancellationToken,
     pub start_time: Instant,
-    /// Notified when a copy needs [`StoreConfiguration::is_confirmed`].
+    /// Notified when a copy needs a new [`StoreConfiguration::quorum_read`].
     pub quorum_read_request: Notify,
     configuration: Mutex<Arc<StoreConfiguration>>,
     /// The longest lease, and the topology that it was computed for.
@@ -89,20 +89,20 @@ impl Context {
         cutwise_runtime::spawn_task(&self.shutdown, task);
     }
 
-    /// Returns the candidates in the log of `fragment`, followed by the others in the catalog.
-    /// Leaves out the nodes that an operator has removed from the topology.
+    /// Returns the confirming candidates of `fragment`, followed by the others in the catalog.
+    /// Leaves out the lost ones.
     pub fn list_known_candidates(&self, home: NodeId, fragment: &Fragment) -> Vec<NodeId> {
         let configuration = self.get_configuration();
+        let confirming = configuration.get_confirming_candidates(home, fragment);
         let configured = configuration.get_candidates(home).iter();
-        let added = configured.filter(|candidate| !fragment.candidates.contains(candidate));
-        let topology = self.mesh.get_topology();
-        fragment
-            .candidates
-            .iter()
-            .chain(added)
-            .copied()
-            .filter(|&node| topology.contains(node))
-            .collect()
+        let added = configured.filter(|candidate| !confirming.contains(candidate));
+        confirming.iter().chain(added).copied().filter(|&node| !self.is_lost(node)).collect()
+    }
+
+    /// Whether an operator has removed `node`, or has declared it lost and it has not returned.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        !self.mesh.get_topology().contains(node)
+            || self.get_configuration().lost_nodes.contains(node) && !self.is_reachable(node)
     }
 
     /// Returns no node for a `node` that this node's topology lacks.

@@ -115,7 +115,7 @@ impl Drop for Fence {
     fn drop(&mut self) {
         for &(node, id) in &self.holders {
             if node == self.context.node {
-                self.copy.update_state(|state| state.fences.remove_fence(id));
+                self.copy.fences.update_value(|fences| fences.remove_fence(id));
             } else if !self.context.shutdown.is_cancelled() {
                 // If the release is lost, the lease expires.
                 let payload = encode_message(&(self.copy.home, Request::ReleaseFence(id)));

@@ -49,6 +49,8 @@ pub(crate) enum Request {
     Describe,
     /// From the home to its witness. Returns once the position is durable.
     RecordWatermark(Position),
+    /// From a candidate. Succeeds if the home grants a read lease.
+    RenewReadLease { catalog_version: u64 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,6 +73,6 @@ pub(crate) struct CandidateReport {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AppendReply {
     /// The time until the fences that the candidate may have forgotten expire.
-    pub forgotten_lease: Duration,
+    pub untracked_lease: Duration,
     pub missing_row_count: u64,
 }

@@ -9,15 +9,15 @@ use crate::local::state::CopyState;
 
 pub(crate) async fn record_seals(context: Arc<Context>, copy: Arc<LocalCopy>) {
     let find_new_evidence = |state: &CopyState| {
-        let seal = *context.get_configuration().seals.get(&copy.home)?;
-        let candidates = context.list_known_candidates(copy.home, &state.fragment);
-        let is_candidate = candidates.contains(&context.node);
-        if is_candidate {
-            context.quorum_read_request.notify_one();
-        }
+        let configuration = context.get_configuration();
+        let seal = configuration.seals.get(&copy.home).copied().unwrap_or_default();
+        let handover_position =
+            configuration.handovers.get(&copy.home).map(|handover| handover.position);
+        let is_candidate =
+            || context.list_known_candidates(copy.home, &state.fragment).contains(&context.node);
         let evidence = state.log.get_evidence().merge_with(Evidence {
-            seal_version: seal.version.filter(|_| is_candidate && state.is_reconciled),
-            watermark: seal.position.unwrap_or_default(),
+            seal_version: seal.version.filter(|_| state.is_reconciled() && is_candidate()),
+            watermark: seal.position.max(handover_position).unwrap_or_default(),
         });
         (evidence != state.log.get_evidence()).then_some(evidence)
     };

@@ -5,8 +5,12 @@ use std::time::Duration;
 use cutwise_types::{NodeId, TableId};
 
 use crate::Position;
+use crate::context::Context;
 use crate::fragment::table::{Table, count_stored_bytes};
+use crate::home::find_handover_position;
+use crate::home::state::HomePhase;
 use crate::local::LocalCopy;
+use crate::local::state::Role;
 
 #[derive(Clone, Debug)]
 pub struct CopyStatus {
@@ -40,12 +44,49 @@ pub struct ReplicaStatus {
     pub missing_row_count: u64,
 }
 
+/// What decides whether a home may continue without its unreachable candidates.
+#[derive(Clone, Debug)]
+pub struct HandoverStatus {
+    /// Whether the home is in a confirmed incarnation.
+    pub is_active: bool,
+    /// Whether the home sends no entries.
+    pub is_stopped: bool,
+    /// The nodes that may confirm the next entry.
+    pub confirming_candidates: Vec<NodeId>,
+    /// The neighbours that a candidate knows of, and that a home with an old disk would poll.
+    pub announced_neighbours: Vec<NodeId>,
+    /// The last entry that a candidate can have confirmed or served, if the home can tell.
+    pub handover_position: Option<Position>,
+    pub last_position: Position,
+}
+
+impl HandoverStatus {
+    pub(crate) fn from_copy(context: &Context, copy: &LocalCopy) -> Self {
+        let (configuration, state) = (context.get_configuration(), copy.read_state());
+        let home = state.get_home();
+        Self {
+            is_active: home.get_phase() == HomePhase::Active,
+            is_stopped: matches!(home.get_phase(), HomePhase::Recovering | HomePhase::Suspended),
+            confirming_candidates: configuration
+                .get_confirming_candidates(copy.home, &state.fragment)
+                .to_vec(),
+            announced_neighbours: home.announced_neighbours.clone(),
+            handover_position: find_handover_position(context, &state),
+            last_position: state.get_last_position(),
+        }
+    }
+}
+
 impl CopyStatus {
     pub(crate) fn from_copy(copy: &LocalCopy) -> Self {
-        let state = copy.lock_state();
+        let state = copy.read_state();
         let last_sequence = state.get_last_position().sequence;
         let tables = state.fragment.tables.iter().filter(|(_, table)| !table.is_dropped);
-        let replicas = state.home.peers.iter().map(|peer| ReplicaStatus {
+        let (peers, contact_time) = match &state.role {
+            Role::Home(home) => (home.peers.as_slice(), None),
+            Role::Replica(replica) => (&[][..], replica.get_contact_time()),
+        };
+        let replicas = peers.iter().map(|peer| ReplicaStatus {
             node: peer.node,
             is_connected: peer.is_connected,
             lag_entry_count: last_sequence.saturating_sub(peer.acknowledged.sequence),
@@ -58,9 +99,9 @@ impl CopyStatus {
         Self {
             home: copy.home,
             position: state.fragment.position,
-            is_reconciled: state.is_reconciled,
+            is_reconciled: state.is_reconciled(),
             candidates: state.fragment.candidates.clone(),
-            time_since_home_contact: state.replica.contact_time.map(|time| time.elapsed()),
+            time_since_home_contact: contact_time.map(|time| time.elapsed()),
             tables: tables.map(|(&id, table)| describe_table(id, table)).collect(),
             replicas: replicas.collect(),
         }

@@ -1,18 +1,16 @@
-//! The handle to a node's storage, and the dispatch of its peers' requests.
+//! The handle to a node's storage.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cutwise_disk::Disk;
-use cutwise_runtime::{decode_message, encode_message, run_blocking};
+use cutwise_runtime::run_blocking;
 use cutwise_segment::TableSnapshot;
-use cutwise_transport::{Mesh, MeshEvent, Message, Service};
-use cutwise_types::{NodeId, Result, SqlState, TableId, TableSchema};
+use cutwise_transport::{Mesh, MeshEvent};
+use cutwise_types::{NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use parking_lot::Mutex;
-use serde::Serialize;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -20,21 +18,21 @@ use crate::context::{Backoff, Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::compactor::run_compactor;
 use crate::local::fences::Fences;
-use crate::local::fetcher::{read_rows, read_segment_chunk, run_fetcher};
+use crate::local::fetcher::run_fetcher;
 use crate::local::loader::load_copy;
 use crate::local::log_format::parse_log_name;
 use crate::local::log_writer::run_log_writer;
 use crate::local::scrubber::run_scrubber;
 use crate::local::segment_files::SegmentFiles;
-use crate::local::state::CopyState;
-use crate::protocol::Request;
-use crate::replica::handlers;
+use crate::local::state::{CopyState, Role};
+use crate::read_lease::compute_revocation_delay;
+use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
-use crate::survey::CopyReport;
-use crate::{BulkLoad, CopyStatus, Pin, Position, StoreConfiguration, WriteGuard, home, replica};
+use crate::{
+    BulkLoad, CopyStatus, HandoverStatus, Pin, Position, StoreConfiguration, SurvivingCopies,
+    WriteGuard, home, replica, survey,
+};
 
-/// Further requests wait in the mesh's bounded queue.
-const MAX_CONCURRENT_REQUESTS: usize = 1024;
 const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -144,7 +142,7 @@ impl Store {
         }
     }
 
-    /// Waits until a copy needs a configuration with [`StoreConfiguration::is_confirmed`].
+    /// Waits until a copy needs a configuration with a new [`StoreConfiguration::quorum_read`].
     pub async fn wait_for_quorum_read_request(&self) {
         self.shared.context.quorum_read_request.notified().await
     }
@@ -156,6 +154,41 @@ impl Store {
         replica::reader::find_final_position(&self.shared.context, &copy, seal_version).await
     }
 
+    pub fn get_handover_status(&self) -> HandoverStatus {
+        let context = &self.shared.context;
+        HandoverStatus::from_copy(context, &self.open_copy(context.node))
+    }
+
+    /// Returns how long an unreachable candidate may answer queries after the catalog has revoked
+    /// its reads.
+    pub fn get_revocation_delay(&self) -> Duration {
+        compute_revocation_delay(&self.shared.context)
+    }
+
+    /// Returns whether the former candidates `nodes` all have `catalog_version`, which revokes their
+    /// reads of this node's fragment. Their fences then hold on this node too.
+    pub async fn confirm_revocation(&self, nodes: &NodeSet, catalog_version: u64) -> bool {
+        let context = &self.shared.context;
+        survey::confirm_revocation(context, &self.open_copy(context.node), nodes, catalog_version)
+            .await
+    }
+
+    /// Polls the copies of the fragment of `home`, except those on `lost_nodes`. Fails with 57P03 if
+    /// another of its candidates does not reply.
+    pub async fn find_surviving_copies(
+        &self,
+        home: NodeId,
+        lost_nodes: &NodeSet,
+    ) -> Result<SurvivingCopies> {
+        survey::find_surviving_copies(&self.shared.context, home, lost_nodes).await
+    }
+
+    /// Returns a clause that names the command which makes the fragments of `homes` readable, or an
+    /// empty string if there is none.
+    pub fn format_recovery_hint(&self, homes: &NodeSet) -> String {
+        format_recovery_hint(&self.shared.context, homes)
+    }
+
     pub fn get_max_lease(&self) -> Duration {
         self.shared.context.get_max_lease()
     }
@@ -163,7 +196,7 @@ impl Store {
     /// Returns the local copy's rows, which may be stale, or `None` if it lacks some of them.
     pub fn get_local_snapshot(&self, home: NodeId, table: TableId) -> Option<TableSnapshot> {
         let copy = self.shared.copies.lock().get(&home)?.clone();
-        let table = copy.lock_state().fragment.get_table(table);
+        let table = copy.read_state().fragment.get_table(table);
         table.missing.is_empty().then(|| table.create_snapshot())
     }
 
@@ -201,18 +234,18 @@ impl Store {
 
     /// Waits until this node has reconciled its own fragment and has every row of `tables`.
     pub async fn wait_for_own_tables(&self, tables: &[TableId]) {
-        let has_tables = |state: &mut CopyState| {
+        let has_tables = |state: &CopyState| {
             let mut stored_tables = tables.iter().filter_map(|id| state.fragment.tables.get(id));
-            (state.is_reconciled && stored_tables.all(|table| table.missing.is_empty())).into()
+            (state.is_reconciled() && stored_tables.all(|table| table.missing.is_empty())).into()
         };
         self.open_copy(self.shared.context.node).wait_until(has_tables).await
     }
 
     fn load_copies(&self) -> Result<Vec<(NodeId, CopyState)>> {
-        let Context { node, disk, .. } = &*self.shared.context;
+        let disk = &self.shared.context.disk;
         let load = |home| {
             let mut state = self.create_empty_state(home);
-            load_copy(&mut state, &**disk, home, home == *node)?;
+            load_copy(&mut state, &**disk, home)?;
             Ok((home, state))
         };
         disk.list_files()?.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
@@ -221,10 +254,18 @@ impl Store {
     fn create_empty_state(&self, home: NodeId) -> CopyState {
         let context = &self.shared.context;
         let segments = SegmentFiles::new(home, context.disk.clone());
-        CopyState::new(segments, Fences::new(context.start_time + context.get_max_lease()))
+        let role = match home == context.node {
+            true => Role::Home(Default::default()),
+            false => Role::Replica(Default::default()),
+        };
+        CopyState::new(segments, role)
     }
 
-    fn find_copy(&self, home: NodeId) -> Result<Arc<LocalCopy>> {
+    pub(crate) fn get_context(&self) -> &Arc<Context> {
+        &self.shared.context
+    }
+
+    pub(crate) fn find_copy(&self, home: NodeId) -> Result<Arc<LocalCopy>> {
         let context = &self.shared.context;
         let copy = self.shared.copies.lock().get(&home).cloned();
         copy.ok_or_else(|| {
@@ -234,14 +275,15 @@ impl Store {
     }
 
     /// Returns the copy of the fragment of `home`, which starts empty if there is none.
-    fn open_copy(&self, home: NodeId) -> Arc<LocalCopy> {
+    pub(crate) fn open_copy(&self, home: NodeId) -> Arc<LocalCopy> {
         let start_empty_copy = || self.start_copy(home, self.create_empty_state(home));
         self.shared.copies.lock().entry(home).or_insert_with(start_empty_copy).clone()
     }
 
     fn start_copy(&self, home: NodeId, state: CopyState) -> Arc<LocalCopy> {
         let SharedStore { context, write_lock, is_readable, .. } = &*self.shared;
-        let copy = Arc::new(LocalCopy::new(home, state));
+        let fences = Fences::new(context.start_time + context.get_max_lease());
+        let copy = Arc::new(LocalCopy::new(home, state, fences));
         context.spawn_task(run_log_writer(copy.clone(), context.disk.clone()));
         context.spawn_task(record_seals(context.clone(), copy.clone()));
         context.spawn_task(run_compactor(context.clone(), copy.clone()));
@@ -267,82 +309,8 @@ impl Store {
         let (copy, mut events) = (self.open_copy(context.node), context.mesh.subscribe_events());
         while let Some(event) = events.recv().await {
             if let MeshEvent::LinkUp { neighbour } | MeshEvent::LinkDown { neighbour } = event {
-                copy.update_state(|state| state.home.request_probe(neighbour));
+                copy.update_state(|state| state.handle_probe_request(neighbour));
             }
         }
     }
-
-    async fn serve_requests(self) {
-        let context = &self.shared.context;
-        let mut subscription = context.mesh.subscribe(Service::STORAGE);
-        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
-        while let Some(Message { source, payload, reply_address, .. }) = subscription.recv().await {
-            let (store, permit) = (self.clone(), permits.clone().acquire_owned().await);
-            context.spawn_task(async move {
-                let result = store.handle_request(source, &payload).await;
-                let reply =
-                    result.unwrap_or_else(|error| encode_message(&Result::<()>::Err(error)));
-                if let Some(address) = reply_address {
-                    store.shared.context.mesh.reply(address, reply);
-                }
-                drop(permit);
-            });
-        }
-    }
-
-    async fn handle_request(&self, source: NodeId, payload: &[u8]) -> Result<Bytes> {
-        let context = &self.shared.context;
-        let (home, request): (NodeId, Request) = decode_message(payload)?;
-        if let Request::Describe = request {
-            return encode_reply(CopyReport::new(context, self.find_copy(home).ok().as_deref()));
-        }
-        let (is_from_home, is_to_home) = (source == home, context.node == home);
-        let may_create = is_from_home && !matches!(request, Request::Inspect { .. });
-        let copy = &if may_create { self.open_copy(home) } else { self.find_copy(home)? };
-        match request {
-            Request::CloseSession if is_from_home => {
-                encode_reply(handlers::close_session(context, copy).await)
-            }
-            Request::OpenSession { session, is_first, needs_quorum_read } if is_from_home => {
-                if needs_quorum_read {
-                    handlers::wait_for_quorum_read(context, copy).await?;
-                }
-                encode_reply(handlers::open_session(context, copy, session, is_first).await?)
-            }
-            Request::Append { session, previous, transfer } if is_from_home => encode_reply(
-                handlers::append_entries(context, copy, session, previous, transfer).await?,
-            ),
-            Request::Ping => encode_reply(()),
-            Request::Stage { id } if is_from_home => {
-                encode_reply(handlers::stage_segment(context, copy, id).await?)
-            }
-            Request::Inspect { fence } if !is_to_home => {
-                encode_reply(handlers::inspect_copy(context, copy, source, fence))
-            }
-            Request::ReleaseFence(id) => {
-                copy.update_state(|state| state.fences.remove_fence(id));
-                encode_reply(())
-            }
-            Request::Pull { position, minimum } if !is_to_home => {
-                encode_reply(handlers::create_transfer(copy, position, minimum)?)
-            }
-            Request::ReadRows(request) => encode_reply(read_rows(copy, request).await?),
-            Request::ReadSegment { id, offset } => {
-                encode_reply(read_segment_chunk(copy, id, offset)?)
-            }
-            Request::SolicitSession => {
-                copy.update_state(|state| state.home.request_probe(source));
-                encode_reply(())
-            }
-            Request::RecordWatermark(position) if is_from_home => {
-                copy.update_state(|state| state.log.raise_watermark(position));
-                encode_reply(copy.wait_for_sync().await?)
-            }
-            _ => Err(create_refusal("the request does not fit the roles of the two nodes")),
-        }
-    }
-}
-
-fn encode_reply<T: Serialize>(reply: T) -> Result<Bytes> {
-    Ok(encode_message(&Result::<T>::Ok(reply)))
 }

@@ -1,16 +1,19 @@
 //! Polls the copies of a fragment from a node that need not be one of its candidates.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, NodeSet};
+use cutwise_types::{NodeId, NodeSet, Result};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::context::{CALL_TIMEOUT, Context};
+use crate::context::{CALL_TIMEOUT, Context, create_refusal};
+use crate::home::witness::list_witnesses;
 use crate::local::LocalCopy;
 use crate::protocol::Request;
+use crate::read_lease::has_read_lease;
 
 /// An acknowledged write must survive the loss of one disk.
 pub(crate) const MIN_COMPLETE_COPY_COUNT: usize = 2;
@@ -19,7 +22,13 @@ pub(crate) const MIN_COMPLETE_COPY_COUNT: usize = 2;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CopyReport {
     pub catalog_version: u64,
+    /// The version of the current seal, once it and the entries before it are durable.
+    pub seal_version: Option<u64>,
+    pub has_read_lease: bool,
+    pub remaining_fence_lease: Duration,
     pub position: Position,
+    /// The fragment's log once reached this position.
+    pub watermark: Position,
     /// The candidate list in the log.
     pub candidates: Vec<NodeId>,
     /// Whether the values of all live rows are durable.
@@ -34,14 +43,35 @@ pub(crate) struct Replacements {
     pub is_finished: bool,
 }
 
+/// What remains of a fragment without the disks of some nodes, among them its home's.
+#[derive(Debug)]
+pub struct SurvivingCopies {
+    /// The last entry of the most advanced copy.
+    pub position: Position,
+    /// A node with that copy, or `None` if no copy survives.
+    pub holder: Option<NodeId>,
+    /// Whether a candidate is lost too, or a node knows of a later entry.
+    pub may_lack_writes: bool,
+    /// The seal that all surviving candidates have stored, which makes `position` final.
+    pub seal_version: Option<u64>,
+}
+
 impl CopyReport {
-    pub fn new(context: &Context, copy: Option<&LocalCopy>) -> Self {
-        let catalog_version = context.get_configuration().version;
-        let Some(state) = copy.map(LocalCopy::lock_state) else {
-            return Self { catalog_version, ..Self::default() };
+    pub fn new(context: &Context, home: NodeId, copy: Option<&LocalCopy>) -> Self {
+        let configuration = context.get_configuration();
+        let catalog_version = configuration.version;
+        let seal_version = configuration.seals.get(&home).and_then(|seal| seal.version);
+        let Some(copy) = copy else {
+            return Self { catalog_version, seal_version, ..Self::default() };
         };
+        let state = copy.read_state();
         Self {
             catalog_version,
+            seal_version: seal_version
+                .filter(|_| state.log.synced_sequence >= state.fragment.position.sequence),
+            has_read_lease: has_read_lease(&configuration, &state),
+            remaining_fence_lease: copy.fences.read_value().compute_remaining_lease(),
+            watermark: state.log.get_evidence().watermark.max(state.fragment.position),
             position: state.fragment.position,
             candidates: state.fragment.candidates.clone(),
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
@@ -84,4 +114,75 @@ pub(crate) async fn inspect_replacements(
         reports.get(&home).is_some_and(|report| report.candidates.contains(&context.node));
     let is_finished = complete_count >= nodes.len().max(MIN_COMPLETE_COPY_COUNT) && !is_listed;
     Replacements { complete_count, is_finished }
+}
+
+/// Returns whether all `nodes` have `catalog_version`, and takes over their fences on `copy`.
+pub(crate) async fn confirm_revocation(
+    context: &Context,
+    copy: &LocalCopy,
+    nodes: &NodeSet,
+    catalog_version: u64,
+) -> bool {
+    if !nodes.iter().all(|node| context.is_reachable(node)) {
+        return false;
+    }
+    let reports = describe_copies(context, copy.home, nodes).await;
+    for report in reports.values() {
+        copy.fences
+            .update_value(|fences| fences.add_untracked_fences(report.remaining_fence_lease));
+    }
+    reports.values().filter(|report| report.catalog_version >= catalog_version).count()
+        == nodes.len()
+}
+
+/// Fails unless every candidate of `home` replies or is among `lost_nodes`.
+pub(crate) async fn find_surviving_copies(
+    context: &Context,
+    home: NodeId,
+    lost_nodes: &NodeSet,
+) -> Result<SurvivingCopies> {
+    let configuration = context.get_configuration();
+    let survivors = context.mesh.get_topology().list_nodes().difference(lost_nodes);
+    let witnesses = list_witnesses(context, home, configuration.get_candidates(home));
+    let mut candidates: NodeSet = configuration.get_candidates(home).iter().copied().collect();
+    loop {
+        let nodes = candidates.union(&witnesses).intersection(&survivors);
+        let reports = describe_copies(context, home, &nodes).await;
+        let required = candidates.intersection(&survivors);
+        if let Some(silent) = required.iter().find(|node| !reports.contains_key(node)) {
+            return Err(create_refusal(format!(
+                "node {} has a replica of node {} and does not reply; start it, or declare it lost too",
+                context.format_names([silent]),
+                context.format_names([home])
+            )));
+        }
+        let copies = reports.iter().filter(|&(&node, report)| {
+            report.position != Position::default()
+                && (report.is_complete || required.contains(node))
+        });
+        let best = copies.max_by_key(|(_, report)| (report.position, report.is_complete));
+        let position = best.map(|(_, report)| report.position).unwrap_or_default();
+        // Later entries may be on the nodes of a list that the catalog no longer has.
+        let handover_list =
+            configuration.find_handover(home, position).map(|handover| &handover.candidates);
+        let confirming = handover_list.or(best.map(|(_, report)| &report.candidates));
+        let confirming: NodeSet = confirming.into_iter().flatten().copied().collect();
+        if !confirming.is_subset(&candidates) {
+            candidates = candidates.union(&confirming);
+            continue;
+        }
+        let has_copy =
+            |node| reports.get(&node).is_some_and(|report| report.position != Position::default());
+        return Ok(SurvivingCopies {
+            position,
+            holder: best.map(|(&node, _)| node),
+            may_lack_writes: !confirming.iter().all(has_copy)
+                || reports.values().any(|report| report.watermark > position),
+            seal_version: required
+                .iter()
+                .map(|node| reports[&node].seal_version)
+                .min()
+                .unwrap_or_else(|| configuration.seals.get(&home)?.version),
+        });
+    }
 }

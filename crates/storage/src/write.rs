@@ -20,8 +20,10 @@ use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
 use crate::home::reader::read_latest_fragment;
 use crate::home::{check_writable, wait_until_writable};
+use crate::local::LocalCopy;
+use crate::local::fences::Fences;
 use crate::local::state::CopyState;
-use crate::local::{LocalCopy, Readiness};
+use crate::monitor::Readiness;
 use crate::pin::create_snapshot;
 use crate::{BulkLoad, Position, StagedRows};
 
@@ -177,7 +179,7 @@ async fn lock_when_writable(
     loop {
         wait_until_writable(context, copy).await?;
         let lock = write_lock.clone().lock_owned().await;
-        if check_writable(context, &copy.lock_state()).is_ok() {
+        if check_writable(context, &copy.read_state()).is_ok() {
             return Ok(lock);
         }
     }
@@ -263,10 +265,10 @@ impl PendingWrite {
             let durability = self.copy.wait_until(|state| self.check_durability(state).into());
             timeout(self.get_timeout(), durability).await.unwrap_or_else(|_| {
                 let names =
-                    self.context.format_names(self.copy.lock_state().fragment.candidates.clone());
+                    self.context.format_names(self.copy.read_state().fragment.candidates.clone());
                 Err(format!("no replica ({names}) confirmed it in time"))
             })?;
-            self.copy.wait_until(|state| self.check_fences(state)).await;
+            self.wait_for_fences().await;
             Ok(())
         };
         let result = tokio::select! {
@@ -283,7 +285,7 @@ impl PendingWrite {
     }
 
     fn get_timeout(&self) -> Duration {
-        let state = self.copy.lock_state();
+        let state = self.copy.read_state();
         let byte_count = state.count_pending_bytes();
         let peers = state.fragment.candidates.iter();
         let transfer_time =
@@ -300,14 +302,22 @@ impl PendingWrite {
         (state.fragment.position >= self.position).then_some(Ok(()))
     }
 
-    fn check_fences(&self, state: &mut CopyState) -> Readiness<()> {
-        let fence_expiry = state.fences.find_blocking_expiry(self.position, Some(&self.tables));
-        if fence_expiry.is_some() {
-            state.home.fence_wait_time = Some(Instant::now());
+    async fn wait_for_fences(&self) {
+        let find_expiry =
+            |fences: &Fences| fences.find_blocking_expiry(self.position, Some(&self.tables));
+        if find_expiry(&self.copy.fences.read_value()).is_some() {
+            self.copy.update_state(CopyState::handle_fence_wait);
+            let check = |fences: &Fences| {
+                find_expiry(fences).map_or(Readiness::Ready(()), Readiness::PendingUntil)
+            };
+            self.copy.fences.wait_until(check).await;
         }
-        let expiry = fence_expiry
-            .max(Some(state.fences.forgotten_expiry))
-            .max(state.home.find_forgotten_expiry(self.position));
+        self.copy.wait_until(|state| self.check_untracked_fences(state)).await;
+    }
+
+    fn check_untracked_fences(&self, state: &CopyState) -> Readiness<()> {
+        let own_expiry = self.copy.fences.read_value().untracked_expiry;
+        let expiry = state.get_home().find_untracked_expiry(self.position).max(Some(own_expiry));
         let expiry = expiry.filter(|&expiry| expiry > Instant::now());
         expiry.map_or(Readiness::Ready(()), Readiness::PendingUntil)
     }

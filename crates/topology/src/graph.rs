@@ -27,8 +27,8 @@ pub struct Outages {
     pub dead_nodes: NodeSet,
     /// The endpoints of each dead link, in either order.
     pub dead_links: Vec<(NodeId, NodeId)>,
-    /// Pairs of a home and the neighbour that runs its rank. The home loses all its links, whether
-    /// or not it is in `dead_nodes`, and gains a free virtual link to that neighbour.
+    /// Pairs of a home and the node that runs its rank. The home loses all its links, whether
+    /// or not it is in `dead_nodes`, and gains a free virtual link to that node.
     pub replica_hosts: Vec<(NodeId, NodeId)>,
 }
 
@@ -86,33 +86,26 @@ impl Graph {
     pub fn with_slow_links(topology: &Topology, outages: &Outages, slow_links: &SlowLinks) -> Self {
         let homes: NodeSet = outages.replica_hosts.iter().map(|&(home, _)| home).collect();
         let mut nodes = topology.list_nodes().difference(&outages.dead_nodes.union(&homes));
-        let live_nodes = nodes.clone();
-        let is_hosted =
-            |home, host| live_nodes.contains(host) && outages.replica_hosts.contains(&(home, host));
         let mut edges = Vec::with_capacity(2 * topology.get_links().len());
+        let mut add_edge = |source, target, bytes_per_second, latency_seconds| {
+            edges.push(Edge { source, target, bytes_per_second, latency_seconds, reverse_index: 0 })
+        };
         for link in topology.get_links() {
             let directions = [(link.source, link.target), (link.target, link.source)];
             let is_live = directions
                 .iter()
-                .all(|pair| live_nodes.contains(pair.0) && !outages.dead_links.contains(pair));
-            let (bytes_per_second, latency_seconds) = if is_live {
-                let rate = link.get_bytes_per_second().min(VIRTUAL_BYTES_PER_SECOND / 2.0);
-                (rate, link.latency.as_secs_f64())
-            } else if directions.iter().any(|&(home, host)| is_hosted(home, host)) {
-                nodes.extend([link.source, link.target]);
-                (VIRTUAL_BYTES_PER_SECOND, 0.0)
-            } else {
-                continue;
-            };
-            for (source, target) in directions {
-                let share = slow_links.get(&(source, target)).filter(|_| is_live).unwrap_or(&1.0);
-                edges.push(Edge {
-                    source,
-                    target,
-                    bytes_per_second: bytes_per_second * share,
-                    latency_seconds,
-                    reverse_index: 0,
-                });
+                .all(|pair| nodes.contains(pair.0) && !outages.dead_links.contains(pair));
+            let rate = link.get_bytes_per_second().min(VIRTUAL_BYTES_PER_SECOND / 2.0);
+            for (source, target) in directions.into_iter().filter(|_| is_live) {
+                let share = slow_links.get(&(source, target)).unwrap_or(&1.0);
+                add_edge(source, target, rate * share, link.latency.as_secs_f64());
+            }
+        }
+        for &(home, host) in &outages.replica_hosts {
+            if topology.contains(home) && nodes.contains(host) && !homes.contains(host) {
+                nodes.insert(home);
+                add_edge(home, host, VIRTUAL_BYTES_PER_SECOND, 0.0);
+                add_edge(host, home, VIRTUAL_BYTES_PER_SECOND, 0.0);
             }
         }
         let structure = Structure::new(nodes, edges, topology.get_index_count());

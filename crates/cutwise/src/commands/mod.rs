@@ -8,6 +8,7 @@ pub mod demo;
 pub mod generate;
 pub mod load;
 pub mod node;
+pub mod recover;
 pub mod seed;
 pub mod sql;
 pub mod status;

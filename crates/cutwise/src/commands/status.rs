@@ -30,12 +30,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .await?;
         println!("\nReplicas of {node}:");
         print_results(&client, "SELECT * FROM cutwise.replicas", OutputFormat::Table).await?;
+        print_recovery_command(&client).await?;
         ensure!(
             bad_node_count + bad_link_count == 0,
             "{bad_node_count} nodes and {bad_link_count} links are not healthy"
         );
         Ok(())
     })
+}
+
+async fn print_recovery_command(client: &Client) -> Result<()> {
+    let query = "SELECT string_agg(node, ',' ORDER BY node) FROM cutwise.nodes \
+                 WHERE NOT is_reachable AND NOT is_lost";
+    if let Some(names) = client.query_one(query, &[]).await?.try_get::<_, Option<&str>>(0)? {
+        println!(
+            "\nIf queries or writes stay refused, and the unreachable nodes are switched off and \
+             stay off, run:\n  cutwise recover --lost {names}"
+        );
+    }
+    Ok(())
 }
 
 /// Prints how many rows of a system table are healthy and lists the others. Returns their number.

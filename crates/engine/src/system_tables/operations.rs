@@ -24,6 +24,10 @@ pub fn list_nodes(node: &Node) -> CatalogRelation {
         })
         .add_column("is_voter", |&node| catalog.voters.contains(node))
         .add_column("is_retired", |&node| catalog.retired_nodes.contains(node))
+        .add_column("is_sealed", |node| {
+            catalog.seals.get(node).is_some_and(|seal| seal.position.is_some())
+        })
+        .add_column("is_lost", |&node| catalog.recovery.lost_nodes.contains(node))
         .build()
 }
 

@@ -5,6 +5,7 @@ mod equal_values;
 mod exchanges;
 mod factoring;
 mod harness;
+mod healing;
 mod membership;
 mod outages;
 mod overload;

@@ -134,7 +134,8 @@ impl<'a> QueryRun<'a> {
             self.retrier.choose_hosts(&catalog, &self.homes, &self.tables).await;
         if !unavailable_homes.is_empty() {
             let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
-            let error = create_unavailable_error(plan, &catalog, &unavailable_homes, timeout);
+            let mut error = create_unavailable_error(plan, &catalog, &unavailable_homes, timeout);
+            error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
             return Err(Fault::Unavailable(error).into());
         }
         let attempt = self.plan_attempt(catalog, hosts).await?;

@@ -3,6 +3,7 @@
 //! Statements run in bursts around each fault and each repair, so that little simulated work is
 //! spent on a cluster in a steady state.
 
+mod outages;
 mod schedules;
 
 use std::sync::Arc;
@@ -40,7 +41,11 @@ struct Scenario {
 
 pub async fn run_scenario(seed: u64) -> Result<Summary, String> {
     let mut scenario = Scenario::start(seed).await?;
-    let progress = match scenario.run_schedule().await {
+    let outcome = match seed % 5 {
+        4 => scenario.run_outage_schedule().await,
+        _ => scenario.run_schedule().await,
+    };
+    let progress = match outcome {
         Ok(()) => scenario.check_progress().await,
         failure => failure,
     };

@@ -126,7 +126,7 @@ impl Scenario {
         self.wait_for_redundancy().await
     }
 
-    async fn run_statements_on_both_sides(&mut self, home: NodeId) {
+    pub(super) async fn run_statements_on_both_sides(&mut self, home: NodeId) {
         let others = self.topology.list_nodes().difference(&NodeSet::single(home));
         let other = choose_node(&mut self.random, &others);
         let (change, shape) = (self.generate_change(home), self.choose_shape());

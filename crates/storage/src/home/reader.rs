@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_types::{Result, TableId};
+use cutwise_types::{NodeSet, Result, TableId};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -25,7 +25,7 @@ pub(crate) async fn pin_own_fragment(
     let refuse = |cause: &str| {
         create_refusal(format!("node {} {cause}", context.format_names([context.node])))
     };
-    let in_doubt_positions = list_in_doubt_positions(&copy.lock_state(), tables);
+    let in_doubt_positions = list_in_doubt_positions(&copy.read_state(), tables);
     if !in_doubt_positions.is_empty()
         && timeout(CALL_TIMEOUT, resolve_entries(context, copy, &in_doubt_positions)).await
             != Ok(true)
@@ -38,15 +38,17 @@ pub(crate) async fn pin_own_fragment(
 
     let mut fence = Fence::new(context, copy);
     let fragment = {
-        let mut state = copy.lock_state();
-        if !state.is_reconciled {
-            let data_loss = state.home.data_loss.clone();
-            return Err(data_loss.unwrap_or_else(|| {
+        let state = copy.read_state();
+        if !state.is_reconciled() {
+            let recovery_error = state.get_home().recovery_error.clone();
+            return Err(recovery_error.unwrap_or_else(|| {
                 refuse("has not reconciled with all of its replica candidates")
             }));
         }
         let position = state.fragment.position;
-        let id = lease.map(|lease| state.fences.add_fence(None, Some(tables), position, lease));
+        let id = lease.map(|lease| {
+            copy.fences.update_value(|fences| fences.add_fence(None, Some(tables), position, lease))
+        });
         fence.add_holder(context.node, id);
         state.fragment.clone()
     };
@@ -58,7 +60,7 @@ fn list_in_doubt_positions(state: &CopyState, tables: &[TableId]) -> Vec<Positio
     // The margin covers different clock rates.
     let max_age = REPLICA_READ_DELAY * 9 / 10;
     let in_doubt = state.pending.iter().filter(|pending| {
-        state.is_reconciled
+        state.is_reconciled()
             && pending.entry.changes_any_table(tables)
             && pending
                 .send_stopwatch
@@ -75,17 +77,21 @@ async fn resolve_entries(context: &Context, copy: &LocalCopy, positions: &[Posit
     };
     let confirmation = copy.wait_until(|state| {
         let is_confirmed = find_unconfirmed(state).is_none();
-        let has_session = state.home.peers.iter().any(|peer| peer.is_connected);
+        let has_session = state.get_home().peers.iter().any(|peer| peer.is_connected);
         (is_confirmed || !has_session).then_some(is_confirmed).into()
     });
     // A candidate with a fence or a full disk does not confirm, but it answers.
     let are_unread = async {
-        let reports = inspect_candidates(context, copy, None).await;
-        find_unconfirmed(&copy.lock_state()).is_none_or(|first| {
+        let fragment = copy.read_state().fragment.clone();
+        let known_candidates = context.list_known_candidates(copy.home, &fragment);
+        let nodes: NodeSet = known_candidates.into_iter().chain(fragment.candidates).collect();
+        let reports = inspect_candidates(context, nodes.iter().collect()).await;
+        find_unconfirmed(&copy.read_state()).is_none_or(|first| {
             reports.is_ok_and(|reports| {
-                reports
-                    .iter()
-                    .all(|report| report.is_reconciled && report.max_read_position < first)
+                reports.iter().all(|report| {
+                    // Any node may have served the entries of a seal.
+                    report.is_reconciled && report.max_read_position.max(report.watermark) < first
+                })
             })
         })
     };
@@ -100,7 +106,7 @@ async fn resolve_entries(context: &Context, copy: &LocalCopy, positions: &[Posit
 /// Returns the fragment with its unconfirmed entries, for a write that reads `tables`.
 pub(crate) async fn read_latest_fragment(copy: &LocalCopy, tables: &[TableId]) -> Result<Fragment> {
     prepare_tables(copy, tables).await;
-    copy.lock_state().get_latest_fragment()
+    copy.read_state().get_latest_fragment()
 }
 
 /// Tells the mesh and `is_readable` whether queries should read this fragment on its home.
@@ -114,8 +120,9 @@ pub(crate) async fn publish_readability(
         context.mesh.set_unreadable(!published);
         is_readable.send_replace(published);
         published = !published;
-        let has_changed = |state: &mut CopyState| {
-            ((state.is_reconciled && state.fragment.count_missing_rows() == 0) == published).into()
+        let has_changed = |state: &CopyState| {
+            ((state.is_reconciled() && state.fragment.count_missing_rows() == 0) == published)
+                .into()
         };
         copy.wait_until::<()>(has_changed).await;
     }

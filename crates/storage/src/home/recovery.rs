@@ -9,21 +9,28 @@ use std::time::Duration;
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, Result};
 use futures::future::try_join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::witness::check_for_lost_writes;
 use crate::Position;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
+use crate::fragment::Fragment;
 use crate::local::LocalCopy;
+use crate::local::sources::SourceSearch;
 use crate::protocol::{CandidateReport, Request};
-use crate::replica::pull_entries;
+use crate::replica::{pull_entries, pull_from_any_copy};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns the current candidate list, once this copy has every entry that they have.
 pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCopy) -> Vec<NodeId> {
-    let mut backoff = Backoff::new(MAX_RETRY_DELAY);
+    let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
     loop {
+        // The new candidates of a handover may have no entry yet.
+        if let Some(handover) = context.get_configuration().handovers.get(&copy.home) {
+            copy.update_state(|state| state.log.raise_watermark(handover.position));
+            pull_from_any_copy(context, copy, &mut search, handover.position).await;
+        }
         match attempt_reconciliation(context, copy).await {
             Ok(Ok(candidates)) => match check_for_lost_writes(context, copy, &candidates).await {
                 Ok(()) => return candidates,
@@ -52,19 +59,16 @@ async fn attempt_reconciliation(
 ) -> Result<Result<Vec<NodeId>, NodeId>> {
     let mut positions = BTreeMap::new();
     loop {
-        let fragment = copy.lock_state().fragment.clone();
+        let fragment = copy.read_state().fragment.clone();
         let candidates = context.list_known_candidates(copy.home, &fragment);
         let (reachable, unreachable): (Vec<NodeId>, Vec<NodeId>) = candidates
             .iter()
             .filter(|candidate| !positions.contains_key(*candidate))
             .partition(|&&candidate| context.is_reachable(candidate));
         if reachable.is_empty() {
-            let mut logged = fragment.candidates;
-            logged.retain(|candidate| candidates.contains(candidate));
             return match unreachable.first() {
                 Some(&node) => Ok(Err(node)),
-                None if candidates.is_empty() => Err(create_refusal("the node has no candidates")),
-                None => Ok(Ok(if logged.is_empty() { candidates } else { logged })),
+                None => choose_first_candidates(context, &fragment, candidates).map(Ok),
             };
         }
         let polls = reachable.iter().map(|&candidate| poll_candidate(context, copy, candidate));
@@ -78,6 +82,21 @@ async fn attempt_reconciliation(
             pull_entries(context, copy, source, position).await?;
         }
     }
+}
+
+/// Returns the candidates of a new incarnation: those of `known` that may confirm its first entry.
+fn choose_first_candidates(
+    context: &Context,
+    fragment: &Fragment,
+    mut known: Vec<NodeId>,
+) -> Result<Vec<NodeId>> {
+    let configuration = context.get_configuration();
+    let confirming = configuration.get_confirming_candidates(context.node, fragment);
+    known.retain(|node| confirming.is_empty() || confirming.contains(node));
+    if known.is_empty() {
+        return Err(create_refusal("all replica candidates of the node are lost"));
+    }
+    Ok(known)
 }
 
 /// Requires equal catalog versions: a candidate with an older one may still serve a lifted seal,
@@ -100,7 +119,6 @@ async fn poll_candidate(
     }
     copy.update_state(|state| state.log.raise_watermark(report.watermark));
     // A pin of a sealed fragment fences only one candidate, so the home takes over the fences.
-    let fences = &mut copy.lock_state().fences;
-    fences.forgotten_expiry = fences.forgotten_expiry.max(Instant::now() + report.remaining_lease);
+    copy.fences.update_value(|fences| fences.add_untracked_fences(report.remaining_lease));
     Ok(report.position)
 }

@@ -16,12 +16,14 @@ use cutwise_transport::Class;
 use cutwise_types::{NodeId, Result};
 use tokio::time::Instant;
 
-use super::{Peer, inspect_candidates};
+use super::inspect_candidates;
+use super::state::Peer;
 use crate::Position;
 use crate::bulk::stage_segments;
 use crate::context::{Backoff, CALL_TIMEOUT, Context};
-use crate::local::state::{CopyState, Transfer};
-use crate::local::{LocalCopy, Readiness};
+use crate::local::LocalCopy;
+use crate::local::state::CopyState;
+use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, CandidateReport, Request, SessionId};
 
 /// An entry that stays unconfirmed for this long goes to every candidate.
@@ -59,7 +61,7 @@ struct Session {
 enum Step {
     Ping,
     Stage(SegmentId),
-    Append { transfer: Transfer, last_position: Position },
+    Append,
 }
 
 /// Returns `node` when it is no longer a peer.
@@ -68,7 +70,7 @@ pub(super) async fn run_replicator(context: &Context, copy: &LocalCopy, node: No
     let replicator = Replicator { context, copy, node, backoff, has_sent_entries: false };
     tokio::select! {
         biased;
-        () = copy.wait_until(|state| state.home.find_peer(node).is_none().into()) => node,
+        () = copy.wait_until(|state| state.get_home().find_peer(node).is_none().into()) => node,
         never = replicator.run_sessions() => match never {},
     }
 }
@@ -79,10 +81,7 @@ impl Replicator<'_> {
             self.context.wait_until_reachable(self.node).await;
             let Err(error) = self.run_session().await;
             tracing::debug!(%error, node = ?self.node, "a replication session ended");
-            self.update_peer(|peer| {
-                peer.is_connected = false;
-                peer.last_error = Some(error);
-            });
+            self.copy.update_state(|state| state.handle_session_end(self.node, error));
             self.backoff.wait_for_retry().await;
         }
     }
@@ -93,21 +92,16 @@ impl Replicator<'_> {
             match self.copy.wait_until(|state| self.plan_step(state, &mut session)).await {
                 Step::Ping => self.exchange_ping(&mut session).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
-                Step::Append { transfer, last_position } => {
-                    self.append_entries(&mut session, transfer, last_position).await?;
-                }
+                Step::Append => self.append_entries(&mut session).await?,
             }
         }
     }
 
     /// The reply acknowledges nothing, because it does not wait for syncs and fences.
     async fn open_session(&self) -> Result<Session> {
-        let (id, is_first) = {
-            let mut state = self.copy.lock_state();
-            state.home.session_count += 1;
-            let is_first = state.fragment.position.incarnation == 0 && !self.has_sent_entries;
-            ((state.get_last_position().incarnation, state.home.session_count), is_first)
-        };
+        let id = self.copy.update_state(CopyState::allocate_session_id);
+        let is_first =
+            self.copy.read_state().fragment.position.incarnation == 0 && !self.has_sent_entries;
         let request_session = |needs_quorum_read| {
             let request = Request::OpenSession { session: id, is_first, needs_quorum_read };
             self.context.call_peer(self.node, self.copy.home, request, Class::Write, CALL_TIMEOUT)
@@ -117,9 +111,7 @@ impl Replicator<'_> {
         if !report.is_reconciled && !is_first && !self.are_other_candidates_unsealed().await {
             report = request_session(true).await?;
         }
-        self.update_peer(|peer| {
-            (peer.is_connected, peer.last_error, peer.needs_probe) = (true, None, true);
-        });
+        self.copy.update_state(|state| state.handle_session_start(self.node));
         Ok(Session {
             id,
             position: report.position,
@@ -131,11 +123,14 @@ impl Replicator<'_> {
     }
 
     async fn are_other_candidates_unsealed(&self) -> bool {
-        let reports = inspect_candidates(self.context, self.copy, Some(self.node)).await;
+        let mut others =
+            self.context.list_known_candidates(self.copy.home, &self.copy.read_state().fragment);
+        others.retain(|&node| node != self.node);
+        let reports = inspect_candidates(self.context, others).await;
         reports.is_ok_and(|reports| reports.iter().all(|report| !report.has_seal))
     }
 
-    fn plan_step(&self, state: &mut CopyState, session: &mut Session) -> Readiness<Step> {
+    fn plan_step(&self, state: &CopyState, session: &mut Session) -> Readiness<Step> {
         let send_time = self.choose_send_time(state, session);
         let is_due = send_time.is_some_and(|time| time <= Instant::now());
         if let Some(last) = state.pending.back()
@@ -149,25 +144,17 @@ impl Replicator<'_> {
             }
         }
         match send_time {
-            None => return Readiness::Pending,
-            Some(time) if time > Instant::now() => return Readiness::PendingUntil(time),
-            Some(_) => {}
+            None => Readiness::Pending,
+            Some(time) if !is_due => Readiness::PendingUntil(time),
+            Some(_) => Readiness::Ready(
+                session.find_unstaged_segment(state).map_or(Step::Append, Step::Stage),
+            ),
         }
-        // The reply confirms the pending entries, so the candidate must have their segments.
-        if let Some(id) = list_pending_segments(state).find(|id| !session.staged_ids.contains(id)) {
-            return Readiness::Ready(Step::Stage(id));
-        }
-        if let Some(peer) = state.home.find_peer(self.node) {
-            peer.needs_probe = false;
-        }
-        state.mark_sent_entries();
-        let transfer = state.create_transfer(session.position);
-        Readiness::Ready(Step::Append { transfer, last_position: state.get_sendable_position() })
     }
 
     fn needs_ping(&self, state: &CopyState, session: &Session) -> bool {
         let is_fenced =
-            state.home.fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
+            state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
         let is_link_silent =
             || self.context.get_link_silence(self.node).is_none_or(|time| time > MAX_LINK_SILENCE);
         session.reply_time.elapsed() > MAX_IDLE_TIME && (!is_fenced || is_link_silent())
@@ -184,7 +171,7 @@ impl Replicator<'_> {
 
     fn choose_send_time(&self, state: &CopyState, session: &mut Session) -> Option<Instant> {
         let now = Instant::now();
-        let peer = state.home.peers.iter().find(|peer| peer.node == self.node)?;
+        let peer = state.get_home().find_peer(self.node)?;
         let lacks_entries = session.position != state.get_sendable_position();
         if peer.needs_probe || lacks_entries && self.is_urgent(state, session) {
             return Some(now);
@@ -193,7 +180,7 @@ impl Replicator<'_> {
             return None;
         }
         let batch_time = *session.lag_start_time.get_or_insert(now) + MAX_LAG_TIME;
-        let acknowledged = state.home.peers.iter().map(|peer| peer.acknowledged).max()?;
+        let acknowledged = state.get_home().peers.iter().map(|peer| peer.acknowledged).max()?;
         let waiting = state.pending.iter().find(|pending| pending.position > acknowledged);
         let hedge_time = waiting.and_then(|pending| Some(pending.sync_time? + HEDGE_DELAY));
         Some(hedge_time.map_or(batch_time, |time| time.min(batch_time)))
@@ -202,10 +189,10 @@ impl Replicator<'_> {
     fn is_urgent(&self, state: &CopyState, session: &Session) -> bool {
         let is_preferable = |peer: &&Peer| {
             peer.is_connected
-                && peer.forgotten_expiry.is_none_or(|expiry| expiry <= Instant::now())
+                && peer.untracked_expiry.is_none_or(|expiry| expiry <= Instant::now())
                 && self.context.mesh.is_neighbour_up(peer.node)
         };
-        state.home.peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
+        state.get_home().peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
             || state.has_pending_configuration()
             || list_pending_segments(state).next().is_some()
             || state.count_lag_bytes(session.position).is_none_or(|bytes| bytes > MAX_LAG_BYTES)
@@ -214,11 +201,13 @@ impl Replicator<'_> {
     /// Stops waiting when another candidate confirms the entry that names the segment.
     async fn stage_segment(&self, session: &mut Session, id: SegmentId) -> Result<()> {
         let is_confirmed =
-            |state: &mut CopyState| list_pending_segments(state).all(|other| other != id).into();
+            |state: &CopyState| list_pending_segments(state).all(|other| other != id).into();
         let ids = [id];
         tokio::select! {
             biased;
-            () = self.copy.wait_until(is_confirmed) => self.update_peer(|peer| peer.needs_probe = true),
+            () = self.copy.wait_until(is_confirmed) => {
+                self.copy.update_state(|state| state.handle_probe_request(self.node));
+            }
             result = stage_segments(self.context, self.node, &ids) => {
                 result?;
                 session.staged_ids.insert(id);
@@ -227,12 +216,13 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    async fn append_entries(
-        &mut self,
-        session: &mut Session,
-        transfer: Transfer,
-        last_position: Position,
-    ) -> Result<()> {
+    async fn append_entries(&mut self, session: &mut Session) -> Result<()> {
+        let start = self.copy.update_state(|state| {
+            // A bulk load may have been appended since the step was planned.
+            let is_staged = session.find_unstaged_segment(state).is_none();
+            is_staged.then(|| state.handle_append_start(self.node, session.position))
+        });
+        let Some((transfer, last_position)) = start else { return Ok(()) };
         self.has_sent_entries = true;
         let request = Request::Append { session: session.id, previous: session.position, transfer };
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
@@ -244,23 +234,15 @@ impl Replicator<'_> {
         (session.position, session.lag_start_time) = (last_position, None);
         session.reply_time = Instant::now();
         session.staged_ids.clear();
-
-        let expiry =
-            (!reply.forgotten_lease.is_zero()).then(|| Instant::now() + reply.forgotten_lease);
-        self.copy.update_state(|state| {
-            state.home.max_forgotten_expiry = state.home.max_forgotten_expiry.max(expiry);
-            if let Some(peer) = state.home.find_peer(self.node) {
-                peer.acknowledged = last_position;
-                peer.forgotten_expiry = expiry;
-                peer.missing_row_count = reply.missing_row_count;
-            }
-            state.advance_confirmation();
-        });
+        self.copy.update_state(|state| state.handle_append_reply(self.node, last_position, reply));
         Ok(())
     }
+}
 
-    fn update_peer(&self, update: impl FnOnce(&mut Peer)) {
-        self.copy.update_state(|state| state.home.find_peer(self.node).map(update));
+impl Session {
+    /// A reply confirms the pending entries, so the candidate must have their segments.
+    fn find_unstaged_segment(&self, state: &CopyState) -> Option<SegmentId> {
+        list_pending_segments(state).find(|id| !self.staged_ids.contains(id))
     }
 }
 

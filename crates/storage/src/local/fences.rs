@@ -22,8 +22,8 @@ pub(crate) struct FenceId {
 pub(crate) struct Fences {
     fences: BTreeMap<FenceId, FenceRecord>,
     next_number: u64,
-    /// When the last fence that an earlier process may have granted expires.
-    pub forgotten_expiry: Instant,
+    /// When the untracked fences expire: those that an earlier process or another node granted.
+    pub untracked_expiry: Instant,
 }
 
 struct FenceRecord {
@@ -34,8 +34,8 @@ struct FenceRecord {
 }
 
 impl Fences {
-    pub fn new(forgotten_expiry: Instant) -> Self {
-        Self { fences: BTreeMap::new(), next_number: 0, forgotten_expiry }
+    pub fn new(untracked_expiry: Instant) -> Self {
+        Self { fences: BTreeMap::new(), next_number: 0, untracked_expiry }
     }
 
     pub fn add_fence(
@@ -56,13 +56,17 @@ impl Fences {
         id
     }
 
+    pub fn add_untracked_fences(&mut self, remaining_lease: Duration) {
+        self.untracked_expiry = self.untracked_expiry.max(Instant::now() + remaining_lease);
+    }
+
     pub fn remove_fence(&mut self, id: FenceId) {
         self.fences.remove(&id);
     }
 
     pub fn compute_remaining_lease(&self) -> Duration {
         let expiries = self.fences.values().map(|fence| fence.expiry);
-        expiries.fold(self.forgotten_expiry, Instant::max).saturating_duration_since(Instant::now())
+        expiries.fold(self.untracked_expiry, Instant::max).saturating_duration_since(Instant::now())
     }
 
     /// Returns when the last fence expires that leaves out the entry at `position`, which touches

@@ -72,7 +72,7 @@ pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
 /// lacks only a few rows, which is faster than failing over.
 pub(crate) async fn prepare_tables(copy: &LocalCopy, tables: &[TableId]) {
     discard_corrupted_segments(copy, tables);
-    let has_no_urgent_rows = |state: &mut CopyState| {
+    let has_no_urgent_rows = |state: &CopyState| {
         let stored_tables = tables.iter().filter_map(|table| state.fragment.tables.get(table));
         let mut missing_counts = stored_tables.map(|table| table.missing.count_ids());
         missing_counts.all(|count| count == 0 || count > MAX_URGENT_ROW_COUNT).into()
@@ -180,7 +180,7 @@ pub(crate) fn read_segment_chunk(
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
 pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
     let RowRequest { seed_checksum, table, row_id, gap } = request;
-    let fragment = copy.lock_state().get_latest_fragment()?;
+    let fragment = copy.read_state().get_latest_fragment()?;
     if fragment.seed_checksum != seed_checksum {
         return Err(create_refusal("this copy was seeded with other rows"));
     }

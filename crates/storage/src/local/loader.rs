@@ -11,15 +11,10 @@ use cutwise_types::{NodeId, Result, SqlState};
 
 use super::log_format::{Record, decode_records, get_log_name};
 use super::segment_files::{get_segment_name, is_segment_name};
-use super::state::CopyState;
+use super::state::{CopyState, Role};
 
 /// Fills the empty `state` from the files of `home`. Blocking.
-pub(crate) fn load_copy(
-    state: &mut CopyState,
-    disk: &dyn Disk,
-    home: NodeId,
-    is_home: bool,
-) -> Result<()> {
+pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) -> Result<()> {
     let name = get_log_name(home);
     let content = disk.read_file(&name)?.unwrap_or_default();
     let (records, is_intact) = decode_records(&name, &content)?;
@@ -34,7 +29,7 @@ pub(crate) fn load_copy(
     if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
         tracing::warn!(%error, "cannot sync a segment");
     }
-    replay_records(state, records, is_home)?;
+    replay_records(state, records)?;
     let has_discarded_entries = discard_incomplete_entries(state);
 
     // The previous process may have been killed between a write and its sync, or its sync may have
@@ -87,7 +82,8 @@ fn load_segments(
     Ok(loaded_names)
 }
 
-fn replay_records(state: &mut CopyState, records: Vec<Record>, is_home: bool) -> Result<()> {
+fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
+    let is_home = matches!(state.role, Role::Home(_));
     for record in records {
         match record {
             Record::Version(_) => {}
@@ -127,7 +123,6 @@ mod tests {
     use cutwise_types::{Batch, TableId, Value};
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
-    use tokio::time::Instant;
 
     use super::*;
     use crate::fragment::Fragment;
@@ -135,7 +130,6 @@ mod tests {
     use crate::fragment::entry::{Change, Entry, RowsReference, TableChange};
     use crate::fragment::image::FragmentImage;
     use crate::fragment::row_ids::RowIdSet;
-    use crate::local::fences::Fences;
     use crate::local::segment_files::SegmentFiles;
 
     fn create_entry(index: u64) -> Entry {
@@ -149,8 +143,8 @@ mod tests {
 
     fn replay_and_compact(bytes: &[u8]) -> Result<()> {
         let segments = SegmentFiles::new(NodeId(0), Arc::new(MemoryDisk::new()));
-        let mut state = CopyState::new(segments, Fences::new(Instant::now()));
-        replay_records(&mut state, decode_message(bytes)?, false)?;
+        let mut state = CopyState::new(segments, Role::Replica(Default::default()));
+        replay_records(&mut state, decode_message(bytes)?)?;
         state.fragment.strip_rows().reuse_rows(&state.fragment);
         for table in state.fragment.tables.values() {
             assert!(table.has_valid_layout());

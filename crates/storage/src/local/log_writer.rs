@@ -106,7 +106,9 @@ impl LogState {
 
 pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
     loop {
-        let batch = Arc::new(copy.wait_until(|state| take_batch(state).into()).await);
+        copy.wait_until(|state| (!state.log.is_synced() || has_finished_fetching(state)).into())
+            .await;
+        let batch = Arc::new(copy.update_state(take_batch));
         let (disk, name, written_batch) = (disk.clone(), get_log_name(copy.home), batch.clone());
         let result = run_blocking(move || write_batch(&*disk, &name, &written_batch)).await;
         let has_failed = result.is_err();
@@ -124,15 +126,16 @@ pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
     }
 }
 
-fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
+/// A deletion may remove the last missing rows, and then no fetch requests the checkpoint.
+fn has_finished_fetching(state: &CopyState) -> bool {
+    state.log.unsynced_row_count > 0 && state.fragment.count_missing_rows() == 0
+}
+
+fn take_batch(state: &mut CopyState) -> LogBatch {
+    if has_finished_fetching(state) {
+        state.log.request_checkpoint();
+    }
     let log = &mut state.log;
-    // A deletion may have removed the last missing rows.
-    if log.unsynced_row_count > 0 && state.fragment.count_missing_rows() == 0 {
-        log.request_checkpoint();
-    }
-    if log.is_synced() {
-        return None;
-    }
     let is_too_long = log.appended_bytes > MIN_TRUNCATED_BYTES.max(log.checkpoint_bytes);
     let needs_checkpoint = !std::mem::replace(&mut log.is_appendable, true) || is_too_long;
     let mut entries = std::mem::take(&mut log.unwritten);
@@ -142,7 +145,7 @@ fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
     }
     let confirmed_sequence = state.fragment.position.sequence;
     let needs_evidence = std::mem::take(&mut log.has_unwritten_evidence) || needs_checkpoint;
-    Some(LogBatch {
+    LogBatch {
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
         fetched_row_count: log.unsynced_row_count,
         entries,
@@ -150,7 +153,7 @@ fn take_batch(state: &mut CopyState) -> Option<LogBatch> {
         confirmed_sequence,
         last_sequence: writes.next_back().map_or(confirmed_sequence, |last| last.position.sequence),
         generation: log.generation,
-    })
+    }
 }
 
 /// Returns the number of bytes written.
@@ -199,7 +202,7 @@ fn record_result(log: &mut LogState, batch: &LogBatch, result: Result<usize>) {
 async fn remove_unused_segments(copy: &LocalCopy, mut used_ids: BTreeSet<SegmentId>) {
     let files = copy.segments.lock_files().await;
     let unused_ids = {
-        let state = copy.lock_state();
+        let state = copy.read_state();
         let pending_entries = state.pending.iter().map(|pending| &pending.entry);
         used_ids.extend(state.fragment.list_segment_ids());
         for entry in state.log.unwritten.iter().chain(pending_entries) {

@@ -17,7 +17,7 @@ const DELAY_PER_SEGMENT: Duration = Duration::from_secs(1);
 pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
     loop {
         sleep(SCRUB_INTERVAL).await;
-        let ids: Vec<_> = copy.lock_state().fragment.list_segment_ids().collect();
+        let ids: Vec<_> = copy.read_state().fragment.list_segment_ids().collect();
         for id in ids {
             sleep(DELAY_PER_SEGMENT).await;
             let Some(segment) = copy.segments.hold_segment(id) else { continue };
@@ -28,7 +28,7 @@ pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
                     continue;
                 }
                 segment.mark_corrupted();
-                let tables: Vec<_> = copy.lock_state().fragment.tables.keys().copied().collect();
+                let tables: Vec<_> = copy.read_state().fragment.tables.keys().copied().collect();
                 discard_corrupted_segments(&copy, &tables);
             }
         }
@@ -38,7 +38,7 @@ pub(crate) async fn run_scrubber(copy: Arc<LocalCopy>) {
 /// Turns the rows of the corrupted segments of `tables` into missing rows.
 pub(crate) fn discard_corrupted_segments(copy: &LocalCopy, tables: &[TableId]) {
     for &table_id in tables {
-        let table = copy.lock_state().fragment.get_table(table_id);
+        let table = copy.read_state().fragment.get_table(table_id);
         for id in table.list_segments().filter(|segment| segment.is_corrupted()).map(Segment::id) {
             tracing::warn!(%id, "a corrupted segment will be fetched from another copy");
             copy.update_state(|state| state.discard_segment(table_id, id));

@@ -1,5 +1,6 @@
 //! The in-memory state of a copy, and the transfers that bring one copy up to another.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -9,14 +10,13 @@ use cutwise_types::{Error, Position, Result, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::fences::Fences;
 use super::log_writer::LogState;
 use super::segment_files::SegmentFiles;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
-use crate::home::HomeState;
-use crate::replica::ReplicaState;
+use crate::home::state::HomeState;
+use crate::replica::state::ReplicaState;
 
 /// A copy that lags by more catches up from a manifest.
 const MAX_HISTORY_BYTES: usize = 128 << 10;
@@ -28,18 +28,21 @@ pub(crate) struct CopyState {
     /// The entries after `fragment` that no candidate has confirmed. Empty on a candidate.
     pub pending: VecDeque<PendingEntry>,
     /// Caches the result of applying `pending` to `fragment`.
-    latest: Option<Fragment>,
+    latest: Cell<Option<Fragment>>,
     /// The last entries of `fragment`, each with the position before it.
     history: VecDeque<(Position, Arc<Entry>)>,
     history_bytes: usize,
-    /// Whether this process has compared the copy with the other side: a home with all its
-    /// candidates, or a candidate with its home. Until then the copy may be arbitrarily old.
-    pub is_reconciled: bool,
-    pub fences: Fences,
+    /// When this process last received entries from another node.
+    pub transfer_time: Option<Instant>,
     pub log: LogState,
     pub segments: SegmentFiles,
-    pub home: HomeState,
-    pub replica: ReplicaState,
+    pub role: Role,
+}
+
+/// Never changes. The transitions are in [`crate::home::state`] and [`crate::replica::state`].
+pub(crate) enum Role {
+    Home(HomeState),
+    Replica(ReplicaState),
 }
 
 pub(crate) struct PendingEntry {
@@ -68,19 +71,26 @@ impl Transfer {
 }
 
 impl CopyState {
-    pub fn new(segments: SegmentFiles, fences: Fences) -> Self {
+    pub fn new(segments: SegmentFiles, role: Role) -> Self {
         Self {
             fragment: Fragment::default(),
             pending: VecDeque::new(),
-            latest: None,
+            latest: Cell::new(None),
             history: VecDeque::new(),
             history_bytes: 0,
-            is_reconciled: false,
-            fences,
+            transfer_time: None,
             log: LogState::default(),
             segments,
-            home: HomeState::default(),
-            replica: ReplicaState::default(),
+            role,
+        }
+    }
+
+    /// Whether this process has compared the copy with the other side: a home with all its
+    /// candidates, or a candidate with its home. Until then the copy may be arbitrarily old.
+    pub fn is_reconciled(&self) -> bool {
+        match &self.role {
+            Role::Home(home) => home.get_phase().is_reconciled(),
+            Role::Replica(replica) => replica.get_contact_time().is_some(),
         }
     }
 
@@ -89,13 +99,13 @@ impl CopyState {
     }
 
     /// Returns the fragment with the pending entries applied.
-    pub fn get_latest_fragment(&mut self) -> Result<Fragment> {
+    pub fn get_latest_fragment(&self) -> Result<Fragment> {
         let mut latest = self.latest.take().unwrap_or_else(|| self.fragment.clone());
         let cached_position = latest.position;
         for pending in self.pending.iter().filter(|pending| pending.position > cached_position) {
             latest = self.apply_entry(&latest, &pending.entry)?;
         }
-        self.latest = (!self.pending.is_empty()).then(|| latest.clone());
+        self.latest.set((!self.pending.is_empty()).then(|| latest.clone()));
         Ok(latest)
     }
 
@@ -166,7 +176,7 @@ impl CopyState {
             let previous_position = self.fragment.position;
             self.fragment = self.apply_entry(&self.fragment, &entry)?;
             self.pending.pop_front();
-            self.latest = None;
+            self.latest.set(None);
             if entry.is_configuration() {
                 self.log.push_entry(entry.clone());
             }
@@ -184,14 +194,14 @@ impl CopyState {
     pub fn discard_pending_configuration(&mut self) {
         if self.has_pending_configuration() {
             self.pending.pop_back();
-            self.latest = None;
+            self.latest.set(None);
         }
     }
 
     pub fn discard_segment(&mut self, table: TableId, id: SegmentId) {
         self.fragment.get_table_mut(table).discard_segment(id);
         self.segments.unregister_segment(id);
-        self.latest = None;
+        self.latest.set(None);
     }
 
     /// Returns the bytes of the entries after `position`, or `None` if they are not in memory.
@@ -232,7 +242,7 @@ impl CopyState {
         }
 
         self.fragment = fragment;
-        self.replica.change_time = Some(Instant::now());
+        self.transfer_time = Some(Instant::now());
         if has_manifest {
             self.history.clear();
             self.history_bytes = 0;

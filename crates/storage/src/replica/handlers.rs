@@ -1,6 +1,5 @@
 //! A candidate's answers to its home and to the other candidate.
 
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +7,13 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Result};
 use tokio::time::{Instant, timeout};
 
-use super::STAGING_TIMEOUT;
 use crate::Position;
 use crate::context::{Context, create_refusal};
-use crate::local::fences::FenceId;
+use crate::local::LocalCopy;
+use crate::local::fences::{FenceId, Fences};
 use crate::local::fetcher::download_segment;
 use crate::local::state::{CopyState, Transfer};
-use crate::local::{LocalCopy, Readiness};
+use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, CandidateReport, SessionId};
 
 /// A request to stage a segment is answered after this time even if the download continues.
@@ -23,9 +22,10 @@ const QUORUM_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn close_session(context: &Context, copy: &LocalCopy) -> CandidateReport {
     wait_for_catalog(context, copy).await;
-    let mut state = copy.lock_state();
-    state.replica.session = None;
-    create_report(context, copy.home, &state, None)
+    copy.update_state(|state| {
+        state.handle_session_change(None);
+        create_report(context, copy, state, None)
+    })
 }
 
 pub(crate) async fn open_session(
@@ -35,18 +35,20 @@ pub(crate) async fn open_session(
     is_first: bool,
 ) -> Result<CandidateReport> {
     wait_for_catalog(context, copy).await;
-    let mut state = copy.lock_state();
-    check_accepting(context, copy.home, &state)?;
-    state.replica.session = Some(session);
-    if is_first {
-        state.fences.forgotten_expiry = Instant::now();
-    }
-    Ok(create_report(context, copy.home, &state, None))
+    copy.update_state(|state| {
+        check_accepting(context, copy.home, state)?;
+        state.handle_session_change(Some(session));
+        if is_first {
+            copy.fences.update_value(|fences| fences.untracked_expiry = Instant::now());
+        }
+        Ok(create_report(context, copy, state, None))
+    })
 }
 
 pub(crate) async fn wait_for_quorum_read(context: &Context, copy: &LocalCopy) -> Result<()> {
     context.quorum_read_request.notify_one();
-    let confirmation = copy.wait_until(|_| context.get_configuration().is_confirmed.into());
+    let confirmation =
+        copy.wait_until(|_| context.get_configuration().quorum_read.is_some().into());
     timeout(QUORUM_READ_TIMEOUT, confirmation).await.map_err(|_| {
         create_refusal("neither the other candidate nor the catalog voters have ruled out a seal")
     })
@@ -63,32 +65,15 @@ pub(crate) async fn append_entries(
 ) -> Result<AppendReply> {
     let position = copy.update_state(|state| {
         check_accepting(context, copy.home, state)?;
-        if state.replica.session != Some(session) || state.fragment.position != previous {
-            return Err(create_refusal("the replication session has ended"));
-        }
-        let committed_ids = transfer.list_segment_ids();
-        state.apply_transfer(transfer)?;
-        state.replica.staged.retain(|id, _| !committed_ids.contains(id));
-        state.replica.contact_time = Some(Instant::now());
-        if !std::mem::replace(&mut state.is_reconciled, true) {
-            // An earlier process may have served any entry that the home has sent.
-            state.replica.max_read_position = state.fragment.position;
-        }
-        Ok(state.fragment.position)
+        state.handle_append(session, previous, transfer).map(|()| state.fragment.position)
     })?;
     copy.wait_for_sync().await?;
-    let create_reply =
-        |state: &mut CopyState| match state.fences.find_blocking_expiry(position, None) {
-            Some(expiry) => Readiness::PendingUntil(expiry),
-            None => Readiness::Ready(AppendReply {
-                forgotten_lease: state
-                    .fences
-                    .forgotten_expiry
-                    .saturating_duration_since(Instant::now()),
-                missing_row_count: state.count_undurable_rows(),
-            }),
-        };
-    Ok(copy.wait_until(create_reply).await)
+    let check_fences = |fences: &Fences| match fences.find_blocking_expiry(position, None) {
+        Some(expiry) => Readiness::PendingUntil(expiry),
+        None => Readiness::Ready(fences.untracked_expiry.saturating_duration_since(Instant::now())),
+    };
+    let untracked_lease = copy.fences.wait_until(check_fences).await;
+    Ok(AppendReply { untracked_lease, missing_row_count: copy.read_state().count_undurable_rows() })
 }
 
 async fn wait_for_catalog(context: &Context, copy: &LocalCopy) {
@@ -107,18 +92,15 @@ pub(crate) async fn stage_segment(
     copy: &Arc<LocalCopy>,
     id: SegmentId,
 ) -> Result<bool> {
-    copy.update_state(|state| {
-        state.replica.staging_expiry = Some(Instant::now() + STAGING_TIMEOUT);
-        if let Entry::Vacant(entry) = state.replica.staged.entry(id) {
-            entry.insert(None);
-            context.spawn_task(download_staged_segment(context.clone(), copy.clone(), id));
-        }
-    });
-    let download = copy.wait_until(|state| state.replica.staged.get(&id).cloned().flatten().into());
+    if copy.update_state(|state| state.handle_stage_request(id)) {
+        context.spawn_task(download_staged_segment(context.clone(), copy.clone(), id));
+    }
+    let download =
+        copy.wait_until(|state| state.get_replica().staged.get(&id).cloned().flatten().into());
     match timeout(STAGE_REPLY_INTERVAL, download).await {
         Ok(Ok(_)) => Ok(true),
         Ok(Err(error)) => {
-            copy.lock_state().replica.staged.remove(&id);
+            copy.update_state(|state| state.handle_reported_stage_failure(id));
             Err(error)
         }
         Err(_) => Ok(false),
@@ -127,7 +109,7 @@ pub(crate) async fn stage_segment(
 
 async fn download_staged_segment(context: Arc<Context>, copy: Arc<LocalCopy>, id: SegmentId) {
     let result = download_segment(&context, &copy, copy.home, id).await;
-    copy.update_state(|state| state.replica.staged.get_mut(&id).map(|slot| *slot = Some(result)));
+    copy.update_state(|state| state.handle_stage_result(id, result));
 }
 
 /// Reports the position and, with a lease, fences later entries for `requester`.
@@ -137,13 +119,15 @@ pub(crate) fn inspect_copy(
     requester: NodeId,
     fence: Option<(u64, Duration)>,
 ) -> CandidateReport {
-    let mut state = copy.lock_state();
+    let state = copy.read_state();
     let position = state.fragment.position;
     let fence = fence.filter(|(_, lease)| *lease <= context.get_max_lease());
     let id = fence.map(|(number, lease)| {
-        state.fences.add_fence(Some((requester, number)), None, position, lease)
+        copy.fences.update_value(|fences| {
+            fences.add_fence(Some((requester, number)), None, position, lease)
+        })
     });
-    create_report(context, copy.home, &state, id)
+    create_report(context, copy, &state, id)
 }
 
 /// A copy that is behind `minimum` has lost its disk since it reported its position.
@@ -152,7 +136,7 @@ pub(crate) fn create_transfer(
     position: Position,
     minimum: Position,
 ) -> Result<Transfer> {
-    let state = copy.lock_state();
+    let state = copy.read_state();
     if state.fragment.position < minimum {
         return Err(create_refusal(format!("the copy is behind entry {}", minimum.sequence)));
     }
@@ -161,25 +145,25 @@ pub(crate) fn create_transfer(
 
 fn create_report(
     context: &Context,
-    home: NodeId,
+    copy: &LocalCopy,
     state: &CopyState,
     fence: Option<FenceId>,
 ) -> CandidateReport {
     let configuration = context.get_configuration();
-    let seal = configuration.seals.get(&home);
+    let seal = configuration.seals.get(&copy.home);
     let evidence = state.log.get_evidence();
     CandidateReport {
         position: state.fragment.position,
-        is_reconciled: state.is_reconciled,
+        is_reconciled: state.is_reconciled(),
         is_synced: state.log.is_synced(),
         catalog_version: configuration.version,
         has_seal: seal.is_some(),
         seal_version: seal
             .and_then(|seal| seal.version)
             .filter(|&version| evidence.seal_version == Some(version)),
-        max_read_position: state.replica.max_read_position,
+        max_read_position: state.get_replica().get_max_read_position().unwrap_or_default(),
         watermark: evidence.watermark,
         fence,
-        remaining_lease: state.fences.compute_remaining_lease(),
+        remaining_lease: copy.fences.read_value().compute_remaining_lease(),
     }
 }

@@ -2,52 +2,38 @@
 
 pub(crate) mod handlers;
 pub(crate) mod reader;
+pub(crate) mod state;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::encode_message;
-use cutwise_segment::SegmentId;
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::time::{Instant, sleep};
 
 use crate::Position;
 use crate::context::{Backoff, Context};
-use crate::local::segment_files::HeldSegment;
+use crate::local::LocalCopy;
+use crate::local::sources::SourceSearch;
 use crate::local::state::{CopyState, Transfer};
-use crate::local::{LocalCopy, Readiness};
-use crate::protocol::{Request, SessionId};
+use crate::monitor::Readiness;
+use crate::protocol::Request;
+use crate::read_lease::renew_read_leases;
 use crate::survey::{MIN_COMPLETE_COPY_COUNT, inspect_replacements};
 
-/// Staged segments are kept for this long after the home last asked for one.
-const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
 /// A former candidate keeps its rows at least this long, because it is often chosen again.
 const OBSOLETE_CHECK_INTERVAL: Duration = Duration::from_secs(120);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// The size of a transfer that a pull allows time for.
 const EXPECTED_TRANSFER_BYTES: usize = 128 << 10;
 
-#[derive(Default)]
-pub(crate) struct ReplicaState {
-    session: Option<SessionId>,
-    /// When the home last sent entries or a probe.
-    pub contact_time: Option<Instant>,
-    /// When this process last added entries to the copy.
-    pub change_time: Option<Instant>,
-    /// No query has read a later entry on this node. Valid once the copy is reconciled.
-    max_read_position: Position,
-    /// `None` while the download is in progress.
-    staged: BTreeMap<SegmentId, Option<Result<HeldSegment>>>,
-    staging_expiry: Option<Instant>,
-}
-
 pub(crate) async fn run_candidate(context: Arc<Context>, copy: Arc<LocalCopy>) {
     tokio::join!(
         biased;
         request_session(&context, &copy),
         follow_seal(&context, &copy),
+        renew_read_leases(&context, &copy),
         expire_staged_segments(&copy),
         discard_obsolete_rows(&context, &copy),
     );
@@ -61,7 +47,7 @@ pub(crate) async fn pull_entries(
     target: Position,
 ) -> Result<()> {
     loop {
-        let position = copy.lock_state().get_last_position();
+        let position = copy.read_state().get_last_position();
         if position >= target {
             return Ok(());
         }
@@ -82,9 +68,10 @@ pub(crate) async fn pull_entries(
 /// A home notices a restart from its direct link. This covers a restart while that link is down.
 async fn request_session(context: &Context, copy: &LocalCopy) {
     loop {
-        let needs_session = |state: &mut CopyState| {
+        let needs_session = |state: &CopyState| {
             let is_sealed = || context.get_configuration().seals.contains_key(&copy.home);
-            (!state.is_reconciled && is_candidate(context, copy.home, state) && !is_sealed()).into()
+            (!state.is_reconciled() && is_candidate(context, copy.home, state) && !is_sealed())
+                .into()
         };
         sleep(MAX_RETRY_DELAY / 2).await;
         copy.wait_until::<()>(needs_session).await;
@@ -96,40 +83,49 @@ async fn request_session(context: &Context, copy: &LocalCopy) {
 
 /// Pulls the entries up to a seal, so that every candidate can serve the fragment alone.
 async fn follow_seal(context: &Context, copy: &LocalCopy) {
-    let mut backoff = Backoff::new(MAX_RETRY_DELAY);
+    let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
     loop {
-        let find_target = |state: &mut CopyState| {
+        let find_target = |state: &CopyState| {
             let sealed_position = context.get_configuration().get_sealed_position(copy.home);
             sealed_position
                 .filter(|&target| {
                     target > state.fragment.position && is_candidate(context, copy.home, state)
                 })
-                .map(|target| (target, context.list_known_candidates(copy.home, &state.fragment)))
                 .into()
         };
-        let (target, sources): (Position, Vec<NodeId>) = copy.wait_until(find_target).await;
-        for source in sources.into_iter().filter(|&source| source != context.node) {
-            if pull_entries(context, copy, source, target).await.is_ok() {
-                backoff.reset_delay();
-            }
+        let target = copy.wait_until(find_target).await;
+        if pull_from_any_copy(context, copy, &mut search, target).await {
+            backoff.reset_delay();
         }
         backoff.wait_for_retry().await;
     }
 }
 
+/// Makes one attempt to bring `copy` up to `target`, and returns whether it is there.
+pub(crate) async fn pull_from_any_copy(
+    context: &Context,
+    copy: &LocalCopy,
+    search: &mut SourceSearch,
+    target: Position,
+) -> bool {
+    let candidates = context.list_known_candidates(copy.home, &copy.read_state().fragment);
+    for source in search.list_sources(context, copy.home, &candidates) {
+        if pull_entries(context, copy, source, target).await.is_ok() {
+            search.record_success(source);
+            return true;
+        }
+    }
+    false
+}
+
 async fn expire_staged_segments(copy: &LocalCopy) {
     loop {
-        copy.wait_until(|state| match state.replica.staging_expiry {
+        copy.wait_until(|state| match state.get_replica().staging_expiry {
             Some(expiry) if expiry <= Instant::now() => Readiness::Ready(()),
             expiry => expiry.map_or(Readiness::Pending, Readiness::PendingUntil),
         })
         .await;
-        copy.update_state(|state| {
-            state.replica.staging_expiry = None;
-            if !std::mem::take(&mut state.replica.staged).is_empty() {
-                state.log.request_checkpoint();
-            }
-        });
+        copy.update_state(CopyState::handle_staging_expiry);
     }
 }
 
@@ -140,7 +136,7 @@ async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
     loop {
         copy.wait_until(|state| has_former_rows(state).into()).await;
         sleep(OBSOLETE_CHECK_INTERVAL).await;
-        let position = copy.lock_state().fragment.position;
+        let position = copy.read_state().fragment.position;
         let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished;
         copy.update_state(|state| {
             if is_obsolete && state.fragment.position == position && has_former_rows(state) {
@@ -153,8 +149,8 @@ async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
 
 /// Fails if this node is a former candidate, and too few other copies have its rows.
 pub(crate) async fn check_former_copy(context: &Context, copy: &LocalCopy) -> Result<()> {
-    let position = copy.lock_state().fragment.position;
-    if !has_former_rows(context, copy.home, &copy.lock_state())
+    let position = copy.read_state().fragment.position;
+    if !has_former_rows(context, copy.home, &copy.read_state())
         || !context.mesh.get_topology().contains(copy.home)
     {
         return Ok(());

@@ -15,11 +15,13 @@ use tokio::time::{sleep_until, timeout};
 use super::handlers::inspect_copy;
 use super::pull_entries;
 use crate::context::{Backoff, Context, create_refusal};
+use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fetcher::prepare_tables;
 use crate::pin::REPLICA_READ_DELAY;
 use crate::protocol::{CandidateReport, Request};
-use crate::{Fence, Pin, Position};
+use crate::read_lease::has_read_lease;
+use crate::{Fence, Pin, Position, StoreConfiguration};
 
 /// The other candidate usually stores a new seal a few milliseconds after this one.
 const SEAL_RETRY_COUNT: usize = 4;
@@ -39,10 +41,15 @@ pub(crate) async fn pin_replica(
     tables: &[TableId],
     lease: Option<Duration>,
 ) -> Result<Pin> {
+    let configuration = context.get_configuration();
+    check_read_lease(&configuration, copy)
+        .map_err(|cause| describe_refusal(context, copy, cause))?;
     let mut fence = Fence::new(context, copy);
-    let mut durable_position = find_matching_seal(context, copy);
+    let mut durable_position = find_matching_seal(context, &configuration, copy);
     if let Some(position) = durable_position {
-        let id = lease.map(|lease| copy.lock_state().fences.add_fence(None, None, position, lease));
+        let id = lease.map(|lease| {
+            copy.fences.update_value(|fences| fences.add_fence(None, None, position, lease))
+        });
         fence.add_holder(context.node, id);
     } else if !is_fault_planted(PlantedFault::StaleReplicaRead) {
         let reports =
@@ -52,9 +59,9 @@ pub(crate) async fn pin_replica(
     }
     prepare_tables(copy, tables).await;
 
-    let (fragment, change_time) = {
-        let state = copy.lock_state();
-        (state.fragment.clone(), state.replica.change_time)
+    let (fragment, transfer_time) = {
+        let state = copy.read_state();
+        (state.fragment.clone(), state.transfer_time)
     };
     let mut pin = Pin::from_fragment(&fragment, tables, fence)?;
     // What a query has read must survive a crash.
@@ -63,12 +70,11 @@ pub(crate) async fn pin_replica(
             .await
             .map_err(|error| describe_refusal(context, copy, &error.message))?;
     }
-    if let Some(time) = change_time.filter(|time| time.elapsed() < REPLICA_READ_DELAY) {
+    if let Some(time) = transfer_time.filter(|time| time.elapsed() < REPLICA_READ_DELAY) {
         sleep_until(time + REPLICA_READ_DELAY).await;
     }
     pin.time_since_home_contact = get_time_since_contact(context, copy);
-    let replica = &mut copy.lock_state().replica;
-    replica.max_read_position = replica.max_read_position.max(pin.position);
+    copy.update_state(|state| state.handle_read(pin.position));
     Ok(pin)
 }
 
@@ -87,19 +93,40 @@ pub(crate) async fn find_final_position(
             Err(_) => backoff.wait_for_retry().await,
         }
     }
-    let position = copy.lock_state().fragment.position;
+    let position = copy.read_state().fragment.position;
     copy.wait_for_sync().await?;
     Ok(position)
 }
 
-/// The returning home polls the logged candidates before it writes, so only they are certain to
-/// learn that the seal was lifted.
-fn find_matching_seal(context: &Context, copy: &LocalCopy) -> Option<Position> {
-    let sealed_position = context.get_configuration().get_sealed_position(copy.home);
-    let fragment = &copy.lock_state().fragment;
-    sealed_position.filter(|&position| {
-        position == fragment.position && fragment.candidates.contains(&context.node)
-    })
+fn check_read_lease(
+    configuration: &StoreConfiguration,
+    copy: &LocalCopy,
+) -> Result<(), &'static str> {
+    if configuration.seals.get(&copy.home).is_some_and(|seal| seal.are_reads_revoked) {
+        Err("the home is replacing them")
+    } else if !has_read_lease(configuration, &copy.read_state()) {
+        Err("neither the home nor the catalog voters have renewed the read lease")
+    } else {
+        Ok(())
+    }
+}
+
+/// The returning home polls the confirming candidates before it writes, so only they are certain
+/// to learn that the seal was lifted.
+fn find_matching_seal(
+    context: &Context,
+    configuration: &StoreConfiguration,
+    copy: &LocalCopy,
+) -> Option<Position> {
+    let sealed_position = configuration.get_sealed_position(copy.home)?;
+    let fragment = &copy.read_state().fragment;
+    // A home's only candidate may lose the seal with its disk, and then confirm further writes.
+    let may_be_stale = matches!(fragment.candidates[..], [only] if only != context.node)
+        && !configuration.lost_nodes.contains(copy.home);
+    let is_listed =
+        configuration.get_confirming_candidates(copy.home, fragment).contains(&context.node)
+            && configuration.get_candidates(copy.home).contains(&context.node);
+    (sealed_position == fragment.position && is_listed && !may_be_stale).then_some(sealed_position)
 }
 
 /// Fences every candidate and brings this copy up to the most advanced one.
@@ -111,14 +138,17 @@ async fn merge_candidates(
 ) -> Result<Vec<CandidateReport>> {
     let merge = async {
         loop {
-            let candidates = copy.lock_state().fragment.candidates.clone();
+            let Fragment { position, candidates, .. } = copy.read_state().fragment.clone();
+            if context.get_configuration().find_handover(copy.home, position).is_some() {
+                return Err(create_refusal("the home has not logged their new list"));
+            }
             let reports =
                 inspect_candidates(context, copy, &candidates, requirement, fence).await?;
             for (source, report) in &reports {
                 pull_entries(context, copy, *source, report.position).await?;
             }
             // Entries after a change of the list may be on nodes that were not inspected.
-            if copy.lock_state().fragment.candidates == candidates {
+            if copy.read_state().fragment.candidates == candidates {
                 return Ok(reports.into_iter().map(|(_, report)| report).collect());
             }
         }
@@ -171,7 +201,8 @@ async fn inspect_candidates(
 }
 
 fn get_time_since_contact(context: &Context, copy: &LocalCopy) -> Option<Duration> {
-    let since_append = copy.lock_state().replica.contact_time.map(|time| time.elapsed());
+    let since_append =
+        copy.read_state().get_replica().get_contact_time().map(|time| time.elapsed());
     context.get_link_silence(copy.home).into_iter().chain(since_append).min()
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_runtime::{Stopwatch, spawn_task};
 use cutwise_segment::TableSnapshot;
 use cutwise_storage::{
     CopyStatus, Disk, DiskImage, FragmentSeeder, MemoryDisk, PendingWrite, Pin, Store,
@@ -15,6 +16,7 @@ use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig};
 use cutwise_types::{
     Batch, ColumnSchema, DataType, NodeId, Result, SqlState, TableId, TableSchema, Value, mix_bits,
 };
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 /// The tests write to `HOME`, whose candidates are `FIRST` and, if it exists, `SECOND`.
@@ -29,11 +31,14 @@ pub const LEASE: Duration = Duration::from_secs(2);
 pub struct Cluster {
     pub network: MemoryNetwork,
     pub configuration: StoreConfiguration,
+    /// Whether the stores that start from now on get the quorum reads that they request.
+    pub has_quorum: bool,
     /// Replaces the in-memory disk of `HOME` at its next start.
     pub home_disk: Option<Arc<dyn Disk>>,
     topology: Arc<Topology>,
     disks: Vec<Arc<MemoryDisk>>,
     processes: BTreeMap<NodeId, (Store, Mesh, CancellationToken)>,
+    configurations: BTreeMap<NodeId, watch::Sender<StoreConfiguration>>,
     start_count: u64,
 }
 
@@ -86,6 +91,27 @@ pub fn assert_state<T>(result: Result<T>, expected: SqlState) {
     assert_eq!(result.err().map(|error| error.state), Some(expected));
 }
 
+/// Delivers configurations to `store`, and answers its requests for a quorum read if `has_quorum`.
+async fn configure_store(
+    store: Store,
+    mut configurations: watch::Receiver<StoreConfiguration>,
+    has_quorum: bool,
+) {
+    let mut quorum_read = None;
+    loop {
+        tokio::select! {
+            biased;
+            Ok(()) = configurations.changed() => {}
+            () = store.wait_for_quorum_read_request(), if has_quorum => quorum_read = Some(Stopwatch::start()),
+            else => return,
+        }
+        store.set_configuration(StoreConfiguration {
+            quorum_read,
+            ..configurations.borrow().clone()
+        });
+    }
+}
+
 impl Cluster {
     /// Returns a stopped clique.
     pub fn new(node_count: usize) -> Self {
@@ -102,12 +128,17 @@ impl Cluster {
             configuration: StoreConfiguration {
                 version: 1,
                 is_synchronized: true,
-                is_confirmed: true,
+                quorum_read: None,
+                is_in_every_quorum: false,
+                handovers: BTreeMap::new(),
+                lost_nodes: Default::default(),
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
                 tables: [(TABLE, None), (OTHER_TABLE, None)].into(),
                 next_table_id: TableId(3),
             },
+            has_quorum: true,
+            configurations: BTreeMap::new(),
             home_disk: None,
             topology: Arc::new(topology),
             disks: (0..node_count).map(|_| Arc::default()).collect(),
@@ -169,6 +200,9 @@ impl Cluster {
         let disk = home_disk.unwrap_or_else(|| self.disks[node.index()].clone());
         let configuration = self.configuration.clone();
         let store = Store::start(disk, mesh.clone(), configuration, shutdown.clone()).await?;
+        let (sender, receiver) = watch::channel(self.configuration.clone());
+        self.configurations.insert(node, sender);
+        spawn_task(&shutdown, configure_store(store.clone(), receiver, self.has_quorum));
         self.processes.insert(node, (store, mesh, shutdown));
         Ok(())
     }
@@ -194,10 +228,10 @@ impl Cluster {
     ) {
         self.configuration.version += 1;
         change(&mut self.configuration);
-        for (_, (store, ..)) in
-            self.processes.iter().filter(|(node, _)| !stale_nodes.contains(node))
+        for (_, sender) in
+            self.configurations.iter().filter(|(node, _)| !stale_nodes.contains(node))
         {
-            store.set_configuration(self.configuration.clone());
+            sender.send_replace(self.configuration.clone());
         }
         sleep_milliseconds(1000).await;
     }

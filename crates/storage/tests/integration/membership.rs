@@ -11,7 +11,7 @@ pub fn set_candidates(candidates: &[NodeId]) -> impl FnOnce(&mut StoreConfigurat
 
 pub async fn seal_home(cluster: &mut Cluster) {
     let version = cluster.configuration.version + 1;
-    let mut seal = SealState { version: Some(version), position: None };
+    let mut seal = SealState { version: Some(version), ..SealState::default() };
     cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
     let position = cluster.get_store(FIRST).find_final_position(HOME, version).await;
     seal.position = Some(position.unwrap());
@@ -118,7 +118,7 @@ async fn begun_seal_is_finished_after_restarts_unless_a_disk_is_older_than_the_s
     cluster.insert_keys(0..3).await.unwrap();
     let expected = cluster.get_status(HOME).position;
     cluster.crash_node(HOME).await;
-    let seal = SealState { version: Some(2), position: None };
+    let seal = SealState { version: Some(2), ..SealState::default() };
     cluster.change_configuration(&[], |next| next.seals = [(HOME, seal)].into()).await;
     let sealed_image = cluster.get_disk(FIRST).take_image();
     cluster.crash_node(SECOND).await;
@@ -135,11 +135,15 @@ async fn begun_seal_is_finished_after_restarts_unless_a_disk_is_older_than_the_s
 #[tokio::test(start_paused = true)]
 async fn candidate_that_lost_a_seal_confirms_nothing_while_the_other_serves_it() {
     let mut cluster = Cluster::start(3).await;
-    let unsealed = StoreConfiguration { is_confirmed: false, ..cluster.configuration.clone() };
-    let seal = SealState { version: Some(2), position: Some(cluster.get_status(HOME).position) };
+    let unsealed = cluster.configuration.clone();
+    let seal = SealState {
+        version: Some(2),
+        position: Some(cluster.get_status(HOME).position),
+        ..SealState::default()
+    };
     cluster.change_configuration(&[HOME], |next| next.seals = [(HOME, seal)].into()).await;
     cluster.network.isolate_node(SECOND);
-    cluster.configuration = unsealed;
+    (cluster.configuration, cluster.has_quorum) = (unsealed, false);
     cluster.restart_with_image(FIRST, DiskImage::default()).await;
     sleep_milliseconds(10_000).await;
     assert_state(cluster.insert_keys(0..1).await, SqlState::UNAVAILABLE);
@@ -150,7 +154,7 @@ async fn candidate_that_lost_a_seal_confirms_nothing_while_the_other_serves_it()
 async fn restarted_candidate_confirms_once_the_other_or_a_quorum_rules_out_a_seal() {
     for has_quorum in [false, true] {
         let mut cluster = Cluster::start(3).await;
-        cluster.configuration.is_confirmed = has_quorum;
+        cluster.has_quorum = has_quorum;
         if has_quorum {
             cluster.crash_node(SECOND).await;
         }

@@ -1,0 +1,178 @@
+//! What lets a fragment continue without nodes that stay down.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryState {
+    /// The nodes whose disks an operator has declared lost, until they return.
+    pub lost_nodes: NodeSet,
+    /// The nodes that have reported a full or failing disk.
+    pub unwritable_nodes: NodeSet,
+    /// The last handover of each home. It outlives the seal, for copies with old disks.
+    pub handovers: BTreeMap<NodeId, Handover>,
+    /// The version of the last seal under which each home revoked the reads of its candidates.
+    revoking_seal_versions: BTreeMap<NodeId, u64>,
+}
+
+/// A change of a candidate list that no old candidate has confirmed in the home's log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The catalog version that made it.
+    pub version: u64,
+    pub seal_version: u64,
+    /// The last entry that an old candidate can have confirmed or served.
+    pub position: Position,
+    pub candidates: Vec<NodeId>,
+    /// The nodes that were dropped under the finished seal, and may still be serving it.
+    pub dropped_nodes: NodeSet,
+}
+
+/// Each change fails with 40001 if the state that it was made for has ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryChange {
+    SetLost(bool),
+    SetUnwritable(bool),
+    /// Begins a seal if there is none. The candidates answer no query while it is unfinished.
+    RevokeReads,
+    /// Replaces the candidates whose reads the seal of `seal_version` has revoked.
+    HandOver {
+        seal_version: u64,
+        position: Position,
+        candidates: Vec<NodeId>,
+    },
+    /// Replaces the `expected` candidates under a finished seal. The new ones need not be neighbours.
+    SetSealedCandidates {
+        expected: Vec<NodeId>,
+        candidates: Vec<NodeId>,
+    },
+    /// Moves the seal of a lost home to the `position` of a copy on `holder`, which may be empty.
+    MoveSeal {
+        seal_version: u64,
+        position: Position,
+        holder: NodeId,
+    },
+    /// Changes nothing, and guards a batch.
+    ExpectSeal {
+        seal_version: u64,
+        handover_version: Option<u64>,
+    },
+}
+
+impl RecoveryChange {
+    pub fn apply_to(self, node: NodeId) -> CatalogChange {
+        CatalogChange::Recovery { node, change: self }
+    }
+}
+
+impl CatalogSnapshot {
+    pub fn are_reads_revoked(&self, home: NodeId) -> bool {
+        self.seals.get(&home).is_some_and(|seal| {
+            seal.position.is_none()
+                && self.recovery.revoking_seal_versions.get(&home) == Some(&seal.version)
+        })
+    }
+
+    pub fn get_handover_version(&self, home: NodeId) -> Option<u64> {
+        self.recovery.handovers.get(&home).map(|handover| handover.version)
+    }
+
+    /// Lists the former candidates that may still be serving the current seal of `home`.
+    pub fn list_dropped_candidates(&self, home: NodeId) -> NodeSet {
+        match (self.seals.get(&home), self.recovery.handovers.get(&home)) {
+            (Some(seal), Some(handover)) if handover.seal_version == seal.version => {
+                handover.dropped_nodes.clone()
+            }
+            _ => NodeSet::new(),
+        }
+    }
+
+    pub(crate) fn apply_recovery_change(
+        &mut self,
+        node: NodeId,
+        change: &RecoveryChange,
+    ) -> Result<()> {
+        let seal = self.seals.get(&node).copied();
+        let has_seal = |version: u64| seal.is_some_and(|seal| seal.version == version);
+        let sealed_position = seal.and_then(|seal| seal.position);
+        match *change {
+            RecoveryChange::SetLost(is_lost) => {
+                set_membership(&mut self.recovery.lost_nodes, node, is_lost)
+            }
+            RecoveryChange::SetUnwritable(is_unwritable) => {
+                set_membership(&mut self.recovery.unwritable_nodes, node, is_unwritable)
+            }
+            RecoveryChange::RevokeReads => {
+                self.apply_in_place(&CatalogChange::BeginSeal { home: node })?;
+                self.recovery.revoking_seal_versions.insert(node, self.seals[&node].version);
+            }
+            RecoveryChange::HandOver { seal_version, position, ref candidates }
+                if has_seal(seal_version) && self.are_reads_revoked(node) =>
+            {
+                self.record_handover(node, position, candidates)?
+            }
+            RecoveryChange::SetSealedCandidates { ref expected, ref candidates }
+                if sealed_position.is_some() && self.get_candidates(node) == expected =>
+            {
+                self.record_handover(node, sealed_position.unwrap_or_default(), candidates)?
+            }
+            RecoveryChange::MoveSeal { seal_version, position, holder }
+                if has_seal(seal_version) && self.recovery.lost_nodes.contains(node) =>
+            {
+                self.seals.entry(node).and_modify(|seal| seal.position = Some(position));
+                self.record_handover(node, position, &[holder])?
+            }
+            RecoveryChange::ExpectSeal { seal_version, handover_version }
+                if has_seal(seal_version)
+                    && self.get_handover_version(node) == handover_version => {}
+            _ => {
+                let name = self.topology.get_name(node);
+                let message = format!("the seal of node {name} changed concurrently");
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn record_handover(
+        &mut self,
+        home: NodeId,
+        position: Position,
+        candidates: &[NodeId],
+    ) -> Result<()> {
+        let nodes: NodeSet = candidates.iter().copied().collect();
+        if !(1..=MAX_CANDIDATE_COUNT).contains(&nodes.len())
+            || nodes.len() != candidates.len()
+            || nodes.contains(home)
+            || !nodes.is_subset(&self.topology.list_nodes())
+        {
+            let name = self.topology.get_name(home);
+            let message = format!(
+                "the replica candidates of node {name} must be 1 to {MAX_CANDIDATE_COUNT} other nodes"
+            );
+            return Err(Error::new(SqlState::INVALID_PARAMETER, message));
+        }
+        let mut former_nodes = self.list_dropped_candidates(home);
+        former_nodes.extend(self.get_candidates(home).iter().copied());
+        let handover = Handover {
+            version: self.version + 1,
+            seal_version: self.seals[&home].version,
+            position,
+            candidates: candidates.to_vec(),
+            dropped_nodes: former_nodes.difference(&nodes),
+        };
+        self.recovery.handovers.insert(home, handover);
+        Arc::make_mut(&mut self.candidates)[home.index()] = candidates.to_vec();
+        Ok(())
+    }
+}
+
+fn set_membership(nodes: &mut NodeSet, node: NodeId, is_member: bool) {
+    nodes.remove(node);
+    nodes.extend(is_member.then_some(node));
+}

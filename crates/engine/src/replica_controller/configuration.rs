@@ -1,0 +1,85 @@
+//! Passes catalog versions and quorum reads to the store.
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_runtime::Stopwatch;
+use cutwise_storage::{HandoverState, SealState, StoreConfiguration};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::RETRY_INTERVAL;
+use crate::Node;
+
+/// Returns the configuration of a node that has not yet compared `catalog` with its neighbours'.
+pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfiguration {
+    let handovers = catalog.recovery.handovers.iter().map(|(&home, handover)| {
+        (
+            home,
+            HandoverState { position: handover.position, candidates: handover.candidates.clone() },
+        )
+    });
+    StoreConfiguration {
+        version: catalog.version,
+        is_synchronized: false,
+        quorum_read: None,
+        is_in_every_quorum: false,
+        candidates: catalog.candidates.clone(),
+        seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
+        handovers: handovers.collect(),
+        lost_nodes: catalog.recovery.lost_nodes.clone(),
+        tables: catalog.list_stored_tables(),
+        next_table_id: catalog.next_table_id,
+    }
+}
+
+pub(super) async fn run_store_configuration(node: &Node) {
+    let (sender, receiver) = watch::channel(None);
+    tokio::join!(biased; configure_store(node, receiver), run_quorum_reads(node, &sender));
+}
+
+/// Only nodes next to an outage need one, which spares the voters a request from each node.
+async fn run_quorum_reads(node: &Node, quorum_read: &watch::Sender<Option<Stopwatch>>) {
+    loop {
+        node.store.wait_for_quorum_read_request().await;
+        let stopwatch = Stopwatch::start();
+        match node.catalog.refresh().await {
+            Ok(_) => drop(quorum_read.send_replace(Some(stopwatch))),
+            Err(error) => {
+                tracing::debug!(%error, "a quorum read failed");
+                sleep(RETRY_INTERVAL / 5).await;
+            }
+        }
+    }
+}
+
+async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<Stopwatch>>) {
+    node.catalog.wait_until_synchronized().await;
+    let mut snapshots = node.catalog.watch_snapshot();
+    let mut stored_versions = node.catalog.watch_stored_version();
+    loop {
+        // Read before the snapshot, which must be at least as recent as the quorum read.
+        let quorum_read = *quorum_reads.borrow_and_update();
+        let stored_version = *stored_versions.borrow_and_update();
+        let catalog = snapshots.borrow_and_update().clone();
+        let seals = catalog.seals.iter().map(|(&home, seal)| {
+            let version = Some(seal.version).filter(|&version| version <= stored_version);
+            let are_reads_revoked = catalog.are_reads_revoked(home);
+            (home, SealState { version, position: seal.position, are_reads_revoked })
+        });
+        node.store.set_configuration(StoreConfiguration {
+            is_synchronized: true,
+            quorum_read,
+            is_in_every_quorum: catalog.voters.len() <= 2 && catalog.voters.contains(node.get_id()),
+            seals: seals.collect(),
+            ..build_store_configuration(&catalog)
+        });
+        let change = tokio::select! {
+            biased;
+            change = snapshots.changed() => change,
+            change = stored_versions.changed() => change,
+            change = quorum_reads.changed() => change,
+        };
+        if change.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Schedules in which several nodes around one fragment stay down.
+
+use std::time::Duration;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_topology::{Graph, Outages};
+use cutwise_types::{NodeId, NodeSet};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use super::{Scenario, retry_statement};
+use crate::clients::Clients;
+use crate::faults::{Damage, Fault, choose_node, list_cut_links};
+
+const REPLICA_READ_INTERVAL: Duration = Duration::from_millis(300);
+
+impl Scenario {
+    pub(super) async fn run_outage_schedule(&mut self) -> Result<(), String> {
+        self.check_progress().await?;
+        self.wait_for_redundancy().await?;
+        match self.random.random_range(0..3) {
+            0 => self.run_blackout().await?,
+            1 => self.run_loss_of_candidates().await?,
+            _ => self.run_return_to_dead_candidate().await?,
+        }
+        self.check_progress().await?;
+        self.wait_for_redundancy().await
+    }
+
+    /// All nodes lose power. Up to three stay off until they have been declared lost.
+    async fn run_blackout(&mut self) -> Result<(), String> {
+        let (nodes, catalog) = (self.topology.list_nodes(), self.clients.cluster.genesis.clone());
+        let mut dead_nodes = NodeSet::new();
+        for _ in 0..3 {
+            let next = dead_nodes.union(&NodeSet::single(choose_node(&mut self.random, &nodes)));
+            // A write may exist on its home and one candidate only.
+            let keeps_writes = next
+                .iter()
+                .all(|home| list_candidates(&catalog, home).intersection(&next).is_empty());
+            let has_voters = 2 * catalog.voters.difference(&next).len() > catalog.voters.len() + 1;
+            if keeps_writes && has_voters && can_continue_without(&catalog, &next) {
+                dead_nodes = next;
+            }
+        }
+        let survivors = nodes.difference(&dead_nodes);
+        self.inject_fault(&Fault::PowerLoss(nodes.clone())).await;
+        for node in survivors.iter() {
+            Fault::PowerLoss(NodeSet::single(node))
+                .repair_fault(&self.clients.cluster, &self.topology)
+                .await?;
+            self.sleep_randomly(0..1000).await;
+        }
+        let Some(first_dead_node) = dead_nodes.first() else { return Ok(()) };
+        self.start_burst().await;
+        let names: Vec<_> = dead_nodes.iter().map(|node| self.topology.get_name(node)).collect();
+        let statement = format!("ALTER CLUSTER DECLARE LOST '{}'", names.join(","));
+        tracing::info!("{statement}");
+        let (coordinator, cluster) =
+            (choose_node(&mut self.random, &survivors), &self.clients.cluster);
+        retry_statement(|| async {
+            Some(cluster.run_sql(coordinator, &statement).await.map(drop))
+        })
+        .await?;
+        self.check_progress().await?;
+        self.sleep_randomly(0..30_000).await;
+        if self.random.random_bool(0.6) {
+            let damage = Fault::DiskDamage(first_dead_node, Damage::generate(&mut self.random));
+            self.inject_fault(&damage).await;
+        }
+        self.repair_fault(&Fault::PowerLoss(dead_nodes)).await
+    }
+
+    /// All candidates of a home die or are cut off. The home may then return to them with an old disk.
+    async fn run_loss_of_candidates(&mut self) -> Result<(), String> {
+        let (nodes, catalog) = (self.topology.list_nodes(), self.clients.cluster.genesis.clone());
+        let can_heal =
+            |&home: &NodeId| can_continue_without(&catalog, &list_candidates(&catalog, home));
+        let home = nodes.iter().filter(can_heal).choose(&mut self.random);
+        let home = home.unwrap_or_else(|| choose_node(&mut self.random, &nodes));
+        let candidates = list_candidates(&catalog, home);
+        let fault = self.choose_outage(&candidates);
+        self.inject_fault(&fault).await;
+        self.run_writes_beside_replica_reads(home, &candidates, can_heal(&home)).await?;
+        if self.random.random_bool(0.4) {
+            return self.repair_fault(&fault).await;
+        }
+        let side = candidates.union(&NodeSet::single(home));
+        let partition = Fault::BlockedLinks(list_cut_links(&self.topology, &side, false));
+        let damage = Fault::DiskDamage(home, Damage::generate(&mut self.random));
+        self.inject_fault(&damage).await;
+        fault.repair_fault(&self.clients.cluster, &self.topology).await?;
+        self.inject_fault_without_burst(&partition);
+        self.repair_fault(&damage).await?;
+        self.sleep_randomly(3000..9000).await;
+        self.run_statements_on_both_sides(home).await;
+        self.repair_fault(&partition).await
+    }
+
+    /// A home is down or cut off until it is sealed, and returns while one of its candidates is.
+    async fn run_return_to_dead_candidate(&mut self) -> Result<(), String> {
+        let catalog = self.clients.cluster.genesis.clone();
+        let home = choose_node(&mut self.random, &self.topology.list_nodes());
+        let candidate =
+            NodeSet::single(choose_node(&mut self.random, &list_candidates(&catalog, home)));
+        let faults = [&NodeSet::single(home), &candidate].map(|nodes| self.choose_outage(nodes));
+        self.inject_fault(&faults[0]).await;
+        self.sleep_randomly(12_000..30_000).await;
+        self.inject_fault(&faults[1]).await;
+        self.sleep_randomly(0..30_000).await;
+        self.repair_fault(&faults[0]).await?;
+        // The repair may have restored a link of the candidate.
+        self.inject_fault_without_burst(&faults[1]);
+        let can_heal =
+            [NodeSet::single(home), candidate.clone(), candidate.union(&NodeSet::single(home))]
+                .iter()
+                .all(|nodes| can_continue_without(&catalog, nodes));
+        self.run_writes_beside_replica_reads(home, &candidate, can_heal).await?;
+        self.repair_fault(&faults[1]).await
+    }
+
+    fn choose_outage(&mut self, nodes: &NodeSet) -> Fault {
+        match self.random.random_bool(0.4) {
+            true => Fault::PowerLoss(nodes.clone()),
+            false => Fault::BlockedLinks(list_cut_links(&self.topology, nodes, false)),
+        }
+    }
+
+    /// Writes on `home` while `readers` read its fragment. If `can_heal`, a write must succeed,
+    /// except in the seeds that continue with the next fault early.
+    async fn run_writes_beside_replica_reads(
+        &mut self,
+        home: NodeId,
+        readers: &NodeSet,
+        can_heal: bool,
+    ) -> Result<(), String> {
+        let (change, duration) = (self.generate_change(home), self.choose_delay(3000..30_000));
+        let (must_succeed, clients) = (can_heal && self.random.random_bool(0.7), &self.clients);
+        let write = async {
+            let result = retry_statement(|| clients.run_write(home, change)).await;
+            sleep(4 * REPLICA_READ_INTERVAL).await;
+            result
+        };
+        tokio::select! {
+            biased;
+            violation = find_stale_replica_read(clients, home, readers) => Err(violation),
+            () = sleep(duration), if !must_succeed => Ok(()),
+            result = write => result,
+        }
+    }
+}
+
+fn list_candidates(catalog: &CatalogSnapshot, home: NodeId) -> NodeSet {
+    catalog.get_candidates(home).iter().copied().collect()
+}
+
+/// Whether the other nodes are connected and have a majority of the voters.
+fn can_continue_without(catalog: &CatalogSnapshot, dead_nodes: &NodeSet) -> bool {
+    let outages = Outages { dead_nodes: dead_nodes.clone(), ..Outages::default() };
+    let graph = Graph::with_outages(&catalog.topology, &outages);
+    let survivors = catalog.topology.list_nodes().difference(dead_nodes);
+    2 * catalog.voters.intersection(&survivors).len() > catalog.voters.len()
+        && survivors.first().is_some_and(|node| graph.list_reachable(node) == survivors)
+}
+
+/// Pins the fragment directly, because a query of all fragments fails behind a partition.
+async fn find_stale_replica_read(clients: &Clients, home: NodeId, readers: &NodeSet) -> String {
+    let table = clients.cluster.genesis.tables["writes"].id;
+    loop {
+        for reader in readers.iter().filter_map(|node| clients.cluster.get_node(node)) {
+            let acknowledged_count = (clients.history.lock().writes.iter())
+                .filter(|write| write.node == home && write.get_acknowledgement_time().is_some())
+                .count() as u64;
+            if let Ok(pin) = reader.store.pin(home, &[table], None).await
+                && pin.snapshots[&table].count_live_rows() < acknowledged_count
+            {
+                return format!(
+                    "the replica of {home:?} on {:?} lacks acknowledged writes",
+                    reader.get_id()
+                );
+            }
+        }
+        sleep(REPLICA_READ_INTERVAL).await;
+    }
+}

@@ -1,0 +1,246 @@
+//! The home's state machine. This module performs no I/O.
+//!
+//! ```text
+//! Recovering -- polled candidates --> Starting -- configuration confirmed --> Active
+//!      ^----------- sealed --------------'                                    |  ^
+//!                                                Suspended <----- sealed -----'  |
+//!                                                  |   ^-- sealed --.            |
+//!                                                  '-- polled --> Resuming ------'
+//! ```
+
+use std::sync::Arc;
+
+use cutwise_types::{Error, NodeId};
+use tokio::time::Instant;
+
+use crate::Position;
+use crate::fragment::entry::{Change, Entry};
+use crate::local::state::{CopyState, Role, Transfer};
+use crate::protocol::{AppendReply, SessionId};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum HomePhase {
+    /// The copy may be arbitrarily old.
+    #[default]
+    Recovering,
+    /// The first entry of this process's first incarnation awaits its confirmation.
+    Starting,
+    /// The only phase that takes writes.
+    Active,
+    /// A seal has ended the incarnation. The copy stays current, because only the home writes.
+    Suspended,
+    /// The first entry of a later incarnation awaits its confirmation.
+    Resuming,
+}
+
+#[derive(Default)]
+pub(crate) struct HomeState {
+    phase: HomePhase,
+    /// The candidates whose acknowledgements count, in the order of preference.
+    pub peers: Vec<Peer>,
+    /// Why the home starts no incarnation although it has polled all candidates.
+    pub recovery_error: Option<Error>,
+    /// When a fence last delayed the acknowledgement of a write.
+    pub fence_wait_time: Option<Instant>,
+    /// The home's neighbours in the last topology that a candidate is known to have.
+    pub announced_neighbours: Vec<NodeId>,
+    session_count: u64,
+    /// The latest `untracked_expiry` of any peer, including former ones.
+    max_untracked_expiry: Option<Instant>,
+    /// The `untracked_expiry` of the peer that confirmed the current candidate list.
+    inherited_untracked_expiry: Option<Instant>,
+}
+
+pub(crate) struct Peer {
+    pub node: NodeId,
+    pub acknowledged: Position,
+    pub missing_row_count: u64,
+    /// Whether the peer has a session.
+    pub is_connected: bool,
+    /// Why the last session ended.
+    pub last_error: Option<Error>,
+    /// When the fences expire that the peer's earlier process may have granted.
+    pub untracked_expiry: Option<Instant>,
+    /// The replicator sends a request even if it has no entry to send.
+    pub needs_probe: bool,
+}
+
+impl HomePhase {
+    pub fn is_reconciled(self) -> bool {
+        matches!(self, Self::Active | Self::Suspended | Self::Resuming)
+    }
+}
+
+impl Peer {
+    fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            acknowledged: Position::default(),
+            missing_row_count: 0,
+            is_connected: false,
+            last_error: None,
+            untracked_expiry: None,
+            needs_probe: false,
+        }
+    }
+}
+
+impl HomeState {
+    pub fn get_phase(&self) -> HomePhase {
+        self.phase
+    }
+
+    pub fn find_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    /// Returns the first time at which one of the candidates that acknowledged `position` has no
+    /// untracked fence.
+    pub fn find_untracked_expiry(&self, position: Position) -> Option<Instant> {
+        let peers = self.peers.iter().filter(|peer| peer.acknowledged >= position);
+        let expiry = peers.map(|peer| peer.untracked_expiry).min();
+        expiry.unwrap_or(self.max_untracked_expiry).max(self.inherited_untracked_expiry)
+    }
+
+    fn update_peer(&mut self, node: NodeId, update: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.node == node) {
+            update(peer);
+        }
+    }
+
+    fn set_peers(&mut self, nodes: &[NodeId]) {
+        let mut previous = std::mem::take(&mut self.peers);
+        for &node in nodes {
+            let index = previous.iter().position(|peer| peer.node == node);
+            self.peers.push(index.map_or_else(|| Peer::new(node), |index| previous.remove(index)));
+        }
+    }
+}
+
+/// These methods panic on a replica. The dispatch of requests checks the role.
+impl CopyState {
+    pub fn get_home(&self) -> &HomeState {
+        let Role::Home(home) = &self.role else { unreachable!("the copy is a replica") };
+        home
+    }
+
+    fn get_home_mut(&mut self) -> &mut HomeState {
+        let Role::Home(home) = &mut self.role else { unreachable!("the copy is a replica") };
+        home
+    }
+
+    /// Returns the previous error.
+    pub fn handle_recovery_error(&mut self, error: Error) -> Option<Error> {
+        self.get_home_mut().recovery_error.replace(error)
+    }
+
+    /// Starts and returns a new incarnation, once this copy has every entry of `candidates`.
+    pub fn handle_reconciliation(&mut self, candidates: Vec<NodeId>) -> u64 {
+        let watermark = self.log.get_evidence().watermark;
+        let incarnation = self.get_last_position().max(watermark).incarnation + 1;
+        let home = self.get_home_mut();
+        home.phase = match home.phase {
+            HomePhase::Recovering => HomePhase::Starting,
+            HomePhase::Suspended => HomePhase::Resuming,
+            phase => unreachable!("an incarnation starts in phase {phase:?}"),
+        };
+        home.recovery_error = None;
+        home.set_peers(&candidates);
+        self.append_configuration(incarnation, candidates);
+        incarnation
+    }
+
+    pub fn handle_candidate_change(&mut self, candidates: Vec<NodeId>) {
+        self.append_configuration(self.fragment.position.incarnation, candidates);
+    }
+
+    /// Ends the incarnation.
+    pub fn handle_seal(&mut self) {
+        let home = self.get_home_mut();
+        home.phase =
+            if home.phase.is_reconciled() { HomePhase::Suspended } else { HomePhase::Recovering };
+        home.peers.clear();
+        self.discard_pending_configuration();
+    }
+
+    pub fn allocate_session_id(&mut self) -> SessionId {
+        self.get_home_mut().session_count += 1;
+        (self.get_last_position().incarnation, self.get_home().session_count)
+    }
+
+    pub fn handle_session_start(&mut self, node: NodeId) {
+        self.get_home_mut().update_peer(node, |peer| {
+            (peer.is_connected, peer.last_error, peer.needs_probe) = (true, None, true);
+        });
+    }
+
+    pub fn handle_session_end(&mut self, node: NodeId, error: Error) {
+        self.get_home_mut().update_peer(node, |peer| {
+            (peer.is_connected, peer.last_error) = (false, Some(error));
+        });
+    }
+
+    pub fn handle_probe_request(&mut self, node: NodeId) {
+        self.get_home_mut().update_peer(node, |peer| peer.needs_probe = true);
+    }
+
+    /// Returns the transfer for `node`, which is at `position`, and the position at which it ends.
+    pub fn handle_append_start(
+        &mut self,
+        node: NodeId,
+        position: Position,
+    ) -> (Transfer, Position) {
+        self.get_home_mut().update_peer(node, |peer| peer.needs_probe = false);
+        self.mark_sent_entries();
+        (self.create_transfer(position), self.get_sendable_position())
+    }
+
+    /// Confirms the pending entries up to `position`, which `node` has acknowledged.
+    pub fn handle_append_reply(&mut self, node: NodeId, position: Position, reply: AppendReply) {
+        let expiry =
+            (!reply.untracked_lease.is_zero()).then(|| Instant::now() + reply.untracked_lease);
+        let home = self.get_home_mut();
+        home.max_untracked_expiry = home.max_untracked_expiry.max(expiry);
+        home.update_peer(node, |peer| {
+            (peer.acknowledged, peer.untracked_expiry) = (position, expiry);
+            peer.missing_row_count = reply.missing_row_count;
+        });
+        self.advance_confirmation();
+    }
+
+    pub fn handle_fence_wait(&mut self) {
+        self.get_home_mut().fence_wait_time = Some(Instant::now());
+    }
+
+    /// A candidate has a catalog version in which the home has `neighbours`.
+    pub fn handle_topology_announcement(&mut self, neighbours: Vec<NodeId>) {
+        self.get_home_mut().announced_neighbours = neighbours;
+    }
+
+    fn advance_confirmation(&mut self) {
+        let acknowledged = self.get_home().peers.iter().map(|peer| peer.acknowledged).max();
+        let confirmable =
+            self.pending.iter().take_while(|pending| Some(pending.position) <= acknowledged);
+        let Some(last) = confirmable.last() else { return };
+        let (position, is_configuration) = (last.position, last.entry.is_configuration());
+        match self.confirm_entries(position.sequence) {
+            Ok(()) if is_configuration => {
+                let candidates = self.fragment.candidates.clone();
+                let home = self.get_home_mut();
+                home.phase = HomePhase::Active;
+                // A new candidate knows nothing of the untracked fences of an old one.
+                home.inherited_untracked_expiry = home.find_untracked_expiry(position);
+                home.set_peers(&candidates);
+            }
+            Ok(()) => {}
+            Err(error) => tracing::error!(%error, "cannot apply a confirmed entry"),
+        }
+    }
+
+    /// No entry follows a configuration until it is confirmed.
+    fn append_configuration(&mut self, incarnation: u64, candidates: Vec<NodeId>) {
+        let entry = Entry::from(Change::Configure { incarnation, candidates });
+        self.append_pending(Arc::new(entry));
+        self.mark_synced_entries();
+    }
+}

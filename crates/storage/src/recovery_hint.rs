@@ -1,0 +1,30 @@
+//! Names the command that ends a refusal which no node can end by itself.
+
+use cutwise_types::NodeSet;
+
+use crate::context::Context;
+
+const MAX_NAMED_NODE_COUNT: usize = 16;
+
+/// Returns a clause to append to a refusal of the fragments of `homes`. It is empty if they and
+/// the nodes around them are reachable or lost.
+pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String {
+    let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
+    let undeclared_nodes = topology
+        .list_nodes()
+        .difference(context.mesh.get_link_state().get_reachable_nodes())
+        .difference(&configuration.lost_nodes);
+    let mut nodes = homes.clone();
+    for home in homes.iter() {
+        nodes.extend(context.list_neighbours(home));
+        nodes.extend(configuration.get_candidates(home).iter().copied());
+    }
+    let nodes = nodes.intersection(&undeclared_nodes);
+    let names: Vec<_> = nodes.iter().map(|node| topology.get_name(node)).collect();
+    let command = match names.len() {
+        0 => return String::new(),
+        1..=MAX_NAMED_NODE_COUNT => format!("`cutwise recover --lost {}`", names.join(",")),
+        _ => "the `cutwise recover` command that `cutwise status` prints".to_owned(),
+    };
+    format!("; if the unreachable nodes are switched off and stay off, run {command}")
+}

@@ -1,0 +1,140 @@
+//! The state machine of a copy on another node than its home. This module performs no I/O.
+//!
+//! A copy starts unreconciled. The first transfer of a session ends at the home's last synced entry,
+//! so it reconciles the copy for the rest of the process.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cutwise_runtime::Stopwatch;
+use cutwise_segment::SegmentId;
+use cutwise_types::Result;
+use tokio::time::Instant;
+
+use crate::Position;
+use crate::context::create_refusal;
+use crate::local::segment_files::HeldSegment;
+use crate::local::state::{CopyState, Role, Transfer};
+use crate::protocol::SessionId;
+
+/// Staged segments are kept for this long after the home last asked for one.
+const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+enum ReplicaPhase {
+    #[default]
+    Unreconciled,
+    Reconciled {
+        /// When the home last sent entries or a probe.
+        contact_time: Instant,
+        /// No query has read a later entry on this node.
+        max_read_position: Position,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaState {
+    phase: ReplicaPhase,
+    session: Option<SessionId>,
+    /// Runs since the request of the last read lease that the home granted.
+    pub read_lease: Option<Stopwatch>,
+    /// `None` while the download is in progress.
+    pub staged: BTreeMap<SegmentId, Option<Result<HeldSegment>>>,
+    pub staging_expiry: Option<Instant>,
+}
+
+impl ReplicaState {
+    /// Returns `None` until the copy is reconciled.
+    pub fn get_contact_time(&self) -> Option<Instant> {
+        match self.phase {
+            ReplicaPhase::Unreconciled => None,
+            ReplicaPhase::Reconciled { contact_time, .. } => Some(contact_time),
+        }
+    }
+
+    /// Returns `None` until the copy is reconciled.
+    pub fn get_max_read_position(&self) -> Option<Position> {
+        match self.phase {
+            ReplicaPhase::Unreconciled => None,
+            ReplicaPhase::Reconciled { max_read_position, .. } => Some(max_read_position),
+        }
+    }
+}
+
+/// These methods panic on the home. The dispatch of requests checks the role.
+impl CopyState {
+    pub fn get_replica(&self) -> &ReplicaState {
+        let Role::Replica(replica) = &self.role else { unreachable!("the copy is the home's") };
+        replica
+    }
+
+    fn get_replica_mut(&mut self) -> &mut ReplicaState {
+        let Role::Replica(replica) = &mut self.role else { unreachable!("the copy is the home's") };
+        replica
+    }
+
+    /// Ends the current session, and starts `session` if there is one.
+    pub fn handle_session_change(&mut self, session: Option<SessionId>) {
+        self.get_replica_mut().session = session;
+    }
+
+    /// Applies a transfer that follows the position `previous`.
+    pub fn handle_append(
+        &mut self,
+        session: SessionId,
+        previous: Position,
+        transfer: Transfer,
+    ) -> Result<()> {
+        if self.get_replica().session != Some(session) || self.fragment.position != previous {
+            return Err(create_refusal("the replication session has ended"));
+        }
+        let committed_ids = transfer.list_segment_ids();
+        self.apply_transfer(transfer)?;
+        let position = self.fragment.position;
+        let replica = self.get_replica_mut();
+        replica.staged.retain(|id, _| !committed_ids.contains(id));
+        // An earlier process may have served any entry that the home has sent.
+        let max_read_position = replica.get_max_read_position().unwrap_or(position);
+        replica.phase =
+            ReplicaPhase::Reconciled { contact_time: Instant::now(), max_read_position };
+        Ok(())
+    }
+
+    pub fn handle_read(&mut self, position: Position) {
+        if let ReplicaPhase::Reconciled { max_read_position, .. } =
+            &mut self.get_replica_mut().phase
+        {
+            *max_read_position = position.max(*max_read_position);
+        }
+    }
+
+    pub fn handle_read_lease(&mut self, stopwatch: Stopwatch) {
+        self.get_replica_mut().read_lease = Some(stopwatch);
+    }
+
+    /// Returns whether the download of the segment must start.
+    pub fn handle_stage_request(&mut self, id: SegmentId) -> bool {
+        let replica = self.get_replica_mut();
+        replica.staging_expiry = Some(Instant::now() + STAGING_TIMEOUT);
+        let is_new = !replica.staged.contains_key(&id);
+        replica.staged.entry(id).or_default();
+        is_new
+    }
+
+    pub fn handle_stage_result(&mut self, id: SegmentId, result: Result<HeldSegment>) {
+        self.get_replica_mut().staged.entry(id).and_modify(|slot| *slot = Some(result));
+    }
+
+    /// The home has been told that the download failed, so its next request starts another.
+    pub fn handle_reported_stage_failure(&mut self, id: SegmentId) {
+        self.get_replica_mut().staged.remove(&id);
+    }
+
+    pub fn handle_staging_expiry(&mut self) {
+        let replica = self.get_replica_mut();
+        replica.staging_expiry = None;
+        if !std::mem::take(&mut replica.staged).is_empty() {
+            self.log.request_checkpoint();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The dispatch of the requests of other nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_transport::{Message, Service};
+use cutwise_types::{NodeId, Result};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use crate::Store;
+use crate::context::create_refusal;
+use crate::local::fetcher::{read_rows, read_segment_chunk};
+use crate::protocol::Request;
+use crate::read_lease::grant_read_lease;
+use crate::replica::handlers;
+use crate::survey::CopyReport;
+
+/// Further requests wait in the mesh's bounded queue.
+const MAX_CONCURRENT_REQUESTS: usize = 1024;
+
+impl Store {
+    pub(crate) async fn serve_requests(self) {
+        let context = self.get_context();
+        let mut subscription = context.mesh.subscribe(Service::STORAGE);
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        while let Some(Message { source, payload, reply_address, .. }) = subscription.recv().await {
+            let (store, permit) = (self.clone(), permits.clone().acquire_owned().await);
+            context.spawn_task(async move {
+                let result = store.handle_request(source, &payload).await;
+                let reply =
+                    result.unwrap_or_else(|error| encode_message(&Result::<()>::Err(error)));
+                if let Some(address) = reply_address {
+                    store.get_context().mesh.reply(address, reply);
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn handle_request(&self, source: NodeId, payload: &[u8]) -> Result<Bytes> {
+        let context = self.get_context();
+        let (home, request): (NodeId, Request) = decode_message(payload)?;
+        if let Request::Describe = request {
+            return encode_reply(CopyReport::new(
+                context,
+                home,
+                self.find_copy(home).ok().as_deref(),
+            ));
+        }
+        let (is_from_home, is_to_home) =
+            (source == home && source != context.node, context.node == home);
+        let may_create = is_from_home && !matches!(request, Request::Inspect { .. });
+        let copy = &if may_create { self.open_copy(home) } else { self.find_copy(home)? };
+        match request {
+            Request::CloseSession if is_from_home => {
+                encode_reply(handlers::close_session(context, copy).await)
+            }
+            Request::OpenSession { session, is_first, needs_quorum_read } if is_from_home => {
+                if needs_quorum_read {
+                    handlers::wait_for_quorum_read(context, copy).await?;
+                }
+                encode_reply(handlers::open_session(context, copy, session, is_first).await?)
+            }
+            Request::Append { session, previous, transfer } if is_from_home => encode_reply(
+                handlers::append_entries(context, copy, session, previous, transfer).await?,
+            ),
+            Request::Ping => encode_reply(()),
+            Request::Stage { id } if is_from_home => {
+                encode_reply(handlers::stage_segment(context, copy, id).await?)
+            }
+            Request::Inspect { fence } if !is_to_home => {
+                encode_reply(handlers::inspect_copy(context, copy, source, fence))
+            }
+            Request::ReleaseFence(id) => {
+                copy.fences.update_value(|fences| fences.remove_fence(id));
+                encode_reply(())
+            }
+            Request::Pull { position, minimum } if !is_to_home => {
+                encode_reply(handlers::create_transfer(copy, position, minimum)?)
+            }
+            Request::ReadRows(request) => encode_reply(read_rows(copy, request).await?),
+            Request::ReadSegment { id, offset } => {
+                encode_reply(read_segment_chunk(copy, id, offset)?)
+            }
+            Request::SolicitSession if is_to_home => {
+                copy.update_state(|state| state.handle_probe_request(source));
+                encode_reply(())
+            }
+            Request::RecordWatermark(position) if is_from_home => {
+                copy.update_state(|state| state.log.raise_watermark(position));
+                encode_reply(copy.wait_for_sync().await?)
+            }
+            Request::RenewReadLease { catalog_version } if is_to_home => {
+                encode_reply(grant_read_lease(context, copy, catalog_version)?)
+            }
+            _ => Err(create_refusal("the request does not fit the roles of the two nodes")),
+        }
+    }
+}
+
+fn encode_reply<T: Serialize>(reply: T) -> Result<Bytes> {
+    Ok(encode_message(&Result::<T>::Ok(reply)))
+}
