@@ -22,5 +22,7 @@ pub use plan::{
     SortKey,
 };
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
-pub use statistics::{ColumnStatistics, HolderStatistics, Majority, Statistics, TableStatistics};
+pub use statistics::{
+    ColumnSample, ColumnStatistics, HolderStatistics, Statistics, TableStatistics,
+};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{NodeId, TableId, Value};
+use cutwise_types::{Column, NodeId, TableId, Value, mix_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::KeySource;
@@ -15,16 +15,15 @@ pub trait Statistics {
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics>;
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableStatistics {
     pub row_count: u64,
-    pub nonempty_fragment_count: u32,
-    /// Up to eight homes with their row counts, largest first.
-    pub largest_fragments: Vec<(NodeId, u64)>,
+    /// Every home that has rows, largest first.
+    pub fragment_row_counts: Vec<(NodeId, u64)>,
     pub columns: Vec<ColumnStatistics>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnStatistics {
     /// The estimated number of distinct values in the whole table.
     pub distinct_count: u64,
@@ -34,15 +33,36 @@ pub struct ColumnStatistics {
     pub range: Option<(Value, Value)>,
     /// The mean size of an encoded value.
     pub encoded_bytes: f32,
-    pub majority: Option<Majority>,
+    /// All sampled columns of a table have the same rows.
+    pub sample: Option<Arc<ColumnSample>>,
 }
 
-/// The value that over half of a column's non-NULL rows have, by a sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Majority {
-    /// From `hash_rows`.
-    pub value_hash: u64,
-    pub row_count: u64,
+/// One column of a uniform sample of a table's rows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ColumnSample {
+    pub values: Arc<Column>,
+    /// The indexes of `values` in ascending order, with ties in random order.
+    pub sorted_rows: Vec<u16>,
+    /// A low estimate of the probability that two rows have the same non-NULL value.
+    pub collision_probability: f64,
+}
+
+impl ColumnSample {
+    pub fn new(column: Arc<Column>) -> Self {
+        let values = column.to_values();
+        let get_value = |row: &u16| &values[usize::from(*row)];
+        let mut sorted_rows: Vec<u16> = (0..=u16::MAX).take(values.len()).collect();
+        sorted_rows.sort_by_key(|&row| mix_bits(row.into()));
+        sorted_rows.sort_by(|left, right| get_value(left).compare(get_value(right)));
+        let pair_count = (sorted_rows.chunk_by(|left, right| get_value(left) == get_value(right)))
+            .filter(|run| !get_value(&run[0]).is_null())
+            .map(|run| run.len() * (run.len() - 1) / 2)
+            .sum::<usize>() as f64;
+        let all_pair_count = (values.len().pow(2) / 2).max(1) as f64;
+        let collision_probability =
+            (pair_count - 2.0 * pair_count.sqrt()).max(0.0) / all_pair_count;
+        Self { values: column, sorted_rows, collision_probability }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod leader;
 mod monitor;
 mod refresh;
 mod requests;
+mod sample;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -13,6 +13,7 @@ use cutwise_types::{Batch, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::install_epoch;
+use crate::sample::{SampleDesign, SampledRows};
 use crate::{
     Content, IndexDefinition, Metadata, Publication, Subject, Version, load_rank_keys,
     reset_rank_keys,
@@ -121,18 +122,24 @@ async fn gather_statistics(
     communicator: &Communicator,
     table: TableId,
 ) -> Result<Content> {
-    let column_count = rank.catalog.get_table_by_id(table).map_or(0, |schema| schema.columns.len());
-    let home = rank.id();
-    let summary = match rank.local.tables.get(&table).cloned() {
-        Some(snapshot) => {
-            run_compute(move || Ok(summarize_fragment(home, column_count, &snapshot))).await?
-        }
-        None => FragmentSummary::default(),
-    };
-    let total = communicator
-        .reduce(&rank.control_tree, summary, |total, other| total.merge(&other))
-        .await?;
-    let statistics =
-        communicator.broadcast(&rank.control_tree, total.map(|total| total.finish())).await?;
+    let schema = rank.catalog.get_table_by_id(table);
+    let columns = schema.iter().flat_map(|schema| &schema.columns);
+    let types: Vec<_> = columns.map(|column| column.data_type.clone()).collect();
+    let (home, tree) = (rank.id(), &rank.control_tree);
+    let snapshot = rank.local.tables.get(&table).cloned().unwrap_or_default();
+    let summary = run_compute({
+        let (snapshot, column_count) = (snapshot.clone(), types.len());
+        move || Ok(summarize_fragment(home, column_count, &snapshot))
+    });
+    let total =
+        communicator.reduce(tree, summary.await?, |total, other| total.merge(&other)).await?;
+    let mut statistics =
+        communicator.broadcast(tree, total.as_ref().map(FragmentSummary::finish)).await?;
+    if let Some(design) = SampleDesign::new(&statistics, &types, home) {
+        let own_design = design.clone();
+        let own_rows = run_compute(move || Ok(own_design.sample_fragment(&snapshot))).await?;
+        let rows = communicator.all_reduce(tree, own_rows, SampledRows::merge).await?;
+        design.attach_sample(rows, &mut statistics);
+    }
     Ok(Content::Table(Arc::new(statistics)))
 }

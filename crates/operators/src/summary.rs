@@ -2,27 +2,20 @@
 
 use std::cmp::Reverse;
 
-use cutwise_algebra::{ColumnStatistics, Majority, TableStatistics};
+use cutwise_algebra::{ColumnStatistics, TableStatistics};
 use cutwise_encoding::encode_batch;
 use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
-use cutwise_types::{Batch, NodeId, hash_rows};
+use cutwise_types::{Batch, NodeId};
 use serde::{Deserialize, Serialize};
 
-const LARGEST_FRAGMENT_COUNT: usize = 8;
 /// The rows of an in-memory part that are encoded to estimate the size of its values.
 const SAMPLE_ROW_COUNT: usize = 256;
-/// Only a column with at most this many distinct values is sampled for its majority value.
-const MAX_SAMPLED_DISTINCT_COUNT: u64 = 256;
-/// That sample has this many evenly spaced runs of this many rows.
-const SAMPLE_RUN_COUNT: usize = 32;
-const SAMPLE_RUN_ROW_COUNT: usize = 64;
 
 /// The statistics of one table on a set of homes. The default describes no home.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FragmentSummary {
     row_count: u64,
-    nonempty_fragment_count: u32,
-    largest_fragments: Vec<(NodeId, u64)>,
+    fragment_row_counts: Vec<(NodeId, u64)>,
     columns: Vec<ColumnSummary>,
 }
 
@@ -33,11 +26,9 @@ struct ColumnSummary {
     sketch: DistinctSketch,
     fragment_distinct_sum: u64,
     encoded_bytes: u64,
-    /// Counts the rows of only some homes, if they differ in their majority value.
-    majority: Option<Majority>,
 }
 
-/// Reads only the footers of segments, a small sample, and the rows that are in memory.
+/// Reads only the footers of segments and the rows that are in memory.
 pub fn summarize_fragment(
     home: NodeId,
     column_count: usize,
@@ -53,41 +44,13 @@ pub fn summarize_fragment(
             }));
         }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
-        if summary.fragment_distinct_sum <= MAX_SAMPLED_DISTINCT_COUNT {
-            summary.majority = sample_majority(snapshot, column_index);
-        }
         summary
     };
     FragmentSummary {
         row_count,
-        nonempty_fragment_count: (row_count > 0).into(),
-        largest_fragments: (row_count > 0).then_some((home, row_count)).into_iter().collect(),
+        fragment_row_counts: (row_count > 0).then_some((home, row_count)).into_iter().collect(),
         columns: (0..column_count).map(summarize_column).collect(),
     }
-}
-
-/// Also returns `None` for an unreadable block, which a scan will report.
-fn sample_majority(snapshot: &TableSnapshot, column_index: usize) -> Option<Majority> {
-    let stored_row_count: usize = snapshot.parts.iter().map(Part::row_count).sum();
-    let stride = (stored_row_count / SAMPLE_RUN_COUNT).max(SAMPLE_RUN_ROW_COUNT);
-    let (mut hashes, mut sample_row_count, mut start) = (Vec::new(), 0, 0);
-    for part in &snapshot.parts {
-        while start < part.row_count() {
-            let end = part.row_count().min(start + SAMPLE_RUN_ROW_COUNT);
-            let run = part.read_live(&[column_index], start..end).ok()?;
-            let run_hashes = hash_rows(&run.columns, run.row_count).into_iter().enumerate();
-            hashes.extend(
-                run_hashes.filter(|(row, _)| !run.columns[0].is_null(*row)).map(|(_, hash)| hash),
-            );
-            sample_row_count += run.row_count as u64;
-            start += stride;
-        }
-        start -= part.row_count();
-    }
-    hashes.sort_unstable();
-    let equal_hashes = hashes.chunk_by(PartialEq::eq).find(|run| 2 * run.len() > hashes.len())?;
-    let row_count = snapshot.count_live_rows() * equal_hashes.len() as u64 / sample_row_count;
-    Some(Majority { value_hash: equal_hashes[0], row_count })
 }
 
 /// Returns `None` if the part lacks the column.
@@ -110,14 +73,11 @@ fn summarize_part(part: &Part, column_index: usize) -> Option<ColumnSummary> {
 }
 
 impl FragmentSummary {
-    /// Adds the homes of `other`. Only the majority values depend on the order of merging.
+    /// Adds the homes of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.row_count = self.row_count.saturating_add(other.row_count);
-        self.nonempty_fragment_count =
-            self.nonempty_fragment_count.saturating_add(other.nonempty_fragment_count);
-        self.largest_fragments.extend(&other.largest_fragments);
-        self.largest_fragments.sort_by_key(|&(home, row_count)| (Reverse(row_count), home));
-        self.largest_fragments.truncate(LARGEST_FRAGMENT_COUNT);
+        self.fragment_row_counts.extend(&other.fragment_row_counts);
+        self.fragment_row_counts.sort_by_key(|&(home, row_count)| (Reverse(row_count), home));
         self.columns
             .resize_with(self.columns.len().max(other.columns.len()), ColumnSummary::default);
         self.columns.iter_mut().zip(&other.columns).for_each(|(column, other)| column.merge(other));
@@ -127,22 +87,18 @@ impl FragmentSummary {
         let finish_column = |column: &ColumnSummary| {
             let stored_row_count = column.zone.row_count.max(1) as f64;
             let null_share = column.zone.null_count as f64 / stored_row_count;
-            let value_count = (1.0 - null_share) * self.row_count as f64;
             ColumnStatistics {
                 distinct_count: column.estimate_distinct_count(column.fragment_distinct_sum),
                 fragment_distinct_sum: column.fragment_distinct_sum,
                 null_count: (null_share * self.row_count as f64).round() as u64,
                 range: column.zone.range.clone(),
                 encoded_bytes: (column.encoded_bytes as f64 / stored_row_count) as f32,
-                majority: column
-                    .majority
-                    .filter(|majority| 2.0 * majority.row_count as f64 > value_count),
+                sample: None,
             }
         };
         TableStatistics {
             row_count: self.row_count,
-            nonempty_fragment_count: self.nonempty_fragment_count,
-            largest_fragments: self.largest_fragments.clone(),
+            fragment_row_counts: self.fragment_row_counts.clone(),
             columns: self.columns.iter().map(finish_column).collect(),
         }
     }
@@ -155,14 +111,6 @@ impl ColumnSummary {
         self.fragment_distinct_sum =
             self.fragment_distinct_sum.saturating_add(other.fragment_distinct_sum);
         self.encoded_bytes = self.encoded_bytes.saturating_add(other.encoded_bytes);
-        self.majority = self.majority.into_iter().chain(other.majority).reduce(|own, other| {
-            match own.value_hash == other.value_hash {
-                true => {
-                    Majority { row_count: own.row_count.saturating_add(other.row_count), ..own }
-                }
-                false => std::cmp::max_by_key(own, other, |majority| majority.row_count),
-            }
-        });
     }
 
     /// An estimate within two standard errors of `upper_bound` becomes that bound, because unique
@@ -170,32 +118,5 @@ impl ColumnSummary {
     fn estimate_distinct_count(&self, upper_bound: u64) -> u64 {
         let estimate = self.sketch.estimate_count();
         if estimate.saturating_add(estimate / 7) >= upper_bound { upper_bound } else { estimate }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cutwise_types::Value;
-
-    use super::*;
-
-    fn summarize_flags(true_count: usize, false_count: usize) -> FragmentSummary {
-        let flags = (0..true_count + false_count).map(|row| Value::Boolean(row < true_count));
-        let rows = Vec::from_iter(flags.chain(vec![Value::Null; 500]).map(|value| [value]));
-        let rows = PartRows::Memory(Batch::from_rows(1, &rows));
-        let parts = vec![Part { first_row_id: 0, rows, deleted: None }];
-        summarize_fragment(NodeId(0), 1, &TableSnapshot { parts })
-    }
-
-    #[test]
-    fn majority_has_over_half_of_the_non_null_rows_of_all_homes() {
-        for (true_count, false_count, expected) in
-            [(80, 20, Some(170)), (10, 90, None), (0, 900, Some(900))]
-        {
-            let mut summary = summarize_flags(90, 10);
-            summary.merge(&summarize_flags(true_count, false_count));
-            let majority = summary.finish().columns[0].majority;
-            assert_eq!(majority.map(|majority| majority.row_count), expected);
-        }
     }
 }

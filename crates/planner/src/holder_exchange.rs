@@ -192,7 +192,7 @@ impl Planner<'_> {
             return (1.0, 1.0);
         };
         let row_count = table.row_count.max(1) as f64;
-        let fragment_count = f64::from(table.nonempty_fragment_count.max(1));
+        let fragment_count = table.fragment_row_counts.len().max(1) as f64;
         let (mut key_count, mut distinct_count) = (fragment_count, 1.0);
         // The columns of a composite key may be correlated, so it counts as local only if one does.
         let mut min_holder_count = WIDESPREAD_HOLDER_COUNT / 2.0;

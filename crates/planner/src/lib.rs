@@ -26,6 +26,7 @@ mod network;
 mod profile;
 mod recursion;
 mod routing;
+mod sample;
 mod scan_profile;
 mod selectivity;
 mod simplify;

@@ -8,6 +8,8 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
 
+use crate::sample::RowSample;
+
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub columns: Vec<ColumnProfile>,
@@ -23,6 +25,8 @@ pub struct Profile {
     pub node_shares: Rc<[(NodeId, f64)]>,
     /// Fact: rows that are equal in these columns are on one node.
     pub partition_keys: Option<Vec<ColumnId>>,
+    /// Describes the columns that come from the leftmost scan.
+    pub sample: Option<Rc<RowSample>>,
 }
 
 #[derive(Clone, Debug)]
@@ -58,8 +62,8 @@ pub struct ColumnEstimate {
     /// The encoded size of a value without a dictionary.
     pub value_bytes: f64,
     pub range: Option<(f64, f64)>,
-    /// The hash of the majority value, and its share of the non-NULL rows.
-    pub majority: Option<(u64, f64)>,
+    /// By how much the probability that two rows have the same value exceeds `1 / domain_size`.
+    pub skew: f64,
     /// Whether grouping by this column would remove few rows, whatever the filters select.
     pub is_nearly_unique: bool,
 }
@@ -89,7 +93,7 @@ impl ColumnEstimate {
             null_fraction: 0.0,
             value_bytes,
             range: None,
-            majority: None,
+            skew: 0.0,
             is_nearly_unique: false,
         }
     }
@@ -146,6 +150,7 @@ impl Profile {
             largest_share: 1.0,
             node_shares: Rc::default(),
             partition_keys: None,
+            sample: None,
         }
     }
 

@@ -7,12 +7,11 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::Value;
 
 use crate::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
+use crate::sample::RowSample;
 use crate::selectivity::convert_to_float;
 
 /// The assumed size of a fragment of a table without statistics.
 const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
-/// A sample misses rare values, and statistics lag behind writes.
-const MAX_MAJORITY_SHARE: f64 = 0.995;
 
 pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
     let home_count = scan.homes.len() as f64;
@@ -50,26 +49,22 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
     profile
 }
 
-/// Counts the listed fragments exactly, and each other home as an average fragment.
 fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
-    let listed = &statistics.largest_fragments;
-    let scanned = listed.iter().filter(|(home, _)| scan.homes.contains(*home));
-    let scanned: Vec<f64> = scanned.map(|&(_, row_count)| row_count as f64).collect();
-    let unlisted_count = (statistics.nonempty_fragment_count as usize).saturating_sub(listed.len());
-    let unlisted_rows =
-        statistics.row_count.saturating_sub(listed.iter().map(|entry| entry.1).sum());
-    let mean_row_count = unlisted_rows as f64 / unlisted_count.max(1) as f64;
-    let other_count = unlisted_count.min(scan.homes.len() - scanned.len());
-    let listed_rows: f64 = scanned.iter().sum();
-    profile.row_count = (listed_rows + other_count as f64 * mean_row_count).max(1.0);
-    profile.known_row_count =
-        if other_count == unlisted_count { profile.row_count } else { listed_rows };
-    profile.node_count = (scanned.len() + other_count).max(1) as f64;
-    profile.largest_share = (scanned.first().unwrap_or(&mean_row_count) / profile.row_count)
-        .clamp(1.0 / profile.node_count, 1.0);
-    profile.node_shares = (listed.iter().filter(|(home, _)| scan.homes.contains(*home)))
-        .map(|&(home, row_count)| (home, row_count as f64 / profile.row_count))
-        .collect();
+    let fragments =
+        statistics.fragment_row_counts.iter().filter(|(home, _)| scan.homes.contains(*home));
+    let row_count: u64 = fragments.clone().map(|(_, row_count)| row_count).sum();
+    profile.known_row_count = row_count as f64;
+    profile.row_count = profile.known_row_count.max(1.0);
+    profile.node_shares =
+        fragments.map(|&(home, row_count)| (home, row_count as f64 / profile.row_count)).collect();
+    profile.node_count = profile.node_shares.len().max(1) as f64;
+    profile.largest_share = profile.node_shares.first().map_or(1.0, |&(_, share)| share);
+    let samples = scan.columns.iter().filter_map(|(column, field)| {
+        let ScanColumn::Stored(index) = *column else { return None };
+        Some((field.id, statistics.columns.get(index)?.sample.clone()?))
+    });
+    let complete_row_count = (row_count == statistics.row_count).then_some(row_count);
+    profile.sample = RowSample::new(samples, complete_row_count).map(Rc::new);
 }
 
 fn estimate_stored_column(
@@ -92,15 +87,13 @@ fn estimate_stored_column(
     };
     ColumnEstimate {
         distinct_count: domain_size.min(distinct_sum * scanned_row_count / table_row_count),
-        local_distinct_count: distinct_sum / f64::from(table.nonempty_fragment_count.max(1)),
+        local_distinct_count: distinct_sum / table.fragment_row_counts.len().max(1) as f64,
         domain_size,
         null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
         value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
         range: numeric_range,
-        majority: column.majority.map(|majority| {
-            let value_count = (table_row_count - column.null_count as f64).max(1.0);
-            (majority.value_hash, (majority.row_count as f64 / value_count).min(MAX_MAJORITY_SHARE))
-        }),
+        skew: (column.sample.as_ref())
+            .map_or(0.0, |sample| (sample.collision_probability - 1.0 / domain_size).max(0.0)),
         is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
     }
 }

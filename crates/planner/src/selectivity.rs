@@ -1,8 +1,10 @@
-//! Estimates for scalar expressions and predicates, assuming independent columns that are uniform
-//! apart from a majority value.
+//! Estimates for scalar expressions and predicates. They assume independent, uniform columns, and the
+//! table's sample corrects them.
+
+use std::rc::Rc;
 
 use cutwise_expression::{DatetimeFunction, Expr, Function};
-use cutwise_types::{Column, DataType, Value, hash_rows};
+use cutwise_types::{DataType, Value};
 
 use crate::profile::{ColumnEstimate, Profile};
 
@@ -66,7 +68,7 @@ impl Profile {
     pub fn apply_filter(&mut self, predicate: &Expr) {
         let row_count = self.row_count;
         let mut narrowed = self.clone();
-        let selectivity = narrowed.narrow_columns(predicate).clamp(0.0, 1.0);
+        let selectivity = narrowed.narrow_with_sample(predicate);
         self.sample_rows(selectivity.max(1.0 / row_count));
         for (column, narrowed) in self.columns.iter_mut().zip(&narrowed.columns) {
             let (estimate, narrowed) = (&mut column.estimate, narrowed.estimate);
@@ -78,11 +80,44 @@ impl Profile {
                 ..narrowed
             };
         }
+        self.sample = narrowed.sample;
         self.limit_distinct_counts();
     }
 
     pub fn estimate_selectivity(&self, predicate: &Expr) -> f64 {
-        self.clone().narrow_columns(predicate).clamp(0.0, 1.0)
+        self.clone().narrow_with_sample(predicate)
+    }
+
+    /// As [`Self::narrow_columns`], and also narrows the columns that correlate with `predicate`.
+    fn narrow_with_sample(&mut self, predicate: &Expr) -> f64 {
+        let Some(input) = self.sample.clone() else {
+            return self.narrow_columns(predicate).clamp(0.0, 1.0);
+        };
+        let conjuncts = match predicate.as_call() {
+            Some((Function::And, arguments)) => arguments,
+            _ => std::slice::from_ref(predicate),
+        };
+        let originals: Vec<_> = self.columns.iter().map(|column| column.estimate).collect();
+        let (mut sample, mut sampled_selectivity, mut other_selectivity) =
+            ((*input).clone(), None, 1.0);
+        for conjunct in conjuncts {
+            let product = match sample.apply_predicate(conjunct) {
+                true => sampled_selectivity.get_or_insert(1.0),
+                false => &mut other_selectivity,
+            };
+            *product *= self.narrow_columns(conjunct).clamp(0.0, 1.0);
+        }
+        let Some(sampled_selectivity) = sampled_selectivity else { return other_selectivity };
+        for (column, original) in self.columns.iter_mut().zip(originals) {
+            if let Some(share) = sample.bound_distinct_share(&input, column.field.id) {
+                let estimate = &mut column.estimate;
+                estimate.distinct_count =
+                    estimate.distinct_count.min(share * original.distinct_count);
+            }
+        }
+        let selectivity = sample.correct_selectivity(&input, sampled_selectivity);
+        self.sample = Some(Rc::new(sample));
+        selectivity * other_selectivity
     }
 
     /// Returns the selectivity of `predicate`, and narrows the columns that it compares with
@@ -115,12 +150,13 @@ impl Profile {
                 [value, literal @ Expr::Literal { .. }] | [literal @ Expr::Literal { .. }, value],
             ) => self.narrow_to_values(value, std::slice::from_ref(literal)),
             (Function::Equal | Function::IsNotDistinctFrom | Function::NotEqual, [left, right]) => {
-                let domain_size =
-                    self.estimate_expr(left).domain_size.max(self.estimate_expr(right).domain_size);
+                let (left, right) = (self.estimate_expr(left), self.estimate_expr(right));
+                let probability =
+                    1.0 / left.domain_size.max(right.domain_size) + (left.skew * right.skew).sqrt();
                 if function == Function::NotEqual {
-                    (1.0 - 1.0 / domain_size).max(0.5)
+                    (1.0 - probability).max(0.5)
                 } else {
-                    1.0 / domain_size
+                    probability
                 }
             }
             (_, [value, Expr::Literal { value: bound, .. }]) if function.is_comparison() => {
@@ -138,15 +174,7 @@ impl Profile {
         let (estimate, value_count) = (self.estimate_expr(value), list.len() as f64);
         let domain_fraction = (value_count / estimate.domain_size).min(1.0);
         self.narrow_domain(value, domain_fraction, estimate.range);
-        let row_fraction = estimate.majority.map_or(domain_fraction, |(value_hash, share)| {
-            let literals: Column = list.iter().filter_map(Expr::as_literal).cloned().collect();
-            let literal_count = literals.len();
-            let majority_count =
-                f64::from(hash_rows(&[literals], literal_count).contains(&value_hash));
-            let minority_share = (1.0 - share) / (estimate.domain_size - 1.0).max(1.0);
-            (majority_count * share + (value_count - majority_count) * minority_share).min(1.0)
-        });
-        row_fraction * (1.0 - estimate.null_fraction)
+        domain_fraction * (1.0 - estimate.null_fraction)
     }
 
     fn narrow_range(&mut self, value: &Expr, comparison: Function, bound: &Value) -> Option<f64> {
@@ -169,7 +197,6 @@ impl Profile {
             estimate.local_distinct_count *= fraction;
             estimate.null_fraction = 0.0;
             estimate.range = range;
-            estimate.majority = None;
         }
     }
 }

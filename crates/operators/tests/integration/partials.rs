@@ -146,8 +146,8 @@ fn summaries_of_two_homes_merge_into_table_statistics() {
     summary.merge(&summarize_fragment(NodeId(8), 5, snapshot));
     summary.merge(&summarize_fragment(NodeId(9), 5, &TableSnapshot::default()));
     let statistics = summary.finish();
-    assert_eq!((statistics.row_count, statistics.nonempty_fragment_count), (70_000, 2));
-    assert_eq!(statistics.largest_fragments, [(NodeId(8), 60_000), (NodeId(3), 10_000)]);
+    assert_eq!(statistics.row_count, 70_000);
+    assert_eq!(statistics.fragment_row_counts, [(NodeId(8), 60_000), (NodeId(3), 10_000)]);
     let status = &statistics.columns[STATUS as usize];
     assert_eq!((status.distinct_count, status.fragment_distinct_sum), (3, 6));
     assert_eq!(status.range, Some((Value::Integer(0), Value::Integer(2))));

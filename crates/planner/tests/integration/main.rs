@@ -2,6 +2,7 @@
 
 mod decomposition;
 mod equivalence;
+mod estimates;
 mod fixture;
 mod golden;
 mod grid;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{Exchange, Majority, Plan};
+use cutwise_algebra::{Exchange, Plan};
 use cutwise_planner::{ObservedSize, PlannerOptions, SIZE_TOLERANCE};
 use cutwise_topology::{Graph, Outages, TopologyKind};
-use cutwise_types::{Column, NodeId, SqlState, Value, hash_rows};
+use cutwise_types::{NodeId, SqlState};
 use itertools::Itertools;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -189,9 +189,7 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let customer = ("customer", 1_000_000, 1.0);
     fixture.model_table("bills", Some(1), 1_000_000, &[customer, ("status", 2, 1.0)]);
     fixture.model_table("visits", Some(2), 100_000, &[customer]);
-    let value_hash = hash_rows(&[Column::repeat(&Value::Integer(0), 1)], 1)[0];
-    Arc::make_mut(fixture.statistics[0].as_mut().unwrap()).columns[1].majority =
-        Some(Majority { value_hash, row_count: 990_000 });
+    fixture.model_sample(0, 1, |row| (row < 10).into());
     let [majority_bytes, rare_bytes] = [0, 1].map(|status| {
         let plan = fixture.bind_query(&format!(
             "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
