@@ -105,4 +105,8 @@ impl Executor {
     pub fn count_running_ranks(&self) -> usize {
         self.state.node.count_running_ranks()
     }
+
+    pub fn count_fences(&self) -> usize {
+        self.state.node.count_fences()
+    }
 }

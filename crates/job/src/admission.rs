@@ -111,6 +111,10 @@ impl Admission {
         self.add_load(load, |load| &mut load.rank_count)
     }
 
+    pub(crate) fn count_ranks(&self) -> usize {
+        self.load.lock().rank_count
+    }
+
     async fn wait_for_capacity(self: &Arc<Self>) -> Option<LoadGuard> {
         let _first_in_queue = self.queue.lock().await;
         loop {

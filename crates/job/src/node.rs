@@ -54,6 +54,8 @@ pub struct JobNode {
     pub(crate) registry: Registry,
     pub(crate) retries: RetryQueue,
     pub(crate) programs: ProgramCache,
+    /// Each fence that a rank has taken holds a clone.
+    pub(crate) fence_token: Arc<()>,
     /// Weak, because the runner owns this node.
     pub(crate) runner: OnceLock<Weak<dyn ProgramRunner>>,
     random_state: AtomicU64,
@@ -75,6 +77,7 @@ impl JobNode {
             registry: Registry::default(),
             retries: RetryQueue::default(),
             programs: ProgramCache::default(),
+            fence_token: Arc::default(),
             runner: OnceLock::new(),
             random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),
             shutdown,
@@ -101,6 +104,11 @@ impl JobNode {
 
     /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
     pub fn count_running_ranks(&self) -> usize {
-        self.registry.count_running_ranks()
+        self.admission.count_ranks()
+    }
+
+    /// Returns the number of fences that running and aborted ranks hold.
+    pub fn count_fences(&self) -> usize {
+        Arc::strong_count(&self.fence_token) - 1
     }
 }

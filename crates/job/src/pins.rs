@@ -33,9 +33,12 @@ impl PinReport {
     }
 }
 
+/// A fence, and a clone of `JobNode::fence_token`.
+pub(crate) type CountedFence = (Fence, Arc<()>);
+
 /// The fence of a rank whose report is on its way to the coordinator. A relay has none.
 struct ReportedPin {
-    fence: Option<Fence>,
+    fence: Option<CountedFence>,
 }
 
 #[derive(Default)]
@@ -51,7 +54,7 @@ impl PinConfirmation {
         rank: &Rank,
         channel: Communicator,
         report: PinReport,
-        fence: Option<Fence>,
+        fence: Option<CountedFence>,
     ) -> JobResult<()> {
         let total = channel.reduce(&rank.control_tree, report, PinReport::merge).await?;
         *self.reported_pin.lock() = Some(ReportedPin { fence });

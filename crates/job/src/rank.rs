@@ -10,7 +10,6 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::{Communicator, Mailbox};
 use cutwise_operators::LocalContext;
 use cutwise_runtime::catch_panic;
-use cutwise_storage::Fence;
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, NodeId, SqlState};
 use parking_lot::Mutex;
@@ -19,7 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::dispatch::report_failure;
 use crate::outbox::{MeshOutbox, PIN_CHANNEL};
-use crate::pins::{PinConfirmation, PinReport};
+use crate::pins::{CountedFence, PinConfirmation, PinReport};
 use crate::program_cache::NewDictionary;
 use crate::registry::RankEnd;
 use crate::requests::JobRequest;
@@ -257,7 +256,7 @@ impl RankTask {
         &self,
         rank: &mut Rank,
         overlay: Option<SnapshotOverlay>,
-    ) -> JobResult<(PinReport, Option<Fence>)> {
+    ) -> JobResult<(PinReport, Option<CountedFence>)> {
         let (node, header) = (&self.node, &self.header);
         if !header.homes.contains(self.rank) {
             return Ok((
@@ -290,7 +289,7 @@ impl RankTask {
         };
         rank.local.tables = tables;
         rank.snapshot_sequence = overlay.is_none().then_some(pin.position.sequence);
-        Ok((report, Some(pin.fence)))
+        Ok((report, Some((pin.fence, node.fence_token.clone()))))
     }
 
     fn measure_traffic(&self) -> Traffic {

@@ -202,10 +202,6 @@ impl Registry {
         }
     }
 
-    pub fn count_running_ranks(&self) -> usize {
-        self.ranks.lock().active.values().filter(|entry| entry.abort.is_some()).count()
-    }
-
     pub fn remove_expired_entries(&self) {
         let now = Instant::now();
         self.ranks.lock().ended.retain(|_, (_, end_time)| now - *end_time < ENDED_RETENTION);

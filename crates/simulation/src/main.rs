@@ -8,7 +8,9 @@ mod clients;
 mod entropy;
 mod faults;
 mod model;
+mod orphans;
 mod scenario;
+mod soak;
 mod summary;
 
 use std::ops::Range;
@@ -30,16 +32,21 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// Instead of a scenario, pauses or kills this many nodes in turn, and bounds each query's time.
+    #[arg(long, conflicts_with = "seed_count")]
+    soak_fault_count: Option<usize>,
 }
 
 fn main() -> std::io::Result<ExitCode> {
     match Arguments::parse() {
-        Arguments { first_seed, seed_count: 1 } => run_seed(first_seed),
-        Arguments { first_seed, seed_count } => run_seeds(first_seed..first_seed + seed_count),
+        Arguments { first_seed, seed_count: 1, soak_fault_count } => {
+            run_seed(first_seed, soak_fault_count)
+        }
+        Arguments { first_seed, seed_count, .. } => run_seeds(first_seed..first_seed + seed_count),
     }
 }
 
-fn run_seed(seed: u64) -> std::io::Result<ExitCode> {
+fn run_seed(seed: u64, soak_fault_count: Option<usize>) -> std::io::Result<ExitCode> {
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),
@@ -56,8 +63,14 @@ fn run_seed(seed: u64) -> std::io::Result<ExitCode> {
 
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
-    match runtime.block_on(scenario::run_scenario(seed)) {
-        Ok(summary) => println!("{}", serde_json::to_string(&summary)?),
+    let outcome = match soak_fault_count {
+        Some(fault_count) => runtime.block_on(soak::run_soak(seed, fault_count)),
+        None => runtime
+            .block_on(scenario::run_scenario(seed))
+            .map(|summary| serde_json::json!(summary).to_string()),
+    };
+    match outcome {
+        Ok(summary) => println!("{summary}"),
         Err(violation) => {
             println!("{violation}");
             return Ok(ExitCode::FAILURE);

@@ -47,3 +47,10 @@ fn each_planted_fault_is_caught() {
         println!("seed {seed} caught {fault}");
     }
 }
+
+#[test]
+fn no_query_hangs_after_pauses_and_kills() {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_simulate")).arg("--soak-fault-count=20").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}

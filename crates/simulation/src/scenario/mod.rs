@@ -177,7 +177,7 @@ impl Scenario {
             let (node, shape) = (choose_node(&mut self.random, &nodes), self.choose_shape());
             retry_statement(|| clients.run_query(node, shape, false)).await?;
         }
-        Ok(())
+        crate::orphans::check_no_orphans(&clients.cluster, &nodes).await
     }
 
     /// Waits until every copy is complete and the catalog has a quorum.
