@@ -22,7 +22,8 @@ struct Endpoint {
     rank: NodeId,
     outbox: Arc<dyn Outbox>,
     mailbox: Arc<Mailbox>,
-    sent_counts: Mutex<BTreeMap<(ChannelId, NodeId), u32>>,
+    /// The messages and the payload bytes.
+    sent_counts: Mutex<BTreeMap<(ChannelId, NodeId), (u32, u64)>>,
 }
 
 /// Sends and receives on one channel, in order for each pair of ranks.
@@ -85,7 +86,9 @@ impl Communicator {
     pub fn send_bytes(&self, destination: NodeId, payload: Bytes) {
         let sequence = {
             let mut sent_counts = self.endpoint.sent_counts.lock();
-            let sent_count = sent_counts.entry((self.channel.clone(), destination)).or_default();
+            let (sent_count, sent_bytes) =
+                sent_counts.entry((self.channel.clone(), destination)).or_default();
+            *sent_bytes += payload.len() as u64;
             std::mem::replace(sent_count, *sent_count + 1)
         };
         let message = Message {
@@ -96,6 +99,14 @@ impl Communicator {
             payload,
         };
         self.endpoint.outbox.send_message(destination, message);
+    }
+
+    /// Returns the payload bytes that this rank has sent on this channel and its subchannels.
+    pub fn count_sent_bytes(&self) -> u64 {
+        let sent_counts = self.endpoint.sent_counts.lock();
+        let counts =
+            sent_counts.iter().filter(|((channel, _), _)| channel.0.starts_with(&self.channel.0));
+        counts.map(|(_, (_, sent_bytes))| sent_bytes).sum()
     }
 
     pub fn send<T: Serialize + ?Sized>(&self, destination: NodeId, value: &T) {

@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 pub struct ChannelId(pub(crate) Vec<u32>);
 
 impl ChannelId {
+    /// Whether the channel returns credits, which must not wait behind rows.
+    pub fn carries_credits(&self) -> bool {
+        self.0.last() == Some(&crate::flow_control::CREDIT_LABEL)
+    }
+
     pub fn starts_with(&self, label: usize) -> bool {
         self.0.first() == Some(&(label as u32))
     }

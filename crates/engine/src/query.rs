@@ -14,7 +14,7 @@ use cutwise_sql::Query;
 use cutwise_types::{Batch, Error, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::settings::{MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
+use crate::settings::{FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
 use crate::{Node, ResultSet, Session, StatementResult};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
@@ -164,6 +164,8 @@ impl Session {
             unavailable_timeout: settings.get_duration(UNAVAILABLE_TIMEOUT),
             max_query_time: settings.get_time_limit(MAX_QUERY_TIME).unwrap_or(UNLIMITED_TIME),
             planner: settings.build_planner_options(),
+            forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
+            forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
         };
         Ok(QueryRequest {
             plan,

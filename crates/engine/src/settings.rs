@@ -11,6 +11,8 @@ pub const SCOPE: &str = "cutwise.scope";
 pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
 pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
 pub const SEND_TIMEOUT: &str = "cutwise.send_timeout";
+pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
+pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
@@ -71,6 +73,8 @@ const DEFINITIONS: &[Definition] = &[
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
     define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
+    define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
+    define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
     define(READ_ONLY, "off", Domain::Boolean, "Whether the current transaction is read-only."),

@@ -1,296 +1,239 @@
-//! Evaluates a distributed plan on one rank.
+//! Runs the stages of a distributed plan on one rank.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cutwise_algebra::{Plan, RelationId, RouteIndex};
+use cutwise_algebra::{Plan, RouteIndex};
 use cutwise_collective::Communicator;
-use cutwise_job::{JobResult, Rank};
+use cutwise_job::{ExchangeSize, JobResult, Rank};
 use cutwise_metadata::{HolderView, IndexDefinition};
-use cutwise_operators::{LocalContext, Relation, execute_local};
-use cutwise_runtime::run_compute_unless;
+use cutwise_operators::{LocalContext, Relation};
+use cutwise_runtime::{measure_cpu_time, run_compute_unless};
 use cutwise_topology::{Route, Tree};
-use cutwise_types::{Error, Result};
+use cutwise_types::{Batch, Error, Result};
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::exchange::StartedLookup;
 use crate::executor::ExecutorState;
+use crate::query::QueryProgram;
+use crate::stage::{
+    Overflow, Pipeline, Profiler, Stage, StageGraph, StageId, StageOutput, StageOutputs,
+    add_cpu_time,
+};
 
-/// Work on fewer rows than this takes less time than a switch to a compute thread.
-const INLINE_ROW_COUNT: usize = 256;
+/// A stage holds at most this share of the node's memory, if its output can be streamed instead.
+const HELD_MEMORY_DIVISOR: usize = 32;
 
 type Service = BoxFuture<'static, Result<()>>;
 
 /// Only the operators that consult an index wait for it.
 pub(crate) type HolderViewFuture = Shared<oneshot::Receiver<HolderView>>;
 
-pub(crate) struct Interpreter<'a> {
+/// What all runs of a program on one rank share.
+pub(crate) struct ProgramContext<'a> {
     pub executor: &'a ExecutorState,
     pub rank: &'a Rank,
+    pub program: &'a QueryProgram,
+    pub routes: Vec<Route>,
     /// Spans all ranks. Use it when the result of a reduction is needed everywhere.
     pub central_tree: &'a Tree,
-    pub checks_sizes: bool,
-    pub root: &'a Plan,
-    routes: &'a [Route],
+    pub profiler: &'a Profiler,
+}
+
+/// One run of a plan.
+pub(crate) struct Interpreter<'a> {
+    context: &'a ProgramContext<'a>,
     holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
+    /// The true sizes of the finished exchanges that have their root on this rank.
+    pub observed_sizes: Mutex<Vec<(u32, ExchangeSize)>>,
     service_sender: mpsc::UnboundedSender<Service>,
-    service_receiver: Mutex<Option<mpsc::UnboundedReceiver<Service>>>,
 }
 
-/// What an operator inherits from the operators above it.
-#[derive(Clone)]
-pub(crate) struct Scope {
-    pub is_active: bool,
-    pub relations: BTreeMap<RelationId, Relation>,
-    /// The number of collective operators before this operator in the plan's preorder. It labels
-    /// the channel of a collective operator.
-    pub collective_index: usize,
-}
+impl<'a> std::ops::Deref for Interpreter<'a> {
+    type Target = ProgramContext<'a>;
 
-/// Whether the root operator of `plan` sends messages.
-fn is_collective(plan: &Plan) -> bool {
-    match plan {
-        Plan::Exchange(_) | Plan::Lookup(_) | Plan::Marginals(_) => true,
-        Plan::Recursive(recursive) => recursive.step.contains_operator(&is_collective),
-        _ => false,
+    fn deref(&self) -> &Self::Target {
+        self.context
     }
 }
 
-/// Lists the collective operators of `plan` in preorder.
-fn list_collectives(plan: &Plan) -> Vec<&Plan> {
-    let mut collectives = Vec::new();
-    plan.visit_operators(&mut |operator| {
-        collectives.extend(Some(operator).filter(|operator| is_collective(operator)))
-    });
-    collectives
-}
-
-/// Returns the local operators at the top of `plan`, with a `Reference` for each subtree that it
-/// appends to `inputs`. They run as one pipeline, so a fragment that is joined with received rows
-/// is never materialized. A local aggregate is an input too: it then overlaps the exchanges.
-fn detach_inputs<'p>(
-    plan: &'p Plan,
-    child_scopes: Vec<Scope>,
-    inputs: &mut Vec<(&'p Plan, Scope)>,
-) -> Plan {
-    let mut local_plan = plan.clone();
-    let children = plan.list_children().into_iter().zip(child_scopes);
-    for (local_child, (child, scope)) in local_plan.list_children_mut().into_iter().zip(children) {
-        let changes_scope =
-            matches!(child, Plan::At { .. } | Plan::Let { .. } | Plan::Recursive(_));
-        let is_distributed = child.contains_operator(&is_collective);
-        if is_distributed && !changes_scope && !is_collective(child) {
-            *local_child = detach_inputs(child, scope.enter_children(child), inputs);
-        } else if is_distributed
-            || child.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
-        {
-            *local_child =
-                Plan::Reference { id: get_input_id(inputs.len()), fields: child.get_fields() };
-            inputs.push((child, scope));
-        }
-    }
-    local_plan
-}
-
-/// Plans number their own relations from zero.
-fn get_input_id(index: usize) -> RelationId {
-    RelationId(u32::MAX - index as u32)
-}
-
-fn run_services(
-    services: Option<mpsc::UnboundedReceiver<Service>>,
-) -> BoxFuture<'static, JobResult<()>> {
-    let services = futures::stream::iter(services).flatten();
+fn run_services(services: mpsc::UnboundedReceiver<Service>) -> BoxFuture<'static, JobResult<()>> {
     services.buffer_unordered(usize::MAX).map_err(Into::into).try_collect().boxed()
 }
 
-impl Scope {
-    /// Returns the scope of each child of `plan`.
-    pub fn enter_children(&self, plan: &Plan) -> Vec<Self> {
-        let mut collective_index = self.collective_index + usize::from(is_collective(plan));
-        let enter_child = |child| {
-            let scope = Self { collective_index, ..self.clone() };
-            collective_index += list_collectives(child).len();
-            scope
-        };
-        plan.list_children().into_iter().map(enter_child).collect()
-    }
-}
-
 impl<'a> Interpreter<'a> {
-    pub fn new(
-        executor: &'a ExecutorState,
-        rank: &'a Rank,
-        root: &'a Plan,
-        routes: &'a [Route],
-        central_tree: &'a Tree,
-        holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
-        checks_sizes: bool,
-    ) -> Self {
-        let (service_sender, receiver) = mpsc::unbounded();
-        Self {
-            executor,
-            rank,
-            central_tree,
-            checks_sizes,
-            root,
-            routes,
-            holder_views,
-            service_sender,
-            service_receiver: Some(receiver).into(),
-        }
-    }
-
-    /// Evaluates `root`. Its answer, or its failure, takes effect only when `validation` yields the
+    /// Runs `graph`. Its answer, or its failure, takes effect only when `validation` yields the
     /// logical time at which the holder views were known to be valid.
-    pub async fn run(
-        &self,
-        root: &Plan,
-        communicator: &Communicator,
+    pub async fn run_plan(
+        context: &'a ProgramContext<'a>,
+        graph: &StageGraph<'_>,
+        holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
+        communicator: Communicator,
         validation: oneshot::Receiver<u32>,
     ) -> JobResult<()> {
+        let (service_sender, services) = mpsc::unbounded();
+        let interpreter =
+            Self { context, holder_views, observed_sizes: Mutex::default(), service_sender };
         let validation = validation.shared();
-        let is_active = self.rank.id() == self.rank.control_tree.root;
         let answer = async {
-            let scope = Scope { is_active, relations: BTreeMap::new(), collective_index: 0 };
-            let relation = self.evaluate(root, scope, communicator).await?;
-            self.service_sender.close_channel();
+            let rows = interpreter.run_graph(graph, &StageOutputs::new(), &communicator).await?;
+            interpreter.service_sender.close_channel();
             let validation_time = validation
                 .clone()
                 .await
                 .map_err(|_| Error::internal("an answer was not validated"))?;
-            self.rank.deliver_answer(
-                relation.batch,
-                communicator.get_logical_time().max(validation_time),
-            );
+            context.rank.deliver_answer(rows, communicator.get_logical_time().max(validation_time));
             Ok(())
         };
-        let services = run_services(self.service_receiver.lock().take());
-        let result = tokio::try_join!(biased; answer, services);
+        let result = tokio::try_join!(biased; answer, run_services(services));
         validation.await.ok();
         result.map(drop)
     }
 
-    /// Returns this rank's rows of `plan`. Advances the clock of `communicator` to their arrival.
-    pub fn evaluate<'b>(
+    /// Returns this rank's rows of the last stage, once every stage has finished. `outer_inputs`
+    /// has the stages of enclosing graphs. An output is freed when its last consumer has run.
+    pub fn run_graph<'b>(
         &'b self,
-        plan: &'b Plan,
-        scope: Scope,
+        graph: &'b StageGraph,
+        outer_inputs: &StageOutputs,
         communicator: &Communicator,
     ) -> BoxFuture<'b, JobResult<Relation>> {
-        let communicator = communicator.fork_clock();
-        Box::pin(async move {
-            if let Plan::At { nodes, input } = plan {
-                let is_active = nodes.contains(self.rank.id());
-                return self.evaluate(input, Scope { is_active, ..scope }, &communicator).await;
+        let mut consumers: BTreeMap<StageId, Vec<oneshot::Sender<StageOutput>>> = BTreeMap::new();
+        let mut runs = Vec::new();
+        for stage in graph.stages.iter().rev() {
+            let is_last = runs.is_empty();
+            let (mut inputs, mut receivers) = (StageOutputs::new(), Vec::new());
+            for &id in &stage.inputs {
+                if let Some(input) = outer_inputs.get(&id) {
+                    inputs.insert(id, input.clone());
+                } else {
+                    let (sender, receiver) = oneshot::channel();
+                    consumers.entry(id).or_default().push(sender);
+                    receivers.push((id, receiver));
+                }
             }
-            let relation = if plan.contains_operator(&is_collective) {
-                self.evaluate_distributed(plan, &scope, &communicator).await?
-            } else if scope.is_active {
-                let plan = plan.clone();
-                Some(
-                    self.compute(usize::MAX, &scope.relations, move |context| {
-                        execute_local(&plan, context)
-                    })
-                    .await?,
-                )
-            } else {
-                None
-            };
-            Ok(relation
-                .filter(|_| scope.is_active)
-                .unwrap_or_else(|| Relation::empty(plan.get_fields())))
-        })
+            let senders = consumers.remove(&stage.id).unwrap_or_default();
+            let channel = communicator.open_channel(stage.id.0);
+            runs.push(
+                async move {
+                    let lookup = match stage.root {
+                        Plan::Lookup(lookup) => Some(self.start_lookup(lookup, &channel)?),
+                        _ => None,
+                    };
+                    for (id, receiver) in receivers {
+                        // The failure of an input ends the whole graph.
+                        let Ok(input) = receiver.await else { return std::future::pending().await };
+                        channel.advance_clock(input.logical_time);
+                        inputs.insert(id, input);
+                    }
+                    let mut output =
+                        self.run_stage(stage, inputs, lookup, is_last, &channel).await?;
+                    output.logical_time = channel.get_logical_time();
+                    senders.into_iter().for_each(|sender| drop(sender.send(output.clone())));
+                    JobResult::Ok(is_last.then_some(output.rows))
+                }
+                .boxed(),
+            );
+        }
+        runs.reverse();
+        Box::pin(async { Ok(try_join_all(runs).await?.pop().flatten().unwrap_or_default()) })
     }
 
-    /// May return `None` if the scope is inactive.
-    async fn evaluate_distributed(
+    /// The output has no deferred rows if the stage `is_last`.
+    async fn run_stage(
         &self,
-        plan: &Plan,
-        scope: &Scope,
-        communicator: &Communicator,
-    ) -> JobResult<Option<Relation>> {
-        let mut scopes = scope.enter_children(plan);
-        let open_channel = || communicator.open_channel(scope.collective_index);
-        let batch = match plan {
-            Plan::Exchange(exchange) => {
-                let input_scope = Scope {
-                    is_active: exchange.senders.contains(self.rank.id()),
-                    ..scopes.remove(0)
-                };
-                let input = self.evaluate(&exchange.input, input_scope, communicator).await?;
-                self.run_exchange(exchange, input, &open_channel()).await?
+        stage: &Stage<'_>,
+        inputs: StageOutputs,
+        started_lookup: Option<StartedLookup>,
+        is_last: bool,
+        channel: &Communicator,
+    ) -> JobResult<StageOutput> {
+        let hold_rows = |rows: Batch| self.hold_rows(stage.root, rows);
+        // Each arm is boxed, so that a stage allocates only for its own operator.
+        let run = match (stage.root, &stage.step, started_lookup) {
+            (Plan::Exchange(exchange), ..) => {
+                self.run_exchange(stage, exchange, inputs, channel).boxed()
             }
-            Plan::Lookup(lookup) => {
-                let input_scope = Scope {
-                    is_active: lookup.requesters.contains(self.rank.id()),
-                    ..scopes.remove(0)
-                };
-                let channel = open_channel();
-                let announcement = self.start_lookup(lookup, &channel)?;
-                let input = self.evaluate(&lookup.input, input_scope, communicator).await?;
-                channel.advance_clock(communicator.get_logical_time());
-                self.fetch_slice(lookup, input, announcement, &channel).await?
+            (Plan::Lookup(lookup), _, Some(started)) => {
+                async { hold_rows(self.run_lookup(stage, lookup, started, inputs, channel).await?) }
+                    .boxed()
             }
-            Plan::Marginals(marginals) => {
-                self.compute_marginals(marginals, &open_channel()).await?
+            (Plan::Marginals(marginals), ..) => {
+                async { hold_rows(self.compute_marginals(marginals, channel).await?) }.boxed()
             }
-            Plan::Recursive(recursive) => {
-                let base = self.evaluate(&recursive.base, scopes.remove(0), communicator).await?;
-                let channel = open_channel();
-                self.iterate_to_fixpoint(
-                    recursive,
-                    base.batch,
-                    scopes.remove(0),
-                    is_collective(plan),
-                    &channel,
-                )
-                .await?
+            (Plan::Recursive(recursive), Some(step), _) => async {
+                hold_rows(self.iterate_to_fixpoint(stage, recursive, step, inputs, channel).await?)
             }
-            Plan::Let { id, value, body } => {
-                let value = self.evaluate(value, scopes.remove(0), communicator).await?;
-                scopes[0].relations.insert(*id, value);
-                self.evaluate(body, scopes.remove(0), communicator).await?.batch
-            }
+            .boxed(),
             _ => {
-                let mut inputs = Vec::new();
-                let local_plan = detach_inputs(plan, scopes, &mut inputs);
-                let inputs = inputs
-                    .into_iter()
-                    .map(|(input, scope)| self.evaluate(input, scope, communicator));
-                let inputs = try_join_all(inputs.collect::<Vec<_>>()).await?;
-                if !scope.is_active {
-                    return Ok(None);
-                }
-                self.execute_with_inputs(local_plan, inputs, scope).await?.batch
+                let overflow = if is_last { Overflow::Hold } else { Overflow::Defer };
+                return self.run_pipeline(stage, inputs, overflow).await;
             }
         };
-        Ok(Some(Relation::new(plan.get_fields(), batch)))
+        let finish_output = async {
+            let output = run.await?;
+            if !stage.is_active {
+                return Ok(Relation::empty(output.rows.fields).into());
+            }
+            if !is_last || output.deferred.is_none() {
+                return Ok(output);
+            }
+            let plan =
+                Plan::Reference { id: stage.id.to_output_id(), fields: output.rows.fields.clone() };
+            let pipeline = Pipeline::bind_inputs(plan, &[(stage.id, output)].into());
+            Ok(self.compute_pipeline(pipeline, Overflow::Hold).await?)
+        };
+        let output = self.profiler.profile_stage(stage.id, finish_output).await?;
+        if self.program.is_profiled && stage.step.is_none() {
+            let sent_bytes = channel.count_sent_bytes();
+            self.profiler.update_profile(stage.id, |profile| profile.sent_bytes += sent_bytes);
+        }
+        Ok(output)
     }
 
-    /// Runs a result of [`detach_inputs`].
-    async fn execute_with_inputs(
+    /// Charges `rows`, the output of `plan`, to the rank's memory.
+    pub fn hold_rows(&self, plan: &Plan, rows: Batch) -> JobResult<StageOutput> {
+        Ok(Relation::reserve(plan.get_fields(), rows, &self.rank.local.resources.memory)?.into())
+    }
+
+    pub async fn run_pipeline(
         &self,
-        plan: Plan,
-        inputs: Vec<Relation>,
-        scope: &Scope,
-    ) -> Result<Relation> {
-        let mut relations = scope.relations.clone();
-        relations.extend((0..).map(get_input_id).zip(inputs));
-        let mut row_count = 0usize;
-        plan.visit_operators(&mut |operator| {
-            row_count = row_count.saturating_add(match operator {
-                Plan::Scan(_) | Plan::Unnest { .. } | Plan::Recursive(_) => usize::MAX,
-                // A chain of joins can multiply few rows into many.
-                Plan::Join(_) => INLINE_ROW_COUNT / 2,
-                Plan::Values { rows, .. } => rows.len(),
-                Plan::Reference { id, .. } => relations.get(id).map_or(0, Relation::row_count),
-                _ => 0,
-            });
-        });
-        self.compute(row_count, &relations, move |context| execute_local(&plan, context)).await
+        stage: &Stage<'_>,
+        inputs: StageOutputs,
+        overflow: Overflow,
+    ) -> JobResult<StageOutput> {
+        let Some((id, plan)) = &stage.pipeline else {
+            return Ok(Relation::empty(stage.root.get_fields()).into());
+        };
+        let pipeline = Pipeline::bind_inputs(plan.clone(), &inputs);
+        drop(inputs);
+        let run = async { Ok(self.compute_pipeline(pipeline, overflow).await?) };
+        // A pipeline without operators has the index of the stage that it reads.
+        if stage.inputs.contains(id) {
+            run.await
+        } else {
+            self.profiler.profile_stage(*id, run).await
+        }
+    }
+
+    pub async fn compute_pipeline(
+        &self,
+        pipeline: Pipeline,
+        overflow: Overflow,
+    ) -> Result<StageOutput> {
+        let max_held_bytes = match self.program.forces_streaming {
+            true => 0,
+            false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
+        };
+        let pipeline = Arc::new(pipeline);
+        self.compute(pipeline.is_short(), move |context| {
+            pipeline.compute_output(overflow, max_held_bytes, context)
+        })
+        .await
     }
 
     /// Runs `work`, which handles about `row_count` rows, without stalling the links.
@@ -299,18 +242,22 @@ impl<'a> Interpreter<'a> {
         row_count: usize,
         work: impl FnOnce(&LocalContext) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.compute(row_count, &BTreeMap::new(), work).await
+        self.compute(Pipeline::is_short_work(row_count), work).await
     }
 
     async fn compute<T: Send + 'static>(
         &self,
-        row_count: usize,
-        relations: &BTreeMap<RelationId, Relation>,
+        is_short: bool,
         work: impl FnOnce(&LocalContext) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut context = self.rank.local.clone();
-        context.relations.clone_from(relations);
-        run_compute_unless(row_count < INLINE_ROW_COUNT, move || work(&context)).await
+        let context = self.rank.local.clone();
+        if !self.program.is_profiled {
+            return run_compute_unless(is_short, move || work(&context)).await;
+        }
+        let (output, cpu_time) =
+            run_compute_unless(is_short, move || Ok(measure_cpu_time(|| work(&context)))).await?;
+        add_cpu_time(cpu_time);
+        output
     }
 
     /// Runs work for other ranks that this rank's own rows do not wait for.
@@ -324,7 +271,7 @@ impl<'a> Interpreter<'a> {
     }
 
     pub fn get_route(&self, index: RouteIndex) -> Result<&'a Route> {
-        let route = self.routes.get(index).filter(|route| !route.trees.is_empty());
+        let route = self.context.routes.get(index).filter(|route| !route.trees.is_empty());
         route.ok_or_else(|| Error::internal(format!("the plan has no route {index}")))
     }
 

@@ -6,9 +6,11 @@ mod interpreter;
 mod marginals;
 mod query;
 mod recursion;
+mod stage;
 
 pub use cutwise_job::{
     Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, SnapshotOverlay,
 };
 pub use executor::Executor;
 pub use query::{Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest};
+pub use stage::StageProfile;

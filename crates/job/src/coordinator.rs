@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
+use cutwise_operators::Relation;
 use cutwise_runtime::Stopwatch;
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
 use cutwise_transport::LinkState;
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -53,7 +55,8 @@ pub struct Job<'a> {
 
 #[derive(Default)]
 pub struct JobOutput {
-    pub batch: Batch,
+    pub rows: Relation,
+    pub profile: Option<Bytes>,
     /// The network time of the critical path.
     pub logical_seconds: f64,
     pub replica_reads: Vec<(NodeId, Option<Duration>)>,
@@ -127,10 +130,11 @@ pub(crate) async fn run_job(
                     (output.replica_reads, is_pinned) = (report.replica_reads, true);
                     end_time = end_time.max(logical_time);
                 }
-                RootEvent::Answered { batch, logical_time } => {
-                    (output.batch, is_answered) = (batch, true);
+                RootEvent::Answered { rows, logical_time } => {
+                    (output.rows, is_answered) = (rows, true);
                     end_time = end_time.max(logical_time);
                 }
+                RootEvent::Profiled(profile) => output.profile = Some(profile),
                 RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
             },
             () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),

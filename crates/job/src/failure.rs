@@ -71,6 +71,8 @@ pub struct ExchangeSize {
     pub byte_count: u64,
     /// The most bytes that one link carried, or would have carried, after merging.
     pub max_link_bytes: u64,
+    /// Whether `row_count` and `byte_count` cover every sender.
+    pub is_complete: bool,
 }
 
 impl ExchangeSize {

@@ -114,7 +114,8 @@ impl Outbox for MeshOutbox {
     fn send_message(&self, destination: NodeId, mut message: Message) {
         message.logical_time =
             self.compute_arrival_time(destination, message.logical_time, message.payload.len());
-        let class = if message.channel.starts_with(PIN_CHANNEL) {
+        let class = if message.channel.starts_with(PIN_CHANNEL) || message.channel.carries_credits()
+        {
             Class::Control
         } else {
             Class::Query { flow: self.job.to_flow() }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::{Communicator, Mailbox};
-use cutwise_operators::LocalContext;
+use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::catch_panic;
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, NodeId, SqlState};
+use cutwise_types::{NodeId, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -58,7 +58,8 @@ pub(crate) enum Origin {
 
 pub(crate) enum RootEvent {
     Pinned { report: PinReport, logical_time: u32 },
-    Answered { batch: Batch, logical_time: u32 },
+    Answered { rows: Relation, logical_time: u32 },
+    Profiled(Bytes),
     Finished(Traffic),
 }
 
@@ -88,8 +89,13 @@ impl Rank {
     }
 
     /// Passes the job's result to the coordinator. Does nothing on other ranks.
-    pub fn deliver_answer(&self, batch: Batch, logical_time: u32) {
-        self.emit_event(RootEvent::Answered { batch, logical_time });
+    pub fn deliver_answer(&self, rows: Relation, logical_time: u32) {
+        self.emit_event(RootEvent::Answered { rows, logical_time });
+    }
+
+    /// Passes the program's measurements to a coordinator that waits for the job's completion.
+    pub fn deliver_profile(&self, profile: Bytes) {
+        self.emit_event(RootEvent::Profiled(profile));
     }
 
     /// Ends the job with a failure that every rank knows of, so that only one reports it.

@@ -191,6 +191,7 @@ impl PlanFeedback {
             observed.row_count = observed.row_count.max(size.row_count);
             observed.byte_count = observed.byte_count.max(size.byte_count);
             observed.max_link_bytes = observed.max_link_bytes.max(size.max_link_bytes);
+            observed.is_complete |= size.is_complete;
         }
     }
 }

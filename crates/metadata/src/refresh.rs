@@ -9,7 +9,7 @@ use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_runtime::run_compute;
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Result, TableId};
+use cutwise_types::{Result, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::install_epoch;
@@ -61,7 +61,7 @@ impl RefreshProgram {
                 rank.is_pinned().then_some(own_row_count),
             );
         }
-        rank.deliver_answer(Batch::default(), communicator.get_logical_time());
+        rank.deliver_answer(Default::default(), communicator.get_logical_time());
         Ok(())
     }
 

@@ -40,6 +40,8 @@ pub struct ObservedSize {
     pub byte_count: u64,
     /// The largest encoded size on one node, after merging.
     pub merged_byte_count: u64,
+    /// Whether `row_count` and `byte_count` cover every sender, and so are no mere bounds.
+    pub is_complete: bool,
 }
 
 impl ObservedSize {

@@ -34,6 +34,18 @@ impl Stopwatch {
     }
 }
 
+/// Returns the output of `work` and the CPU time that this thread spent on it. In a simulation that
+/// time is zero.
+pub fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    if runs_inline() {
+        return (work(), Duration::ZERO);
+    }
+    let read_time =
+        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let start_time = read_time();
+    (work(), read_time().saturating_sub(start_time))
+}
+
 fn read_uptime() -> Duration {
     Duration::try_from(clock_gettime(BOOT_CLOCK)).unwrap_or_default()
 }

@@ -14,6 +14,7 @@ mod replica_changes;
 mod retention;
 mod roles;
 mod sessions;
+mod stages;
 mod stale_catalogs;
 mod system_tables;
 mod transactions;

@@ -6,14 +6,14 @@ use cutwise_topology::Route;
 use cutwise_types::Batch;
 use futures::future::try_join_all;
 
-use super::Stage;
+use super::ExchangeRun;
 use super::chunks::{decode_rows, encode_rows, estimate_encoded_bytes, split_by_weight};
 
 /// A broadcast over several trees takes one turn for this much of its byte limit.
 const TURN_BYTE_LIMIT: u64 = 128 << 10;
 const MAX_TURN_COUNT: u64 = 16;
 
-impl Stage<'_> {
+impl ExchangeRun<'_> {
     /// Returns the root's `rows` on the ranks that all trees of `route` contain. Each tree carries
     /// a share of the encoded bytes.
     pub(super) async fn broadcast(

@@ -39,7 +39,7 @@ pub(super) fn decode_rows(bytes: &[u8], column_count: usize) -> Result<Batch> {
 }
 
 /// Estimates the encoded size of `rows` from a sample.
-pub(super) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
+pub(crate) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     let sample = rows.slice(0..rows.row_count.min(SAMPLE_ROW_COUNT));
     encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
 }

@@ -8,16 +8,19 @@ use cutwise_expression::Expr;
 use cutwise_holders::{KeyCode, NULL_CODE, WidespreadKeys, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
+use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Route;
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
 
 use super::chunks::{decode_rows, encode_rows};
-use super::{Stage, evaluate_keys};
+use super::{ExchangeRun, evaluate_keys};
 
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
 const DOWNWARD_CHANNEL: usize = 2;
 const RETURN_CHANNEL: usize = 3;
+/// Decoding a larger message would stall the links.
+const MAX_INLINE_DECODED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Destination {
@@ -64,7 +67,7 @@ pub(super) fn precedes_other_index(exchange: &Exchange, owned: &KeySource, root:
     count_uses(root) > if may_loop { 0 } else { count_uses(&exchange.input) }
 }
 
-impl Stage<'_> {
+impl ExchangeRun<'_> {
     pub(super) async fn send_to_holders(
         &self,
         rows: Batch,
@@ -313,8 +316,14 @@ impl Stage<'_> {
             .iter()
             .zip(payloads)
             .for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
+        let mut reservation = self.interpreter.rank.local.reserve_memory(0)?;
         for sender in partners.senders.iter() {
-            batches.push(decode_rows(&channel.receive_bytes(sender).await, self.fields.len())?);
+            let (bytes, column_count) = (channel.receive_bytes(sender).await, self.fields.len());
+            let is_short = bytes.len() < MAX_INLINE_DECODED_BYTES;
+            let rows =
+                run_compute_unless(is_short, move || decode_rows(&bytes, column_count)).await?;
+            reservation.grow(rows.estimate_bytes())?;
+            batches.push(rows);
         }
         Ok(batches)
     }

@@ -8,10 +8,10 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{Lookup, ScanColumn};
+use cutwise_algebra::{ColumnAllocator, Lookup, ScanColumn};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_operators::Relation;
+use cutwise_job::JobResult;
 use cutwise_runtime::run_compute;
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, Error, NodeId, Result, TableId, Value};
@@ -26,6 +26,7 @@ use super::evaluate_keys;
 use super::slice_rows::SliceLayout;
 use super::slice_server::{Announcement, History, SliceRequest, SliceResponse, SliceServer, Stamp};
 use crate::interpreter::Interpreter;
+use crate::stage::{Overflow, Pipeline, Stage, StageOutputs};
 
 const TREE_CHANNEL: usize = 0;
 const REQUEST_CHANNEL: usize = 1;
@@ -127,18 +128,40 @@ impl Interpreter<'_> {
         Ok(StartedLookup { home, announcement, _requesting: requesting })
     }
 
-    /// Returns a slice of the pinned table that covers the keys of `input`.
-    pub async fn fetch_slice(
+    /// Returns the keys of the lookup's input. They are distinct if the input is large.
+    async fn list_needed_keys(
         &self,
+        stage: &Stage<'_>,
         lookup: &Lookup,
-        input: Relation,
+        inputs: StageOutputs,
+    ) -> JobResult<Batch> {
+        let input = self.run_pipeline(stage, inputs, Overflow::Defer).await?;
+        let Some(pipeline) = input.deferred else {
+            return Ok(match input.rows.row_count() {
+                0 => Batch::default(),
+                _ => evaluate_keys(&lookup.keys, &input.rows.fields, &input.rows.batch)?,
+            });
+        };
+        let Pipeline { plan, relations } = Arc::unwrap_or_clone(pipeline);
+        let mut columns = ColumnAllocator::start_above(&plan);
+        let keys = lookup.keys.iter().map(|key| (columns.allocate_id(), key.clone())).collect();
+        let pipeline = Pipeline { plan: plan.aggregate(keys, Vec::new()), relations };
+        Ok(self.compute_pipeline(pipeline, Overflow::Hold).await?.rows.batch)
+    }
+
+    /// Returns a slice of the pinned table that covers the keys of the lookup's input.
+    pub async fn run_lookup(
+        &self,
+        stage: &Stage<'_>,
+        lookup: &Lookup,
         mut started: StartedLookup,
+        inputs: StageOutputs,
         communicator: &Communicator,
-    ) -> Result<Batch> {
-        if input.row_count() == 0 {
+    ) -> JobResult<Batch> {
+        let needed_keys = self.list_needed_keys(stage, lookup, inputs).await?;
+        if needed_keys.is_empty() {
             return Ok(Batch::empty(lookup.scan.columns.len()));
         }
-        let needed_keys = evaluate_keys(&lookup.keys, &input.fields, &input.batch)?;
         let empty_slice = Slice::new(lookup);
         let id = SliceId {
             requester: self.rank.id(),

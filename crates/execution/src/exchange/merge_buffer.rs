@@ -12,6 +12,8 @@ pub(super) struct MergeBuffer {
     last_keys: BTreeMap<NodeId, Option<Vec<Value>>>,
     /// The runs of each input, with the number of rows already taken from each.
     runs: BTreeMap<NodeId, VecDeque<(Batch, usize)>>,
+    /// The memory of `runs`.
+    pub byte_count: usize,
 }
 
 impl MergeBuffer {
@@ -20,6 +22,7 @@ impl MergeBuffer {
             key_count,
             last_keys: inputs.map(|input| (input, None)).collect(),
             runs: BTreeMap::new(),
+            byte_count: 0,
         }
     }
 
@@ -30,6 +33,7 @@ impl MergeBuffer {
             self.last_keys.insert(input, Some(read_key(&run, run.row_count - 1, self.key_count)));
         }
         if !run.is_empty() {
+            self.byte_count += run.estimate_bytes();
             self.runs.entry(input).or_default().push_back((run, 0));
         }
     }
@@ -50,6 +54,7 @@ impl MergeBuffer {
                 if end < run.row_count {
                     break;
                 }
+                self.byte_count -= run.estimate_bytes();
                 runs.pop_front();
             }
         }

@@ -5,26 +5,30 @@ mod chunks;
 mod keyed;
 mod lookup;
 mod merge_buffer;
+mod private_rows;
 mod reduce;
 mod slice_rows;
 mod slice_server;
 
-use cutwise_algebra::{Combine, Exchange, ExchangeKind};
+use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{ExchangeSize, Failure, JobResult};
-use cutwise_operators::{Relation, combine_batches};
+use cutwise_operators::combine_batches;
 use cutwise_planner::SIZE_TOLERANCE;
-use cutwise_types::{Batch, NodeSet, Result};
+use cutwise_types::{Batch, NodeSet, Result, mix_bits};
 
-pub(crate) use self::lookup::SliceCache;
+pub(crate) use self::chunks::estimate_encoded_bytes;
+pub(crate) use self::lookup::{SliceCache, StartedLookup};
 use crate::interpreter::Interpreter;
+use crate::query::SizeCheck;
+use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};
 
 /// Sending this much takes about as long as planning again.
 const MIN_BYTE_LIMIT: u64 = 64 << 10;
 
 /// One run of an exchange on one rank.
-struct Stage<'a> {
+struct ExchangeRun<'a> {
     interpreter: &'a Interpreter<'a>,
     fields: &'a [Field],
     senders: &'a NodeSet,
@@ -33,55 +37,116 @@ struct Stage<'a> {
     byte_limit: u64,
     /// Whether relays forward the rows of a `Merge` without waiting for equal keys.
     is_streamed: bool,
+    /// The size of this rank's input, if that was too large to keep.
+    discarded: Option<ExchangeSize>,
+    /// Whether a size that this run measures is that of the exchange's whole input.
+    measures_all_rows: bool,
 }
 
 impl Interpreter<'_> {
     pub async fn run_exchange(
         &self,
+        stage: &Stage<'_>,
         exchange: &Exchange,
-        input: Relation,
+        inputs: StageOutputs,
         communicator: &Communicator,
-    ) -> JobResult<Batch> {
-        let byte_limit = match self.checks_sizes {
-            true => exchange.estimated_bytes.saturating_mul(SIZE_TOLERANCE).max(MIN_BYTE_LIMIT),
-            false => u64::MAX,
+    ) -> JobResult<StageOutput> {
+        let byte_limit = match self.program.size_check {
+            SizeCheck::Off => u64::MAX,
+            SizeCheck::Forced { seed } if mix_bits(seed ^ stage.id.0 as u64).is_multiple_of(2) => 0,
+            _ => exchange.estimated_bytes.saturating_mul(SIZE_TOLERANCE).max(MIN_BYTE_LIMIT),
         };
-        let Relation { fields, batch: rows, .. } = input;
-        let stage = Stage {
+        let keeps_own_rows = match &exchange.kind {
+            ExchangeKind::Reduce { route, combine: Combine::Concatenate, .. } => {
+                self.get_route(*route)?.trees[0].0.root == self.rank.id()
+            }
+            ExchangeKind::ToHolders { .. }
+            | ExchangeKind::ToOwner { combine: Combine::Concatenate, .. } => true,
+            _ => false,
+        };
+        let overflow = match &exchange.kind {
+            _ if keeps_own_rows => Overflow::Defer,
+            ExchangeKind::Reduce { route, .. }
+                if self.get_route(*route)?.trees[0].0.root != self.rank.id() =>
+            {
+                Overflow::Measure { byte_limit }
+            }
+            ExchangeKind::Broadcast { .. } | ExchangeKind::Shuffle { .. } => {
+                Overflow::Measure { byte_limit }
+            }
+            _ => Overflow::Hold,
+        };
+        let input = self.run_pipeline(stage, inputs, overflow).await?;
+        let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
+        let run = ExchangeRun {
             interpreter: self,
-            fields: &fields,
+            fields: &input.rows.fields,
             senders: &exchange.senders,
             fingerprint: exchange.fingerprint,
             byte_limit,
             is_streamed: false,
+            discarded: input.discarded,
+            measures_all_rows: matches!(
+                exchange.kind,
+                ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. }
+            ) && !self
+                .program
+                .root
+                .contains_operator(&|plan| matches!(plan, Plan::Recursive(_))),
         };
+        let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await?;
+        drop(input.rows);
+        Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
+    }
+
+    async fn move_rows(
+        &self,
+        run: ExchangeRun<'_>,
+        exchange: &Exchange,
+        rows: Batch,
+        communicator: &Communicator,
+    ) -> JobResult<Batch> {
+        // A reduction adds up the sizes of all senders before it fails.
+        if let Some(size) = run.discarded
+            && !matches!(exchange.kind, ExchangeKind::Reduce { .. })
+        {
+            return Err(run.create_oversize_failure(size));
+        }
         match &exchange.kind {
             ExchangeKind::Reduce { route, combine, is_streamed } => {
-                let stage = Stage { is_streamed: *is_streamed, ..stage };
-                stage.reduce(rows, self.get_route(*route)?, combine, communicator).await
+                let run = ExchangeRun { is_streamed: *is_streamed, ..run };
+                run.reduce(rows, self.get_route(*route)?, combine, communicator).await
             }
             ExchangeKind::Broadcast { route } => {
-                stage.broadcast(rows, self.get_route(*route)?, communicator).await
+                run.broadcast(rows, self.get_route(*route)?, communicator).await
             }
             ExchangeKind::ToHolders { keys, source, target, receivers } => {
-                stage.send_to_holders(rows, keys, [source, target], receivers, communicator).await
+                run.send_to_holders(rows, keys, [source, target], receivers, communicator).await
             }
             ExchangeKind::ToOwner { keys, source, combine } => {
-                let needs_live_owner = keyed::precedes_other_index(exchange, source, self.root);
-                stage
-                    .send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
+                let needs_live_owner =
+                    keyed::precedes_other_index(exchange, source, &self.program.root);
+                run.send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
                     .await
             }
             ExchangeKind::Shuffle { keys, receivers } => {
-                stage.shuffle(rows, keys, receivers, communicator).await
+                run.shuffle(rows, keys, receivers, communicator).await
             }
         }
     }
 }
 
-impl Stage<'_> {
+impl ExchangeRun<'_> {
     fn create_oversize_failure(&self, size: ExchangeSize) -> Failure {
-        Failure::Oversize(vec![(self.fingerprint, size)])
+        self.record_size(size);
+        Failure::Oversize(self.interpreter.observed_sizes.lock().clone())
+    }
+
+    fn record_size(&self, size: ExchangeSize) {
+        let mut sizes = self.interpreter.observed_sizes.lock();
+        sizes.retain(|(fingerprint, _)| *fingerprint != self.fingerprint);
+        sizes
+            .push((self.fingerprint, ExchangeSize { is_complete: self.measures_all_rows, ..size }));
     }
 
     /// Fails if one rank alone sends more than the whole exchange may.
@@ -92,6 +157,7 @@ impl Stage<'_> {
                 row_count,
                 byte_count,
                 max_link_bytes: byte_count,
+                is_complete: false,
             }));
         }
         Ok(())

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use cutwise_algebra::Combine;
-use cutwise_collective::Communicator;
+use cutwise_collective::{Communicator, FlowControl};
 use cutwise_job::{ExchangeSize, JobResult};
 use cutwise_operators::combine_batches;
 use cutwise_runtime::{PlantedFault, is_fault_planted};
@@ -17,7 +17,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, hash_rows, mix_bits};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::Stage;
+use super::ExchangeRun;
 use super::chunks::{
     decode_rows, encode_chunks, estimate_encoded_bytes, sort_rows, split_by_weight,
 };
@@ -51,7 +51,7 @@ impl Contribution {
     }
 }
 
-impl Stage<'_> {
+impl ExchangeRun<'_> {
     /// Returns all senders' rows, combined, on the root of `route`, and no rows elsewhere.
     pub(super) async fn reduce(
         &self,
@@ -68,14 +68,16 @@ impl Stage<'_> {
             self.combine_batches(combine, vec![rows]).await?
         };
         let byte_count = estimate_encoded_bytes(&rows);
+        let size = self.discarded.unwrap_or(ExchangeSize {
+            row_count: rows.row_count as u64,
+            byte_count,
+            max_link_bytes: byte_count,
+            is_complete: false,
+        });
         let contribution = Contribution {
             sender_count: usize::from(self.senders.contains(rank)),
-            size: ExchangeSize {
-                row_count: rows.row_count as u64,
-                byte_count,
-                max_link_bytes: byte_count,
-            },
-            is_truncated: !is_root && byte_count > self.byte_limit,
+            size,
+            is_truncated: !is_root && size.byte_count > self.byte_limit,
         };
         // Rows from a single sender meet no others on the way.
         let is_streamed =
@@ -83,11 +85,12 @@ impl Stage<'_> {
         let limits = split_by_weight(route, self.byte_limit.min(1 << 48) as usize, 0);
         let stripes =
             route.trees.iter().zip(limits).enumerate().map(|(index, ((tree, _), limit))| Stripe {
-                stage: self,
+                run: self,
                 tree,
                 tree_count: route.trees.len(),
                 combine,
                 is_streamed,
+                flow_control: FlowControl::default(),
                 channel: communicator.open_channel(index),
                 pending_children: tree.list_children(rank).into_iter().collect(),
                 contribution,
@@ -178,19 +181,21 @@ async fn relay_stripes(mut stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
     }
     queue.sort_by(|left, right| left.0.total_cmp(&right.0));
     for (progress, index, parent, rows) in queue {
-        stripes[index].0.send_chunk(parent, rows, progress == 1.0);
+        stripes[index].0.send_chunk(parent, rows, progress == 1.0).await;
     }
     Ok(())
 }
 
 /// A rank's part in one tree of a reduction.
 struct Stripe<'a> {
-    stage: &'a Stage<'a>,
+    run: &'a ExchangeRun<'a>,
     tree: &'a Tree,
     tree_count: usize,
     combine: &'a Combine,
     is_streamed: bool,
     channel: Communicator,
+    /// Is not used on the links to the root, which holds all rows anyway.
+    flow_control: FlowControl,
     /// Invariant: `contribution` includes a child exactly once if and only if it has left this set.
     pending_children: NodeSet,
     contribution: Contribution,
@@ -205,6 +210,9 @@ impl Stripe<'_> {
         if !self.pending_children.contains(child) {
             return Err(Error::internal(format!("node {} sent a chunk out of turn", child.0)));
         }
+        if self.channel.rank() != self.tree.root {
+            self.flow_control.return_credit(&self.channel, child, chunk.rows.len());
+        }
         if let Some(contribution) = chunk.contribution {
             self.pending_children.remove(child);
             self.contribution.add(contribution);
@@ -214,16 +222,15 @@ impl Stripe<'_> {
 
     /// Runs on the root.
     async fn collect_rows(mut self) -> JobResult<Vec<Batch>> {
-        let mut reservation =
-            self.stage.interpreter.rank.local.resources.memory.create_reservation();
+        let mut reservation = self.run.interpreter.rank.local.resources.memory.create_reservation();
         let mut batches = Vec::new();
         while !self.pending_children.is_empty() {
-            let rows = decode_rows(&self.receive_chunk().await?.1, self.stage.fields.len())?;
+            let rows = decode_rows(&self.receive_chunk().await?.1, self.run.fields.len())?;
             reservation.grow(rows.estimate_bytes())?;
             batches.push(rows);
         }
         let (sender_count, expected_count) =
-            (self.contribution.sender_count, self.stage.senders.len());
+            (self.contribution.sender_count, self.run.senders.len());
         if sender_count != expected_count {
             return Err(Error::internal(format!(
                 "{sender_count} of {expected_count} senders contributed"
@@ -231,8 +238,9 @@ impl Stripe<'_> {
             .into());
         }
         if self.contribution.is_truncated {
-            return Err(self.stage.create_oversize_failure(self.contribution.size));
+            return Err(self.run.create_oversize_failure(self.contribution.size));
         }
+        self.run.record_size(self.contribution.size);
         Ok(batches)
     }
 
@@ -259,6 +267,7 @@ impl Stripe<'_> {
         let mut buffer = MergeBuffer::new(key_count, self.pending_children.iter());
         buffer.push_run(self.channel.rank(), own_rows, true);
         let mut complete_rows = Vec::new();
+        let mut reservation = self.run.interpreter.rank.local.reserve_memory(0)?;
         let mut unsent_chunk_count = 0;
         while !self.pending_children.is_empty() {
             // One output for one chunk of each child keeps chunks from shrinking toward the root.
@@ -267,8 +276,9 @@ impl Stripe<'_> {
                 unsent_chunk_count = 0;
             }
             let (child, rows, is_last) = self.receive_chunk().await?;
-            buffer.push_run(child, decode_rows(&rows, self.stage.fields.len())?, is_last);
+            buffer.push_run(child, decode_rows(&rows, self.run.fields.len())?, is_last);
             complete_rows.extend(buffer.take_complete_rows());
+            reservation.resize(buffer.byte_count)?;
             unsent_chunk_count += 1;
         }
         complete_rows.extend(buffer.take_complete_rows());
@@ -287,10 +297,10 @@ impl Stripe<'_> {
                 held_bytes = 0;
             }
             match self.receive_chunk().await? {
-                (_, rows, false) if may_forward => self.send_chunk(parent, rows, false),
+                (_, rows, false) if may_forward => self.send_chunk(parent, rows, false).await,
                 (_, rows, _) => {
                     held_bytes += rows.len();
-                    held_rows.push(decode_rows(&rows, self.stage.fields.len())?);
+                    held_rows.push(decode_rows(&rows, self.run.fields.len())?);
                 }
             }
         }
@@ -298,10 +308,9 @@ impl Stripe<'_> {
     }
 
     async fn send_batches(&mut self, parent: NodeId, batches: Vec<Batch>) -> Result<()> {
-        self.encode_batches(batches)
-            .await?
-            .into_iter()
-            .for_each(|rows| self.send_chunk(parent, rows, false));
+        for rows in self.encode_batches(batches).await? {
+            self.send_chunk(parent, rows, false).await;
+        }
         Ok(())
     }
 
@@ -311,14 +320,14 @@ impl Stripe<'_> {
         if batches.is_empty() || self.contribution.is_truncated {
             return Ok(Vec::new());
         }
-        let (combine, fields) = (self.combine.clone(), self.stage.fields.to_vec());
+        let (combine, fields) = (self.combine.clone(), self.run.fields.to_vec());
         let ancestors = std::iter::successors(self.tree.get_parent(self.channel.rank()), |&node| {
             self.tree.get_parent(node)
         });
         // The trees may share their busiest link, which then carries the headers of all of them.
         let hop_count = ancestors.count().div_ceil(self.tree_count);
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
-        self.stage
+        self.run
             .interpreter
             .compute_rows(row_count, move |context| {
                 if let [rows] = batches.as_slice() {
@@ -331,13 +340,16 @@ impl Stripe<'_> {
             .await
     }
 
-    fn send_chunk(&mut self, parent: NodeId, mut rows: Bytes, is_last: bool) {
+    async fn send_chunk(&mut self, parent: NodeId, mut rows: Bytes, is_last: bool) {
         self.sent_bytes += rows.len() as u64;
         let contribution = &mut self.contribution;
         contribution.size.max_link_bytes = contribution.size.max_link_bytes.max(self.sent_bytes);
         contribution.is_truncated |= self.sent_bytes > self.byte_limit;
         if contribution.is_truncated {
             rows.clear();
+        }
+        if parent != self.tree.root {
+            self.flow_control.acquire_credit(&self.channel, parent, rows.len()).await;
         }
         if is_last || !rows.is_empty() {
             self.channel

@@ -9,7 +9,7 @@ use cutwise_job::{
     Fault, Job, JobNode, JobResult, PlanFeedback, Program, ProgramKind, Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, Subject, Version};
-use cutwise_runtime::encode_message;
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ use super::messages::{
 };
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
-use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest};
+use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, SizeCheck};
 use crate::executor::ExecutorState;
 
 /// The budget applies to predictions, so a running query gets at least this long.
@@ -159,7 +159,7 @@ impl<'a> QueryRun<'a> {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)
         };
         Ok(QueryOutput {
-            batch: output.batch,
+            batch: output.rows.batch,
             notices: output.replica_reads.iter().map(describe_read).collect(),
             measurements: Measurements {
                 rounds: output.logical_seconds / attempt.view.graph.get_round_seconds(),
@@ -169,6 +169,7 @@ impl<'a> QueryRun<'a> {
                     .busiest_link
                     .map(|(byte_count, source, target)| (source, target, byte_count)),
                 total_bytes: output.traffic.total_bytes,
+                stages: output.profile.map_or(Ok(Vec::new()), |bytes| decode_message(&bytes))?,
             },
             planned: attempt.planned,
         })
@@ -189,13 +190,22 @@ impl<'a> QueryRun<'a> {
         let encode_route = |route: &Route| {
             route.trees.iter().map(|(tree, weight)| Ok((encode_tree(tree)?, *weight))).collect()
         };
+        let options = &self.request.options;
         let program = QueryProgram {
             root: plan.root.clone(),
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
             central_tree: central_tree.map(encode_tree).transpose()?,
             epochs: attempt.epochs.clone(),
             max_pending_count: feedback.max_pending_count,
-            checks_sizes: feedback.allows_replanning(),
+            size_check: match feedback.replan_count {
+                0 | 1 if options.forces_replanning => {
+                    SizeCheck::Forced { seed: self.node.draw_random() }
+                }
+                _ if feedback.allows_replanning() => SizeCheck::On,
+                _ => SizeCheck::Off,
+            },
+            forces_streaming: options.forces_streaming,
+            is_profiled: mode == Mode::ExplainAnalyze,
         };
         Ok(Job {
             catalog: &attempt.catalog,

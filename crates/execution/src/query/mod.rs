@@ -19,7 +19,7 @@ use cutwise_types::{Batch, NodeId};
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
-pub(crate) use self::program::QueryProgram;
+pub(crate) use self::program::{QueryProgram, SizeCheck};
 pub(crate) use self::warming::WarmedShapes;
 
 pub struct QueryRequest {
@@ -45,6 +45,12 @@ pub struct QueryOptions {
     pub unavailable_timeout: Duration,
     pub max_query_time: Duration,
     pub planner: PlannerOptions,
+    /// Stops the first two plans at a random exchange, and perturbs the next. Off because it only
+    /// wastes time; tests turn it on to change plans between stages (journal/stages.md).
+    pub forces_replanning: bool,
+    /// Treats every stage's output as too large to hold. Off because small outputs are cheaper to
+    /// hold than to compute twice; tests turn it on to stream tiny tables (journal/stages.md).
+    pub forces_streaming: bool,
 }
 
 impl Default for QueryOptions {
@@ -53,6 +59,8 @@ impl Default for QueryOptions {
             unavailable_timeout: Duration::from_secs(10),
             max_query_time: Duration::from_secs(60),
             planner: PlannerOptions::default(),
+            forces_replanning: false,
+            forces_streaming: false,
         }
     }
 }
@@ -76,4 +84,6 @@ pub struct Measurements {
     /// `total_bytes`.
     pub busiest_link: Option<(NodeId, NodeId, u64)>,
     pub total_bytes: u64,
+    /// Of the last attempt, in the plan's preorder. Only `EXPLAIN ANALYZE` gathers them.
+    pub stages: Vec<crate::StageProfile>,
 }

@@ -114,6 +114,11 @@ impl QueryRun<'_> {
         let mut options = self.request.options.clone();
         options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
         options.planner.eager_aggregation = feedback.allows_eager_aggregation;
+        if options.forces_replanning && feedback.replan_count > 0 {
+            let seed = options.planner.perturbation_seed.unwrap_or(0);
+            options.planner.perturbation_seed =
+                Some(seed.wrapping_add(feedback.replan_count as u64));
+        }
         let observed_sizes = feedback.observed_sizes.iter();
         let observed_sizes =
             observed_sizes.map(|(&fingerprint, size)| (fingerprint, convert_size(size))).collect();
@@ -154,6 +159,7 @@ fn convert_size(size: &ExchangeSize) -> ObservedSize {
         row_count: size.row_count,
         byte_count: size.byte_count,
         merged_byte_count: size.max_link_bytes,
+        is_complete: size.is_complete,
     }
 }
 

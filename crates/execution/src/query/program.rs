@@ -13,6 +13,7 @@ use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
 use cutwise_metadata::{IndexDefinition, IndexUse, NamedEpoch};
+use cutwise_runtime::encode_message;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
 use futures::FutureExt;
@@ -23,11 +24,13 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::warming::warm_replicas;
 use crate::executor::ExecutorState;
-use crate::interpreter::{HolderViewFuture, Interpreter};
+use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
+use crate::stage::{Profiler, StageGraph};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
-const FIRST_INDEX_CHANNEL: usize = 2;
+const PROFILE_CHANNEL: usize = 2;
+const FIRST_INDEX_CHANNEL: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct QueryProgram {
@@ -39,8 +42,22 @@ pub(crate) struct QueryProgram {
     /// One for each index of `IndexDefinition::list_for_plan`.
     pub epochs: Vec<NamedEpoch>,
     pub max_pending_count: usize,
-    /// Whether an exchange that is far larger than predicted fails the job.
-    pub checks_sizes: bool,
+    pub size_check: SizeCheck,
+    /// Whether every pipeline's output counts as too large to hold.
+    pub forces_streaming: bool,
+    /// Whether the ranks send their `StageProfile`s to the coordinator.
+    pub is_profiled: bool,
+}
+
+/// Whether an exchange that is far larger than predicted fails the job.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum SizeCheck {
+    Off,
+    On,
+    /// For half of the exchanges, which `seed` selects, any row is too many.
+    Forced {
+        seed: u64,
+    },
 }
 
 impl QueryProgram {
@@ -50,7 +67,14 @@ impl QueryProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
-        self.evaluate_plan(executor, rank, communicator).await?;
+        let profiler = Profiler::default();
+        self.evaluate_plan(executor, rank, &profiler, communicator).await?;
+        if self.is_profiled {
+            let channel = communicator.open_channel(PROFILE_CHANNEL);
+            if let Some(profiles) = profiler.gather_profiles(&channel, &rank.control_tree).await? {
+                rank.deliver_profile(encode_message(&profiles));
+            }
+        }
         warm_replicas(&executor.warmed_shapes, rank, &self.root);
         Ok(())
     }
@@ -59,6 +83,7 @@ impl QueryProgram {
         &self,
         executor: &ExecutorState,
         rank: &Rank,
+        profiler: &Profiler,
         communicator: &Communicator,
     ) -> JobResult<()> {
         let decode_tree = |bytes: &Bytes| Tree::decode(bytes, &rank.catalog.topology);
@@ -71,17 +96,12 @@ impl QueryProgram {
         let central_tree = central_tree.as_ref().unwrap_or(&rank.control_tree);
 
         let definitions = IndexDefinition::list_for_plan(&self.root);
-        let create_interpreter = |views: Vec<HolderViewFuture>| {
+        let context =
+            ProgramContext { executor, rank, program: self, routes, central_tree, profiler };
+        let graph = StageGraph::new(&self.root, rank.id(), rank.id() == rank.control_tree.root);
+        let run_plan = |views: Vec<HolderViewFuture>, channel, validation| {
             let views = definitions.iter().zip(views).collect();
-            Interpreter::new(
-                executor,
-                rank,
-                &self.root,
-                &routes,
-                central_tree,
-                views,
-                self.checks_sizes,
-            )
+            Interpreter::run_plan(&context, &graph, views, channel, validation)
         };
         let start_synchronization = |(index_position, (definition, &epoch))| {
             let (sender, first_view) = oneshot::channel();
@@ -97,10 +117,9 @@ impl QueryProgram {
             definitions.iter().zip(&self.epochs).enumerate().map(start_synchronization).unzip();
 
         let views = {
-            let interpreter = create_interpreter(first_views);
             let channel = communicator.detach_clock().open_channel(FIRST_RUN_CHANNEL);
             let (validation, is_valid) = oneshot::channel();
-            let run = pin!(interpreter.run(&self.root, &channel, is_valid));
+            let run = pin!(run_plan(first_views, channel, is_valid));
             // Without validation, `run` neither finishes nor fails.
             let (views, run) = match select(pin!(try_join_all(synchronizations)), run).await {
                 Either::Left((views, run)) => (views?, run),
@@ -116,7 +135,7 @@ impl QueryProgram {
         let channel = communicator.open_channel(SECOND_RUN_CHANNEL);
         views.iter().for_each(|view| channel.advance_clock(view.logical_time));
         let views = views.into_iter().map(|view| create_ready_receiver(view).shared()).collect();
-        create_interpreter(views).run(&self.root, &channel, create_ready_receiver(0)).await
+        run_plan(views, channel, create_ready_receiver(0)).await
     }
 }
 

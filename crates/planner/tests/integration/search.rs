@@ -159,8 +159,12 @@ fn guessed_size_is_measured_before_it_is_refused() {
     assert!((750_000..=1_500_000).contains(&(exchange.estimated_bytes * SIZE_TOLERANCE)));
 
     let mut plan_after_measuring = |byte_count| {
-        let size =
-            ObservedSize { row_count: byte_count / 5, byte_count, merged_byte_count: byte_count };
+        let size = ObservedSize {
+            is_complete: false,
+            row_count: byte_count / 5,
+            byte_count,
+            merged_byte_count: byte_count,
+        };
         fixture.observed_sizes.insert(exchange.fingerprint, size);
         fixture.plan_query(&plan, PlannerOptions::default()).map(drop).map_err(|error| error.state)
     };

@@ -1,0 +1,70 @@
+//! Stages whose rows exceed a node's memory.
+
+use cutwise_algebra::{ExchangeKind, Plan};
+use cutwise_engine::{NodeConfig, TestCluster};
+use cutwise_types::NodeId;
+
+use crate::harness::{build_ring, check_script};
+
+const SCHEMA: &str = "
+    CREATE TABLE readings (meter BIGINT, hour BIGINT, energy BIGINT);
+    CREATE TABLE meters (meter BIGINT, threshold BIGINT);";
+
+/// Each node has 1,000 meters, and 100 readings of each of them and of the next node's first meter.
+/// Collecting a node's readings takes 4.8 MB, which is more than its queries have.
+async fn start_cluster() -> TestCluster {
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 5 << 20;
+    let cluster = TestCluster::start_with(build_ring(), SCHEMA, 1, configure).await.unwrap();
+    for node in 0..4 {
+        let insert = format!(
+            "INSERT INTO meters SELECT {node} * 1000 + i, i % 100 FROM generate_series(0, 999) AS i"
+        );
+        cluster.run_sql(NodeId(node), &insert).await.unwrap();
+        for part in 0..10 {
+            let insert = format!(
+                "INSERT INTO readings SELECT ({node} * 1000 + i / 100) % 4000, i % 100, i * i % 1000003
+                 FROM generate_series({part} * 10010::bigint, {part} * 10010 + 10009) AS i"
+            );
+            cluster.run_sql(NodeId(node), &insert).await.unwrap();
+        }
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn private_rows_stream_past_an_exchange_and_shared_rows_count_once() {
+    let cluster = start_cluster().await;
+    let query = "SELECT count(*) FROM readings JOIN meters USING (meter) WHERE hour < threshold + energy / 2000000";
+    let mut session = cluster.open_session(NodeId(0));
+    let get_record = || cluster.get_node(NodeId(0)).unwrap().executor.list_queries().remove(0);
+    let sends_readings = |plan: &Plan| {
+        matches!(plan, Plan::Exchange(exchange)
+            if matches!(exchange.kind, ExchangeKind::ToHolders { .. }) && plan.get_fields().len() > 2)
+    };
+    for seed in 0..100 {
+        let settings = format!(
+            "SET cutwise.eager_aggregation = off; SET cutwise.semijoin_reduction = off; SET cutwise.perturbation_seed = {seed}"
+        );
+        session.run_sql(&format!("{settings}; EXPLAIN {query}")).await.unwrap();
+        if get_record().planned.unwrap().plan.root.contains_operator(&sends_readings) {
+            let expected = (4 * 10 * (0..100).sum::<i64>()).to_string();
+            assert_eq!(session.run_sql(query).await.unwrap().format_rows(), [expected]);
+            session.run_sql(&format!("EXPLAIN ANALYZE {query}")).await.unwrap();
+            let stages = get_record().measurements.stages;
+            assert!(
+                stages.iter().any(|stage| stage.streamed_count == 4 && stage.sent_bytes > 0),
+                "{stages:?}"
+            );
+            return;
+        }
+    }
+    panic!("no plan sent the readings to their holders");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_oversize_input_is_measured_without_being_held() {
+    let script = "
+        0: SET cutwise.max_query_time = '200ms' => SET
+        0: SELECT * FROM readings WHERE cutwise_node <> 's000' AND energy % 1 = 0 => 54000 must move";
+    check_script(&start_cluster().await, script).await;
+}

@@ -1,0 +1,102 @@
+//! Lets the rows that stay on a rank stream past an exchange over a holder index.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use cutwise_algebra::{
+    ColumnAllocator, Exchange, ExchangeKind, JoinKey, JoinKind, Plan, RelationId,
+};
+use cutwise_collective::Communicator;
+use cutwise_expression::{Expr, Field};
+use cutwise_holders::{HolderMap, compute_codes};
+use cutwise_job::JobResult;
+use cutwise_metadata::IndexDefinition;
+use cutwise_operators::{LocalContext, Relation, stream_local};
+use cutwise_types::{Batch, Result};
+
+use super::evaluate_keys;
+use crate::interpreter::Interpreter;
+use crate::stage::{Pipeline, StageId, StageOutput};
+
+impl Interpreter<'_> {
+    /// Moves the rows whose key another rank holds from the deferred part of `input` to its rows.
+    pub(super) async fn extract_shared_rows(
+        &self,
+        stage: StageId,
+        exchange: &Exchange,
+        input: StageOutput,
+        communicator: &Communicator,
+    ) -> JobResult<StageOutput> {
+        let Some(pipeline) = input.deferred.clone() else { return Ok(input) };
+        let (keys, definition, keeps_private_rows) = match &exchange.kind {
+            ExchangeKind::ToHolders { keys, source, target, receivers } => (
+                keys.clone(),
+                IndexDefinition::for_pair(source, target),
+                receivers.contains(self.rank.id()),
+            ),
+            ExchangeKind::ToOwner { keys, source, .. } => {
+                (keys.clone(), IndexDefinition::for_pair(source, source), true)
+            }
+            _ => return Ok(input),
+        };
+        let holders = self.wait_for_holders(&definition, communicator).await?.map;
+        let split_rows = move |context: &LocalContext| {
+            let shared_rows = select_shared_rows(&pipeline, &keys, &holders, context)?;
+            let private_rows = exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;
+            Ok(StageOutput {
+                deferred: keeps_private_rows.then_some(private_rows),
+                ..shared_rows.into()
+            })
+        };
+        Ok(self.compute_rows(usize::MAX, split_rows).await?)
+    }
+}
+
+fn select_shared_rows(
+    pipeline: &Pipeline,
+    keys: &[Expr],
+    holders: &HolderMap,
+    context: &LocalContext,
+) -> Result<Relation> {
+    let fields = pipeline.plan.get_fields();
+    if holders.is_empty() {
+        return Ok(Relation::empty(fields));
+    }
+    let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
+    let _ = stream_local(&pipeline.plan, &pipeline.create_context(context), &mut |chunk| {
+        let codes = compute_codes(&evaluate_keys(keys, &fields, &chunk)?).into_iter();
+        let rows = chunk.filter(&Vec::from_iter(codes.map(|code| holders.get(code).is_some())));
+        reservation.grow(rows.estimate_bytes())?;
+        chunks.extend((!rows.is_empty()).then_some(rows));
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let rows = Batch::concatenate(fields.len(), &chunks);
+    Relation::reserve(fields, rows, &context.resources.memory)
+}
+
+/// Returns `pipeline` without the rows whose `keys` occur in `shared_rows`.
+fn exclude_keys(
+    pipeline: Arc<Pipeline>,
+    keys: &[Expr],
+    shared_rows: &Relation,
+    id: RelationId,
+) -> Result<Arc<Pipeline>> {
+    if shared_rows.row_count() == 0 {
+        return Ok(pipeline);
+    }
+    let Pipeline { plan, mut relations } = Arc::unwrap_or_clone(pipeline);
+    let mut columns = ColumnAllocator::start_above(&plan);
+    let fields: Vec<Field> =
+        keys.iter().map(|key| columns.allocate_field(key.get_type().clone())).collect();
+    let create_key = |(key, field): (&Expr, &Field)| JoinKey {
+        left: key.clone(),
+        right: field.to_expr(),
+        nulls_equal: true,
+    };
+    let join_keys = keys.iter().zip(&fields).map(create_key).collect();
+    let batch = evaluate_keys(keys, &shared_rows.fields, &shared_rows.batch)?;
+    let reservation = shared_rows.reservation.clone();
+    relations.insert(id, Relation { fields: fields.clone(), batch, reservation });
+    let plan = plan.join(JoinKind::Anti, Plan::Reference { id, fields }, join_keys, None);
+    Ok(Arc::new(Pipeline { plan, relations }))
+}

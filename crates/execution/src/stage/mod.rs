@@ -1,0 +1,14 @@
+//! A plan as a graph of stages.
+//!
+//! A *pipeline* is a tree of local operators. A *stage* is one pipeline, and the collective operator
+//! that consumes its rows, if there is one. All stages of a rank start at once, and each waits only
+//! for the stages that its pipeline reads.
+
+mod graph;
+mod pipeline;
+mod profile;
+
+pub(crate) use self::graph::{Stage, StageGraph, StageId};
+pub(crate) use self::pipeline::{Overflow, Pipeline, StageOutput, StageOutputs};
+pub use self::profile::StageProfile;
+pub(crate) use self::profile::{Profiler, add_cpu_time};

@@ -1,0 +1,170 @@
+//! Runs the local operators of a stage, and holds their output only while it is small.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use cutwise_algebra::{Plan, RelationId};
+use cutwise_expression::Field;
+use cutwise_job::ExchangeSize;
+use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
+use cutwise_types::{Batch, Result};
+
+use super::StageId;
+use crate::exchange::estimate_encoded_bytes;
+
+/// Work on fewer rows than this takes less time than a switch to a compute thread.
+const INLINE_ROW_COUNT: usize = 256;
+
+pub(crate) type StageOutputs = BTreeMap<StageId, StageOutput>;
+
+/// The rows of a stage on one rank: those of `rows`, and those that `deferred` computes.
+#[derive(Clone)]
+pub(crate) struct StageOutput {
+    pub rows: Relation,
+    /// Becomes a part of each consumer's pipeline, so its rows are never held.
+    pub deferred: Option<Arc<Pipeline>>,
+    /// The size of an output that was discarded by [`Overflow::Measure`].
+    pub discarded: Option<ExchangeSize>,
+    /// When the rows arrived.
+    pub logical_time: u32,
+}
+
+impl From<Relation> for StageOutput {
+    fn from(rows: Relation) -> Self {
+        Self { rows, deferred: None, discarded: None, logical_time: 0 }
+    }
+}
+
+/// What happens when a pipeline's output exceeds the bytes that a stage should hold.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Overflow {
+    Hold,
+    /// The consumers run the pipeline themselves, unless it has an operator that blocks.
+    Defer,
+    /// Once the encoded rows also exceed `byte_limit`, they are only counted.
+    Measure {
+        byte_limit: u64,
+    },
+}
+
+/// Local operators, with the relations that they read.
+#[derive(Clone)]
+pub(crate) struct Pipeline {
+    pub plan: Plan,
+    pub relations: BTreeMap<RelationId, Relation>,
+}
+
+impl Pipeline {
+    pub fn bind_inputs(mut plan: Plan, inputs: &StageOutputs) -> Self {
+        let mut relations = BTreeMap::new();
+        for (stage, input) in inputs {
+            relations.insert(stage.to_output_id(), input.rows.clone());
+            let Some(deferred) = &input.deferred else { continue };
+            relations.extend(deferred.relations.clone());
+            plan = plan.rewrite_bottom_up(&mut |operator| match &operator {
+                Plan::Reference { id, fields } if *id == stage.to_output_id() => {
+                    let (fields, deferred) = (fields.clone(), deferred.plan.clone());
+                    match input.rows.row_count() {
+                        0 => rename_output(deferred, &fields),
+                        _ => Plan::UnionAll { inputs: vec![deferred, operator], fields },
+                    }
+                }
+                _ => operator,
+            });
+        }
+        Self { plan, relations }
+    }
+
+    /// Whether running the pipeline takes less time than a switch to a compute thread.
+    pub fn is_short(&self) -> bool {
+        let mut row_count = 0usize;
+        self.plan.visit_operators(&mut |operator| {
+            row_count = row_count.saturating_add(match operator {
+                Plan::Scan(_) | Plan::Unnest { .. } | Plan::Recursive(_) => usize::MAX,
+                // A chain of joins can multiply few rows into many.
+                Plan::Join(_) => INLINE_ROW_COUNT / 2,
+                Plan::Values { rows, .. } => rows.len(),
+                Plan::Reference { id, .. } => self.relations.get(id).map_or(0, Relation::row_count),
+                _ => 0,
+            });
+        });
+        self.is_reference() || (!self.relations.is_empty() && Self::is_short_work(row_count))
+    }
+
+    pub fn is_short_work(row_count: usize) -> bool {
+        row_count < INLINE_ROW_COUNT
+    }
+
+    fn is_reference(&self) -> bool {
+        matches!(self.plan, Plan::Reference { .. })
+    }
+
+    /// Whether some operator reads all its input before it outputs a row, or may choose among rows.
+    fn is_blocking(&self) -> bool {
+        self.plan.contains_operator(&|operator| match operator {
+            Plan::Aggregate(aggregate) => !aggregate.is_optional,
+            Plan::Window(_) | Plan::Sort { .. } | Plan::Let { .. } | Plan::Recursive(_) => true,
+            _ => false,
+        })
+    }
+
+    pub fn create_context(&self, context: &LocalContext) -> LocalContext {
+        LocalContext { relations: self.relations.clone(), ..context.clone() }
+    }
+
+    /// Applies `overflow` if the output exceeds `max_held_bytes`.
+    pub fn compute_output(
+        self: &Arc<Self>,
+        overflow: Overflow,
+        max_held_bytes: usize,
+        context: &LocalContext,
+    ) -> Result<StageOutput> {
+        let context = &self.create_context(context);
+        let is_held =
+            overflow == Overflow::Hold || (overflow == Overflow::Defer && self.is_blocking());
+        if is_held || self.is_reference() {
+            return Ok(execute_local(&self.plan, context)?.into());
+        }
+        let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
+        let (mut size, mut measured_count) = (ExchangeSize::default(), 0);
+        let (mut byte_count, mut is_discarded) = (0, false);
+        let flow = stream_local(&self.plan, context, &mut |chunk| {
+            byte_count += chunk.estimate_bytes().max(chunk.row_count);
+            chunks.push(chunk);
+            if byte_count > max_held_bytes {
+                let Overflow::Measure { byte_limit } = overflow else {
+                    return Ok(ControlFlow::Break(()));
+                };
+                for chunk in &chunks[measured_count..] {
+                    size.row_count += chunk.row_count as u64;
+                    size.byte_count += estimate_encoded_bytes(chunk);
+                }
+                is_discarded = size.byte_count > byte_limit;
+                chunks.truncate(if is_discarded { 0 } else { usize::MAX });
+                measured_count = chunks.len();
+            }
+            // The chunks and their concatenation exist at the same time.
+            let held_bytes = if is_discarded { 0 } else { 2 * byte_count };
+            context.resize_reservation(&mut reservation, held_bytes).map(ControlFlow::Continue)
+        })?;
+        let mut output = StageOutput::from(Relation::empty(self.plan.get_fields()));
+        if flow.is_break() {
+            output.deferred = Some(self.clone());
+        } else if is_discarded {
+            output.discarded = Some(ExchangeSize { max_link_bytes: size.byte_count, ..size });
+        } else {
+            output.rows.batch = Batch::concatenate(output.rows.fields.len(), &chunks);
+            reservation.resize(byte_count)?;
+            output.rows.reservation = Some(Arc::new(reservation));
+        }
+        Ok(output)
+    }
+}
+
+/// Unlike a union, a projection passes a join's runtime filters on to the scan.
+fn rename_output(plan: Plan, fields: &[Field]) -> Plan {
+    let columns = fields.iter().zip(plan.get_fields()).map(|(new, old)| (new.id, old.to_expr()));
+    let columns = columns.collect();
+    plan.project(columns)
+}
