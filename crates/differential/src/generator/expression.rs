@@ -41,7 +41,8 @@ impl QueryGenerator<'_> {
                     .draw_column(columns, family)
                     .unwrap_or_else(|| generator.generate_constant(family));
             }
-            if choices.draw_boolean(10) && generator.reserve_subquery() {
+            let allows_subquery = !Family::DISTINGUISHABLE.contains(&family);
+            if allows_subquery && choices.draw_boolean(10) && generator.reserve_subquery() {
                 return generator.generate_subquery(scope, family);
             }
             let templates = if generator.choices.draw_boolean(15) {
@@ -75,6 +76,9 @@ impl QueryGenerator<'_> {
                 "d" => generate(Family::Date),
                 "s" => generate(Family::Timestamp),
                 "a" => generate(Family::Array),
+                "v" => generate(Family::Interval),
+                "m" => generate(Family::MixedScale),
+                "z" => generate(Family::SignedZero),
                 "r" => generate(result),
                 "x" => generate(shared),
                 "b" => self.generate_expression(scope, Family::Boolean, depth.max(1)),

@@ -174,7 +174,13 @@ impl QueryGenerator<'_> {
             return "true".into();
         };
         let (family, left, right) = (left.family, left.sql, right.sql);
+        let mut distinguishable = right_columns.iter().chain(left_columns).collect_vec();
+        distinguishable.retain(|column| Family::DISTINGUISHABLE.contains(&column.family));
         match self.choices.draw_index(20) {
+            14 | 15 if family == Family::Integer && !distinguishable.is_empty() => {
+                let column = &self.choices.draw_item(&distinguishable).sql;
+                format!("{left} = {right} AND (length({column}::text) + {left}) % 3 > 0")
+            }
             16 if family == Family::Integer => format!("{left} + 1 = {right}"),
             17 => format!("{left} IS NOT DISTINCT FROM {right}"),
             18 => format!("{left} {} {right}", self.draw_comparison()),

@@ -259,6 +259,9 @@ impl<'a> QueryGenerator<'a> {
         let Column { sql, family } =
             self.choices.draw_boolean(percent).then(|| self.choices.draw_item(&scope.columns))?;
         let sql = match family {
+            _ if Family::DISTINGUISHABLE.contains(&family) => {
+                return Some(Column { sql: format!("({sql}::text)"), family: Family::Text });
+            }
             _ if !self.choices.draw_boolean(20) => sql,
             Family::Integer => format!("mod({sql}, 3)"),
             Family::Text => format!("upper({sql})"),

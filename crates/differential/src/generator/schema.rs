@@ -1,7 +1,7 @@
 //! Tables and their skewed values.
 //!
-//! Every `NUMERIC` has scale 2, so equal values print alike. Every float is a small multiple of a
-//! power of two, so PostgreSQL's sums are exact in any order.
+//! Every value of [`Family::Numeric`] has scale 2, so equal values print alike. Every float is a
+//! small multiple of a power of two, so PostgreSQL's sums are exact in any order.
 
 use cutwise_types::NodeId;
 use itertools::Itertools;
@@ -20,9 +20,20 @@ pub enum Family {
     Date,
     Timestamp,
     Array,
+    /// `'1 month'`, `'30 days'` and `'720 hours'`.
+    Interval,
+    /// `1`, `1.0` and `1.00`.
+    MixedScale,
+    /// `0` and `-0`.
+    SignedZero,
 }
 
 impl Family {
+    /// The families with values that compare equal but that expressions distinguish. SQL does not
+    /// define which of them represents a group, so no expression reads one from a group key, an
+    /// aggregate or a subquery.
+    pub const DISTINGUISHABLE: [Self; 3] = [Self::Interval, Self::MixedScale, Self::SignedZero];
+
     pub fn draw(choices: &mut Choices) -> Self {
         use Family::*;
         choices.draw_item(&[
@@ -41,6 +52,9 @@ impl Family {
             Self::Date => &["date"],
             Self::Timestamp => &["timestamp", "timestamptz"],
             Self::Array => &["integer[]"],
+            Self::Interval => &["interval"],
+            Self::MixedScale => &["numeric"],
+            Self::SignedZero => &["double precision", "real"],
         }
     }
 
@@ -65,6 +79,12 @@ impl Family {
                 "'{{{}}}'::integer[]",
                 (0..index % 4).map(|offset| (index + offset) % 5).join(",")
             ),
+            Self::Interval => {
+                let (factor, unit) = [(1, "months"), (30, "days"), (720, "hours")][index % 3];
+                format!("INTERVAL '{} {unit}'", factor * (1 + index / 3))
+            }
+            Self::MixedScale => format!("{:.*}::numeric", index % 3, (1 + index / 3) as f64),
+            Self::SignedZero => format!("'{}{}'::float8", ["", "-"][index % 2], index / 4),
         }
     }
 }
@@ -120,6 +140,7 @@ impl Table {
     pub fn generate(choices: &mut Choices, index: usize, node_count: usize) -> Self {
         let mut families = vec![Family::Integer, Family::Integer, Family::Text];
         families.extend((0..1 + choices.draw_index(4)).map(|_| Family::draw(choices)));
+        families.extend(Family::DISTINGUISHABLE.into_iter().filter(|_| choices.draw_boolean(40)));
         let columns = families
             .into_iter()
             .zip('a'..)

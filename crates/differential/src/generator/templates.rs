@@ -3,7 +3,7 @@
 //! `$i`, `$t`, `$n`, `$f`, `$b`, `$d`, `$s` and `$a` stand for an expression of the integer, text,
 //! numeric, float, Boolean, date, timestamp and array family. `$r` has the result's family. `$x`
 //! has one random family throughout a template, and `$c` is a constant of that family. `$o` is a
-//! comparison operator.
+//! comparison operator. `$v`, `$m` and `$z` have the interval, mixed-scale and signed-zero family.
 
 use super::schema::Family;
 
@@ -36,6 +36,8 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "extract(month FROM $d)::integer",
             "cardinality($a)",
             "($a)[$i]",
+            "scale($m * $m)",
+            "extract(day FROM $v)::integer",
         ],
         Family::Text => &[
             "($t || $t)",
@@ -50,6 +52,9 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "($n)::text",
             "to_char($s, 'YYYY-MM')",
             "array_to_string($a, '-')",
+            "($m + $i)::text",
+            "concat($z, $v)",
+            "ARRAY[$m, $i]::text",
         ],
         Family::Numeric => &[
             "($n + $n)",
@@ -97,6 +102,9 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "($i = ANY ($a) /* opaque */)",
             "($i $o ALL ($a) /* opaque */)",
             "($a && $a)",
+            "($d + $v $o $d + $v)",
+            "(scale($m) $o $i)",
+            "(($z * $z)::text LIKE '-%')",
         ],
         Family::Date => &["($d + ($i)::integer)", "($s)::date"],
         Family::Timestamp => &[
@@ -104,7 +112,11 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "($s + INTERVAL '2 months 9 days')",
             "($d - INTERVAL '1 month')",
             "date_trunc('month', $s)",
+            "($d + $v)",
         ],
+        Family::Interval => &["($v + $v)", "(- $v)"],
+        Family::MixedScale => &["($m + $m)", "($m * $i)"],
+        Family::SignedZero => &["($z * $z)", "(- $z)"],
         Family::Array => {
             &["($a || $a)", "ARRAY[$i, $i]::integer[]", "($a)[2:]", "array_remove($a, 1)"]
         }
