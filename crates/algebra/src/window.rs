@@ -1,6 +1,6 @@
 //! Window functions.
 
-use cutwise_expression::{ColumnId, Expr};
+use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,33 @@ pub struct Window {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortKey>,
     pub calls: Vec<(ColumnId, WindowCall)>,
+}
+
+impl Window {
+    /// Returns a number that the rank of each row that satisfies `predicate` does not exceed, and
+    /// the index of the call that computes the rank. Returns `None` unless all calls are ranks, which
+    /// depend on earlier rows only, so that rows beyond the limit can be dropped from the input.
+    pub fn find_rank_limit(&self, predicate: &Expr) -> Option<(i64, usize)> {
+        use WindowFunction::{DenseRank, Rank, RowNumber};
+        let (comparison, rank, limit) = match predicate.as_call()? {
+            (Function::And, conjuncts) => {
+                return conjuncts.iter().find_map(|conjunct| self.find_rank_limit(conjunct));
+            }
+            (function, [limit @ Expr::Literal { .. }, rank]) => {
+                (function.commute_comparison()?, rank, limit)
+            }
+            (function, [rank, limit]) => (function, rank, limit),
+            _ => return None,
+        };
+        let is_limit =
+            matches!(comparison, Function::Equal | Function::Less | Function::LessOrEqual)
+                && self
+                    .calls
+                    .iter()
+                    .all(|(_, call)| matches!(call.function, RowNumber | Rank | DenseRank));
+        let call_index = self.calls.iter().position(|(id, _)| rank.as_column() == Some(*id))?;
+        is_limit.then_some((limit.as_literal()?.as_integer()?, call_index))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

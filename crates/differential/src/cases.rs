@@ -36,7 +36,7 @@ pub fn run_cases(path: &Path) -> anyhow::Result<usize> {
     let cases: Vec<Case> =
         serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?;
     for kind in TopologyKind::ALL {
-        let shape = ClusterShape { kind, node_count: NODE_COUNT, seed: 0 };
+        let shape = ClusterShape { kind, node_count: NODE_COUNT, seed: 0, forces_spilling: false };
         let mut cluster = Cluster::start(shape);
         for case in &cases {
             run_case(case, &mut cluster)

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use cutwise_engine::{Session, TestCluster};
+use cutwise_engine::{NodeConfig, Session, TestCluster};
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::{Error, NodeId, Result};
 use tokio::runtime::Runtime;
@@ -14,11 +14,16 @@ pub struct ClusterShape {
     pub kind: TopologyKind,
     pub node_count: u16,
     pub seed: u64,
+    /// Makes operators partition and spill inputs of a few rows.
+    pub forces_spilling: bool,
 }
+
+const SPILLING_SUFFIX: &str = " spilling";
 
 impl std::fmt::Display for ClusterShape {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} {} {}", self.kind.get_name(), self.node_count, self.seed)
+        let suffix = if self.forces_spilling { SPILLING_SUFFIX } else { "" };
+        write!(formatter, "{} {} {}{suffix}", self.kind.get_name(), self.node_count, self.seed)
     }
 }
 
@@ -26,10 +31,17 @@ impl std::str::FromStr for ClusterShape {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
+        let forces_spilling = text.ends_with(SPILLING_SUFFIX);
+        let text = text.trim_end_matches(SPILLING_SUFFIX);
         let [kind, node_count, seed] = text.split(' ').collect::<Vec<_>>()[..] else {
             anyhow::bail!("\"{text}\" is not a topology kind, a node count and a seed");
         };
-        Ok(Self { kind: kind.parse()?, node_count: node_count.parse()?, seed: seed.parse()? })
+        Ok(Self {
+            kind: kind.parse()?,
+            node_count: node_count.parse()?,
+            seed: seed.parse()?,
+            forces_spilling,
+        })
     }
 }
 
@@ -41,14 +53,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(ClusterShape { kind, node_count, seed }: ClusterShape) -> Self {
+    pub fn start(ClusterShape { kind, node_count, seed, forces_spilling }: ClusterShape) -> Self {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without I/O starts");
         let topology =
             Topology::generate(kind, node_count.into(), seed).expect("the shape is valid");
         let (sessions, nodes) = runtime.block_on(async {
-            let nodes = TestCluster::start(topology, "", seed).await.expect("the nodes start");
+            let configure = move |config: &mut NodeConfig| config.forces_spilling = forces_spilling;
+            let nodes = TestCluster::start_with(topology, "", seed, configure)
+                .await
+                .expect("the nodes start");
             ((0..node_count).map(|node| nodes.open_session(NodeId(node))).collect(), nodes)
         });
         Self { sessions, _nodes: nodes, runtime }

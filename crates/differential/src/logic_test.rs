@@ -2,7 +2,7 @@
 //!
 //! A statement that starts with `/* node 2 */` runs on that node. Any other `statement` runs on
 //! node 0, and any other `query` on every node. A first line such as `# cluster: ring 5 17` gives
-//! the topology, the node count and the seed.
+//! the topology, the node count and the seed. A further word `spilling` forces operators to spill.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};

@@ -43,6 +43,9 @@ struct RunOptions {
     seed: Option<u64>,
     #[arg(long, default_value_t = 4)]
     threads: usize,
+    /// Makes operators spill in every scenario, instead of in every fourth.
+    #[arg(long)]
+    force_spilling: bool,
     /// Receives a sqllogictest file for each shrunk difference.
     #[arg(long, default_value = "target/differential")]
     output_directory: PathBuf,
@@ -100,7 +103,8 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
     let lock_tally = || run.tally.lock().expect("no worker panicked");
     while lock_tally().query_count < run.options.queries {
         let seed = run.next_seed.fetch_add(1, Ordering::Relaxed);
-        let scenario = Scenario::generate(seed);
+        let mut scenario = Scenario::generate(seed);
+        scenario.shape.forces_spilling |= run.options.force_spilling;
         let (tally, differences) = run_scenario(&scenario, &mut oracle);
         anyhow::ensure!(
             tally.query_count > 0,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_types::simd::{find_min_max, map_slice};
+use cutwise_types::simd::{find_min_max, map_slice, test_any};
 use cutwise_types::{Column, ColumnData};
 use serde::{Deserialize, Serialize};
 
@@ -183,29 +183,67 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Returns the function from a value to its offset. It multiplies by a modular inverse instead
+    /// of dividing, and gives over `u64::MAX / step` for a value that is not in the frame's steps.
     #[inline]
-    pub fn get_offset(self, value: i64) -> u64 {
-        let distance = value.wrapping_sub(self.base) as u64;
-        if self.step == 1 { distance } else { distance / self.step }
+    pub fn create_offset_function(self) -> impl Fn(i64) -> u64 + Copy {
+        let shift = self.step.trailing_zeros();
+        let odd_factor = self.step >> shift;
+        // Each Newton step doubles the correct low bits, of which there are three at first.
+        let inverse = (0..5).fold(odd_factor, |inverse, _| {
+            inverse.wrapping_mul(2u64.wrapping_sub(odd_factor.wrapping_mul(inverse)))
+        });
+        move |value| {
+            (value.wrapping_sub(self.base) as u64).wrapping_mul(inverse).rotate_right(shift)
+        }
     }
 }
 
 /// Returns the frame of `values` with the greatest step.
 pub fn find_frame(values: &[i64]) -> Frame {
+    const TEST_LENGTH: usize = 1024;
     let (base, max) = find_min_max(values).unwrap_or_default();
     let span = max.abs_diff(base);
-    let mut step = span;
-    let mut previous = base;
-    for &value in values {
-        if step <= 1 {
-            break;
-        }
-        let distance = value.abs_diff(std::mem::replace(&mut previous, value));
-        let mut remainder = if distance == 0 { 0 } else { distance % step };
-        while remainder != 0 {
-            (step, remainder) = (remainder, step % remainder);
+    let mut step = span.max(1);
+    for block in values.chunks(TEST_LENGTH) {
+        while step > 1 {
+            let frame = Frame { base, step, max_offset: span / step };
+            let get_offset = frame.create_offset_function();
+            let is_outside = move |value| get_offset(value) > frame.max_offset;
+            if !test_any(block, is_outside) {
+                break;
+            }
+            let outside_value = block.iter().find(|&&value| is_outside(value));
+            let mut remainder = outside_value.map_or(1, |value| value.abs_diff(base));
+            while remainder != 0 {
+                (step, remainder) = (remainder, step % remainder);
+            }
         }
     }
-    let step = step.max(1);
     Frame { base, step, max_offset: span / step }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_has_the_greatest_common_step() {
+        for (values, step) in [
+            (vec![7, 7], 1),
+            (vec![-900, 2700, 900, 0], 900),
+            (vec![5, 65, 35, 25, 20], 5),
+            (vec![i64::MIN, i64::MAX], u64::MAX),
+            (vec![i64::MIN, 0, i64::MAX], 1),
+        ] {
+            let frame = find_frame(&values);
+            assert_eq!(frame.step, step);
+            for value in values {
+                assert_eq!(
+                    frame.create_offset_function()(value),
+                    value.abs_diff(frame.base) / step
+                );
+            }
+        }
+    }
 }

@@ -26,7 +26,8 @@ pub(crate) struct OffsetCoding {
 impl OffsetCoding {
     pub fn new(values: &[i64]) -> Self {
         let frame = find_frame(values);
-        let offsets: Vec<u64> = values.iter().map(|&value| frame.get_offset(value)).collect();
+        let offsets: Vec<u64> =
+            values.iter().copied().map(frame.create_offset_function()).collect();
         let header_fields = [encode_zigzag(frame.base), frame.step - 1];
         let header_bits: u32 =
             header_fields.map(|field| 2 + count_significant_bits(field) * 5 / 4).iter().sum();

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
 use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
-use cutwise_operators::NodeResources;
+use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{Connector, Mesh, MeshConfig};
 use cutwise_types::{NodeId, NodeSet, Result};
@@ -32,6 +32,10 @@ pub struct NodeConfig {
     pub seed: u64,
     /// Bounds the memory of queries, uncommitted writes, queued messages and caches.
     pub memory_limit_bytes: usize,
+    /// Receives the unnamed files of queries that exceed memory.
+    pub spill_directory: std::path::PathBuf,
+    /// Makes operators spill inputs of a few rows, for tests.
+    pub forces_spilling: bool,
     pub admission_limits: AdmissionLimits,
     /// Adds each link's `latency_ms`, for links that have no delay of their own.
     pub emulates_latency: bool,
@@ -47,6 +51,8 @@ impl NodeConfig {
             genesis,
             seed,
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
+            spill_directory: std::env::temp_dir(),
+            forces_spilling: false,
             admission_limits: AdmissionLimits::DEFAULT,
             emulates_latency: false,
             wall_clock: Arc::new(|| {
@@ -79,7 +85,12 @@ impl Node {
         shutdown: CancellationToken,
     ) -> Result<Self> {
         let cache_bytes = config.memory_limit_bytes / 4;
-        let resources = NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
+        let mut resources =
+            NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
+        resources.spill_storage = Arc::new(SpillDirectory(config.spill_directory.clone()));
+        if config.forces_spilling {
+            resources.limits = resources.limits.force_spilling();
+        }
         let mesh_config = MeshConfig {
             node: config.node,
             topology: config.genesis.topology.clone(),

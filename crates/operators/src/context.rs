@@ -8,7 +8,9 @@ use cutwise_algebra::RelationId;
 use cutwise_segment::TableSnapshot;
 use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 
-use crate::{MemoryBudget, PartialCache, Relation, Reservation};
+use crate::{
+    MemoryBudget, OperatorLimits, PartialCache, Relation, Reservation, SpillDirectory, SpillStorage,
+};
 
 const DEFAULT_MEMORY_BYTES: usize = 1536 << 20;
 const DEFAULT_CACHE_BYTES: usize = 384 << 20;
@@ -18,12 +20,22 @@ const DEFAULT_CACHE_BYTES: usize = 384 << 20;
 pub struct NodeResources {
     pub memory: MemoryBudget,
     pub cache: Arc<PartialCache>,
+    pub limits: OperatorLimits,
+    pub spill_storage: Arc<dyn SpillStorage>,
+    /// Counts the partitioned rows that are in memory. They are also charged to `memory`.
+    pub(crate) resident_runs: MemoryBudget,
 }
 
 impl NodeResources {
+    /// Spills to the system's temporary directory.
     pub fn new(memory_bytes: usize, cache_bytes: usize) -> Self {
-        let cache = Arc::new(PartialCache::new(cache_bytes));
-        Self { memory: MemoryBudget::new(memory_bytes), cache }
+        Self {
+            memory: MemoryBudget::new(memory_bytes),
+            cache: Arc::new(PartialCache::new(cache_bytes)),
+            limits: OperatorLimits::from_memory_limit(memory_bytes),
+            spill_storage: Arc::new(SpillDirectory(std::env::temp_dir())),
+            resident_runs: MemoryBudget::unlimited(),
+        }
     }
 }
 
@@ -81,6 +93,19 @@ impl LocalContext {
             Some(growth @ 1..) => reservation.grow_or_wait(growth, &|| self.check_cancellation()),
             _ => reservation.resize(byte_count),
         }
+    }
+
+    /// Returns false if a hash table of `byte_count` bytes should be partitioned instead. A table
+    /// leaves as much memory again to the operators around it.
+    pub(crate) fn try_resize_table(
+        &self,
+        reservation: &mut Reservation,
+        byte_count: usize,
+    ) -> bool {
+        byte_count <= self.resources.limits.table_bytes
+            && (byte_count <= reservation.get_byte_count()
+                || reservation.resize(2 * byte_count).is_ok())
+            && reservation.resize(byte_count).is_ok()
     }
 
     /// Also lets shorter computations run first, so call it without holding a lock.

@@ -1,24 +1,28 @@
 //! Runs the operators of a plan.
 //!
-//! `Aggregate`, `Window` and a `Sort` with keys compute their whole output. Every other operator
-//! streams, so a limit stops the operators below it early.
+//! Every operator pushes its output into a sink, so a limit stops the operators below it early.
+//! `Aggregate`, `Window` and a `Sort` with keys first read their whole input.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
-use cutwise_algebra::{Aggregate, Combine, Plan, Recursive, RelationId};
-use cutwise_expression::{Field, evaluate_predicate};
+use cutwise_algebra::{Combine, Plan, Recursive};
+use cutwise_expression::{Expr, Field, evaluate_predicate};
 use cutwise_types::{Batch, Error, Result};
 
-use crate::aggregate::{Aggregation, Aggregator};
+use crate::aggregate::{Aggregation, Aggregator, stream_aggregate};
+use crate::collector::collect_rows;
 use crate::join::stream_join;
 use crate::relation::get_column_ids;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::scan::{ScanPipeline, aggregate_pipeline};
-use crate::sort::execute_sort;
-use crate::stream::{Collector, Flow, Input, Sink, emit_chunks, evaluate_in_slices, try_continue};
+use crate::scan::ScanPipeline;
+use crate::sort::stream_sort;
+use crate::stream::{
+    Flow, Input, Sink, emit_batch, emit_chunks, evaluate_in_slices, slice_stream, try_continue,
+};
 use crate::unnest::stream_unnest;
-use crate::window::execute_window;
-use crate::{LocalContext, Relation, Reservation, RowSet};
+use crate::window::stream_window;
+use crate::{LocalContext, Relation, RowSet};
 
 /// Runs a subtree without `Exchange`, `Lookup` or `Marginals`, whose root is active on the rank.
 pub fn execute_local(plan: &Plan, context: &LocalContext) -> Result<Relation> {
@@ -27,8 +31,7 @@ pub fn execute_local(plan: &Plan, context: &LocalContext) -> Result<Relation> {
     {
         return Ok(Relation { fields: fields.clone(), ..relation.clone() });
     }
-    let batch = Input::Plan(plan).compute(context, &[])?;
-    Relation::reserve(plan.get_fields(), batch, &context.resources.memory)
+    compute_relation(plan, &list_inputs(plan), context)
 }
 
 /// As [`execute_local`], but pushes nonempty chunks into `sink` until that returns `Break`.
@@ -49,8 +52,7 @@ pub fn apply_operator(
 ) -> Result<Relation> {
     assert_eq!(inputs.len(), plan.list_children().len(), "each child needs one input");
     let inputs: Vec<Input<'_>> = inputs.iter().map(Input::Computed).collect();
-    let batch = compute_operator(plan, &inputs, context, &[])?;
-    Relation::reserve(plan.get_fields(), batch, &context.resources.memory)
+    compute_relation(plan, &inputs, context)
 }
 
 /// Reduces the `batches` that meet on a node during an exchange. Each has the columns `fields`, or
@@ -66,25 +68,30 @@ pub fn combine_batches(
     }
     let concatenate_batches = || -> Result<Batch> {
         let byte_count = batches.iter().map(Batch::estimate_bytes).sum();
-        let _reservation = context.resources.memory.reserve(byte_count)?;
+        let _reservation = context.reserve_memory(byte_count)?;
         Ok(Batch::concatenate(fields.len(), batches))
     };
     match combine {
         Combine::Concatenate => concatenate_batches(),
         Combine::Top { keys, limit } => {
             let input = Relation::new(fields.to_vec(), concatenate_batches()?);
-            execute_sort(Input::Computed(&input), keys, get_output_rows(0, Some(*limit)), context)
+            let rows = get_output_rows(0, Some(*limit));
+            let sort = |sink: &mut Sink<'_>| {
+                stream_sort(Input::Computed(&input), keys, rows, context, sink)
+            };
+            Ok(collect_rows(fields.len(), context, sort)?.0)
         }
         Combine::Merge { key_count, functions } => {
             let aggregation = Aggregation::merge_partials(fields, *key_count, functions.clone());
-            let mut aggregator = Aggregator::new(&aggregation, &context.resources.memory);
+            let mut aggregator = Aggregator::new(&aggregation, context);
             let columns = get_column_ids(fields);
             for batch in batches {
                 let _ = emit_chunks(batch, context, &mut |chunk| {
                     aggregator.add_chunk(&columns, &chunk).map(Flow::Continue)
                 })?;
             }
-            aggregator.finish()
+            Ok(collect_rows(fields.len(), context, |sink: &mut Sink<'_>| aggregator.finish(sink))?
+                .0)
         }
     }
 }
@@ -94,62 +101,35 @@ pub(crate) fn list_inputs(plan: &Plan) -> Vec<Input<'_>> {
 }
 
 /// Materializes the output of the root operator of `plan`.
-pub(crate) fn compute_operator(
-    plan: &Plan,
-    inputs: &[Input<'_>],
-    context: &LocalContext,
-    filters: &[RuntimeFilter],
-) -> Result<Batch> {
-    context.check_cancellation()?;
-    match plan {
-        Plan::Values { fields, rows } => Ok(Batch::from_rows(fields.len(), rows)),
-        Plan::Reference { id, .. } => match context.relations.get(id) {
-            Some(relation) => Ok(relation.batch.clone()),
-            None => Err(Error::internal(format!("relation {} is not in scope", id.0))),
-        },
-        Plan::Aggregate(aggregate) => execute_aggregate(aggregate, inputs[0], context, filters),
-        Plan::Window(window) => execute_window(window, inputs[0], context),
-        Plan::Sort { keys, offset, limit, .. } if !keys.is_empty() => {
-            execute_sort(inputs[0], keys, get_output_rows(*offset, *limit), context)
-        }
-        Plan::At { nodes, .. } if nodes.contains(context.rank) => {
-            inputs[0].compute(context, filters)
-        }
-        Plan::Exchange(_) | Plan::Lookup(_) | Plan::Marginals(_) => {
-            Err(Error::internal(format!("{} is not a local operator", plan.describe_operator())))
-        }
-        _ => {
-            let mut output = Collector::new(plan.get_fields().len(), context);
-            let mut sink = |chunk| output.add_rows(chunk).map(Flow::Continue);
-            let _ = stream_operator(plan, inputs, context, filters, &mut sink)?;
-            Ok(output.take_rows()?.0)
-        }
-    }
+fn compute_relation(plan: &Plan, inputs: &[Input<'_>], context: &LocalContext) -> Result<Relation> {
+    let fields = plan.get_fields();
+    let produce_rows = |sink: &mut Sink<'_>| stream_batches(plan, inputs, context, &[], sink);
+    let (batch, reservation) = collect_rows(fields.len(), context, produce_rows)?;
+    Ok(Relation { fields, batch, reservation: Some(Arc::new(reservation)) })
 }
 
-/// Pushes the output of the root operator of `plan` into `sink`.
-pub(crate) fn stream_operator(
+/// Pushes the output of the root operator of `plan` into `sink`, in batches of any length.
+pub(crate) fn stream_batches(
     plan: &Plan,
     inputs: &[Input<'_>],
     context: &LocalContext,
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
+    context.check_cancellation()?;
     if !matches!(inputs, [Input::Computed(_)])
         && let Some(pipeline) = ScanPipeline::from_plan(plan, context)
     {
         return pipeline.stream(context, filters, sink);
     }
     match plan {
+        Plan::Values { fields, rows } => emit_batch(Batch::from_rows(fields.len(), rows), sink),
+        Plan::Reference { id, .. } => match context.relations.get(id) {
+            Some(relation) => emit_batch(relation.batch.clone(), sink),
+            None => Err(Error::internal(format!("relation {} is not in scope", id.0))),
+        },
         Plan::Filter { predicate, .. } => {
-            let columns = inputs[0].get_column_ids();
-            inputs[0].stream(context, filters, &mut |chunk| match evaluate_predicate(
-                predicate, &columns, &chunk,
-            )? {
-                rows if rows.is_empty() => Ok(Flow::Continue(())),
-                rows if rows.len() == chunk.row_count => sink(chunk),
-                rows => sink(chunk.take(&rows)),
-            })
+            stream_filter(inputs[0], predicate, context, filters, sink)
         }
         Plan::Project { columns: outputs, .. } => {
             let columns = inputs[0].get_column_ids();
@@ -160,12 +140,20 @@ pub(crate) fn stream_operator(
             })
         }
         Plan::Join(join) => stream_join(join, [inputs[0], inputs[1]], context, filters, sink),
+        Plan::Aggregate(aggregate) => {
+            stream_aggregate(aggregate, inputs[0], context, filters, sink)
+        }
+        Plan::Window(window) => stream_window(window, inputs[0], None, context, sink),
         Plan::Sort { keys, offset, limit, .. } if keys.is_empty() => {
-            stream_slice(inputs[0], get_output_rows(*offset, *limit), context, sink)
+            let produce_rows = |sink: &mut Sink<'_>| inputs[0].stream_batches(context, &[], sink);
+            slice_stream(get_output_rows(*offset, *limit), sink, produce_rows)
+        }
+        Plan::Sort { keys, offset, limit, .. } => {
+            stream_sort(inputs[0], keys, get_output_rows(*offset, *limit), context, sink)
         }
         Plan::UnionAll { .. } => {
             for input in inputs {
-                try_continue!(input.stream(context, &[], sink));
+                try_continue!(input.stream_batches(context, &[], sink));
             }
             Ok(Flow::Continue(()))
         }
@@ -173,17 +161,23 @@ pub(crate) fn stream_operator(
             stream_unnest(inputs[0], arrays, ordinality.is_some(), context, sink)
         }
         Plan::Let { id, value, .. } => {
-            let value = Relation::new(value.get_fields(), inputs[0].compute(context, &[])?);
+            let value = match inputs[0] {
+                Input::Computed(relation) => relation.clone(),
+                _ => execute_local(value, context)?,
+            };
             let mut context = context.clone();
-            let _reservation = bind_relation(&mut context, *id, value)?;
-            inputs[1].stream(&context, filters, sink)
+            context.relations.insert(*id, value);
+            inputs[1].stream_batches(&context, filters, sink)
         }
         Plan::Recursive(recursive) => stream_recursive(recursive, context.clone(), sink),
         Plan::At { nodes, .. } if nodes.contains(context.rank) => {
-            inputs[0].stream(context, filters, sink)
+            inputs[0].stream_batches(context, filters, sink)
         }
         Plan::At { .. } => Ok(Flow::Continue(())),
-        _ => emit_chunks(&compute_operator(plan, inputs, context, filters)?, context, sink),
+        Plan::Scan(_) => unreachable!("a scan is a pipeline"),
+        Plan::Exchange(_) | Plan::Lookup(_) | Plan::Marginals(_) => {
+            Err(Error::internal(format!("{} is not a local operator", plan.describe_operator())))
+        }
     }
 }
 
@@ -191,65 +185,27 @@ fn get_output_rows(offset: u64, limit: Option<u64>) -> Range<usize> {
     offset as usize..offset.saturating_add(limit.unwrap_or(u64::MAX)) as usize
 }
 
-fn bind_relation(
-    context: &mut LocalContext,
-    id: RelationId,
-    value: Relation,
-) -> Result<Reservation> {
-    let reservation = context.resources.memory.reserve(value.batch.estimate_bytes())?;
-    context.relations.insert(id, value);
-    Ok(reservation)
-}
-
-fn execute_aggregate(
-    aggregate: &Aggregate,
+fn stream_filter(
     input: Input<'_>,
+    predicate: &Expr,
     context: &LocalContext,
     filters: &[RuntimeFilter],
-) -> Result<Batch> {
-    let aggregation = Aggregation::from(aggregate);
-    let input_filters = translate_filters(filters, &aggregate.group_by);
-    let mut output = if let Input::Plan(plan) = input
-        && let Some(pipeline) = ScanPipeline::from_plan(plan, context)
-    {
-        aggregate_pipeline(&pipeline, aggregation, context, &input_filters)?
-    } else {
-        let mut aggregator = Aggregator::new(&aggregation, &context.resources.memory);
-        let columns = input.get_column_ids();
-        let mut sink = |chunk| aggregator.add_chunk(&columns, &chunk).map(Flow::Continue);
-        let _ = input.stream(context, &input_filters, &mut sink)?;
-        aggregator.finish()?
-    };
-    // A group that fails a filter may lack some of its rows.
-    for filter in filters {
-        if let Some(index) = aggregate.group_by.iter().position(|(id, _)| *id == filter.column)
-            && let Some(rows) = filter.select_rows(&output.columns[index])?
-        {
-            output = output.take(&rows);
-        }
-    }
-    Ok(output)
-}
-
-fn stream_slice(
-    input: Input<'_>,
-    mut rows: Range<usize>,
-    context: &LocalContext,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    // Reaching the limit stops `input`, but not the other producers of `sink`.
-    let mut flow = Flow::Continue(());
-    if !rows.is_empty() {
-        let _ = input.stream(context, &[], &mut |chunk| {
-            let row_count = chunk.row_count;
-            if rows.start < row_count {
-                flow = sink(chunk.slice(rows.start..rows.end.min(row_count)))?;
-            }
-            rows = rows.start.saturating_sub(row_count)..rows.end.saturating_sub(row_count);
-            Ok(if rows.is_empty() { Flow::Break(()) } else { flow })
-        })?;
+    let columns = input.get_column_ids();
+    let mut filter_chunk = |chunk: Batch| match evaluate_predicate(predicate, &columns, &chunk)? {
+        rows if rows.len() == chunk.row_count => sink(chunk),
+        rows => emit_batch(chunk.take(&rows), sink),
+    };
+    match input {
+        Input::Plan(Plan::Window(window)) => {
+            let input = Input::Plan(&window.input);
+            stream_window(window, input, Some(predicate), context, &mut |rows| {
+                emit_chunks(&rows, context, &mut filter_chunk)
+            })
+        }
+        _ => input.stream(context, filters, &mut filter_chunk),
     }
-    Ok(flow)
 }
 
 fn stream_recursive(
@@ -258,17 +214,16 @@ fn stream_recursive(
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
     let mut output_rows = RowSet::new(recursive.fields.len(), &context.resources.memory);
-    let mut rows = Input::Plan(&recursive.base).compute(&context, &[])?;
+    let mut rows = execute_local(&recursive.base, &context)?;
     loop {
         if recursive.is_distinct {
-            rows = output_rows.insert_rows(&rows)?;
+            rows.batch = output_rows.insert_rows(&rows.batch)?;
         }
-        if rows.is_empty() {
+        if rows.batch.is_empty() {
             return Ok(Flow::Continue(()));
         }
-        try_continue!(emit_chunks(&rows, &context, sink));
-        let new_rows = Relation::new(recursive.fields.clone(), rows);
-        let _reservation = bind_relation(&mut context, recursive.id, new_rows)?;
-        rows = Input::Plan(&recursive.step).compute(&context, &[])?;
+        try_continue!(sink(rows.batch.clone()));
+        context.relations.insert(recursive.id, rows);
+        rows = execute_local(&recursive.step, &context)?;
     }
 }

@@ -1,17 +1,21 @@
 //! Synchronous, vectorized relational operators over the rows of one node.
 //!
-//! [`execute_local`] runs a whole subtree, and [`apply_operator`] one operator. This crate performs
-//! no I/O and starts no thread. No result depends on the order in which input rows arrive.
+//! [`execute_local`] runs a whole subtree, and [`apply_operator`] one operator. This crate starts no
+//! thread, and its only I/O is to spill files. No result depends on the order in which input rows
+//! arrive.
 
 mod aggregate;
+mod collector;
 mod context;
 mod execute;
 mod join;
 mod keys;
+mod limits;
 mod relation;
 mod runtime_filter;
 mod scan;
 mod sort;
+mod spill;
 mod stream;
 mod summary;
 mod unnest;
@@ -21,6 +25,8 @@ pub use context::{LocalContext, NodeResources};
 pub use cutwise_runtime::{MemoryBudget, Reservation};
 pub use execute::{apply_operator, combine_batches, execute_local, stream_local};
 pub use keys::RowSet;
+pub use limits::OperatorLimits;
 pub use relation::Relation;
 pub use scan::{CacheStatistics, PartialCache};
+pub use spill::{SpillDirectory, SpillFile, SpillStorage};
 pub use summary::{FragmentSummary, summarize_fragment};

@@ -50,7 +50,7 @@ pub(crate) fn get_column_ids(fields: &[Field]) -> Vec<ColumnId> {
 }
 
 /// Returns one column for each of `exprs`. `columns` names the columns of `batch`.
-pub(crate) fn take_indexes(values: &[u32], indexes: &[u32]) -> Vec<u32> {
+pub(crate) fn take_indexes<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
     indexes.iter().map(|&index| values[index as usize]).collect()
 }
 

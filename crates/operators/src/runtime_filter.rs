@@ -13,7 +13,7 @@ use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_segment::Zone;
 use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
 
-use crate::keys::{ABSENT, KeyTable};
+use crate::keys::ValueSet;
 use crate::scan::{Verdict, decide_predicate};
 use crate::sort::{SortColumn, sort_rows};
 
@@ -32,14 +32,14 @@ enum Condition {
 /// The values of one key of a join's build side. Its indexes are built on first use.
 struct KeySet {
     values: Arc<Column>,
-    table: OnceCell<RefCell<KeyTable>>,
+    members: OnceCell<RefCell<ValueSet>>,
     sorted_rows: OnceCell<Vec<u32>>,
 }
 
 impl RuntimeFilter {
     /// Passes the rows whose `column` is one of `values` and is not NULL.
     pub fn from_keys(column: ColumnId, values: Arc<Column>) -> Self {
-        let keys = KeySet { values, table: OnceCell::new(), sorted_rows: OnceCell::new() };
+        let keys = KeySet { values, members: OnceCell::new(), sorted_rows: OnceCell::new() };
         Self { column, condition: Condition::Keys(Rc::new(keys)) }
     }
 
@@ -66,7 +66,15 @@ impl RuntimeFilter {
     pub fn select_rows(&self, values: &Arc<Column>) -> Result<Option<Vec<u32>>> {
         match &self.condition {
             Condition::Threshold(threshold) => threshold.select_rows(values),
-            Condition::Keys(keys) => Ok(Some(keys.select_members(values))),
+            Condition::Keys(keys) => Ok(Some(keys.select_members(values, true))),
+        }
+    }
+
+    /// As [`Self::select_rows`], but faster, and may include a few rows that fail.
+    pub fn select_candidates(&self, values: &Arc<Column>) -> Result<Option<Vec<u32>>> {
+        match &self.condition {
+            Condition::Threshold(threshold) => threshold.select_rows(values),
+            Condition::Keys(keys) => Ok(Some(keys.select_members(values, false))),
         }
     }
 
@@ -110,14 +118,9 @@ impl KeySet {
         rows.get(index).is_some_and(|row| get_value(row).compare(max).is_le())
     }
 
-    fn select_members(&self, values: &Arc<Column>) -> Vec<u32> {
-        let table = self.table.get_or_init(|| {
-            let mut table = KeyTable::new(1);
-            table.insert_keys(&wrap_column(&self.values));
-            RefCell::new(table)
-        });
-        let ids = table.borrow_mut().find_ids(&wrap_column(values));
-        find_set_indexes(&ids.iter().map(|&id| id != ABSENT).collect::<Vec<_>>())
+    fn select_members(&self, values: &Column, is_exact: bool) -> Vec<u32> {
+        let members = self.members.get_or_init(|| ValueSet::new(self.values.clone()).into());
+        find_set_indexes(&members.borrow_mut().test_values(values, is_exact))
     }
 }
 

@@ -1,16 +1,17 @@
 //! How rows pass between operators: a producer pushes chunks into its consumer's sink.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr, split_failed_batch};
 use cutwise_segment::BLOCK_ROW_COUNT;
 use cutwise_types::{Batch, Result};
 
-use crate::execute::{compute_operator, list_inputs, stream_operator};
+use crate::execute::{list_inputs, stream_batches};
 use crate::relation::evaluate_all;
 use crate::runtime_filter::RuntimeFilter;
-use crate::{LocalContext, MemoryBudget, Relation, Reservation};
+use crate::spill::RowStore;
+use crate::{LocalContext, Relation};
 
 /// The rows of a chunk. A few columns of this length stay in the processor's L2 cache.
 pub(crate) const CHUNK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
@@ -19,6 +20,11 @@ pub(crate) const CHUNK_ROW_COUNT: usize = BLOCK_ROW_COUNT;
 pub(crate) type Flow = ControlFlow<()>;
 /// Receives nonempty chunks.
 pub(crate) type Sink<'a> = dyn FnMut(Batch) -> Result<Flow> + 'a;
+
+/// Pushes rows into a sink.
+pub(crate) trait Producer: FnOnce(&mut Sink<'_>) -> Result<Flow> {}
+
+impl<F: FnOnce(&mut Sink<'_>) -> Result<Flow>> Producer for F {}
 
 /// Returns from the enclosing function if a `Result<Flow>` is an error or `Break`.
 macro_rules! try_continue {
@@ -35,6 +41,7 @@ pub(crate) use try_continue;
 pub(crate) enum Input<'a> {
     Plan(&'a Plan),
     Computed(&'a Relation),
+    Partition { columns: &'a [ColumnId], store: &'a RowStore<'a>, index: usize },
 }
 
 impl Input<'_> {
@@ -42,6 +49,7 @@ impl Input<'_> {
         match self {
             Self::Plan(plan) => plan.get_column_ids(),
             Self::Computed(relation) => relation.get_column_ids(),
+            Self::Partition { columns, .. } => columns.to_vec(),
         }
     }
 
@@ -52,19 +60,29 @@ impl Input<'_> {
         filters: &[RuntimeFilter],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        match self {
-            Self::Plan(plan) => stream_operator(plan, &list_inputs(plan), context, filters, sink),
-            Self::Computed(relation) => emit_chunks(&relation.batch, context, sink),
-        }
+        self.stream_batches(context, filters, &mut |rows| match rows.row_count {
+            ..=CHUNK_ROW_COUNT => sink(rows),
+            _ => emit_chunks(&rows, context, sink),
+        })
     }
 
-    /// Materializes the rows. Rows that fail one of `filters` may be left out.
-    pub fn compute(self, context: &LocalContext, filters: &[RuntimeFilter]) -> Result<Batch> {
+    /// As [`Self::stream`], but does not cut materialized rows into chunks.
+    pub fn stream_batches(
+        self,
+        context: &LocalContext,
+        filters: &[RuntimeFilter],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
         match self {
-            Self::Plan(plan) => compute_operator(plan, &list_inputs(plan), context, filters),
-            Self::Computed(relation) => Ok(relation.batch.clone()),
+            Self::Plan(plan) => stream_batches(plan, &list_inputs(plan), context, filters, sink),
+            Self::Computed(relation) => emit_batch(relation.batch.clone(), sink),
+            Self::Partition { store, index, .. } => store.stream_partition(index, sink),
         }
     }
+}
+
+pub(crate) fn emit_batch(batch: Batch, sink: &mut Sink<'_>) -> Result<Flow> {
+    if batch.is_empty() { Ok(Flow::Continue(())) } else { sink(batch) }
 }
 
 pub(crate) fn emit_chunks(
@@ -98,46 +116,23 @@ pub(crate) fn evaluate_in_slices(
     Ok(Flow::Continue(()))
 }
 
-/// Buffers rows within the memory budget.
-pub(crate) struct Collector {
-    column_count: usize,
-    chunks: Vec<Batch>,
-    row_count: usize,
-    memory: MemoryBudget,
-    reservation: Reservation,
-}
-
-impl Collector {
-    pub fn new(column_count: usize, context: &LocalContext) -> Self {
-        let memory = context.resources.memory.clone();
-        let reservation = memory.create_reservation();
-        Self { column_count, chunks: Vec::new(), row_count: 0, memory, reservation }
+/// Pushes the `rows` of `producer` into `sink`, and stops `producer` after the last of them.
+pub(crate) fn slice_stream(
+    mut rows: Range<usize>,
+    sink: &mut Sink<'_>,
+    producer: impl Producer,
+) -> Result<Flow> {
+    // Reaching the limit does not stop the other producers of `sink`.
+    let mut flow = Flow::Continue(());
+    if !rows.is_empty() {
+        let _ = producer(&mut |chunk| {
+            let row_count = chunk.row_count;
+            if rows.start < row_count {
+                flow = sink(chunk.slice(rows.start..rows.end.min(row_count)))?;
+            }
+            rows = rows.start.saturating_sub(row_count)..rows.end.saturating_sub(row_count);
+            Ok(if rows.is_empty() { Flow::Break(()) } else { flow })
+        })?;
     }
-
-    pub fn row_count(&self) -> usize {
-        self.row_count
-    }
-
-    pub fn add_rows(&mut self, chunk: Batch) -> Result<()> {
-        const COLUMN_OVERHEAD_BYTES: usize = 128;
-        if !chunk.is_empty() {
-            // The chunks and their concatenation exist at the same time. Charging rows without
-            // columns too keeps every materialized row count below 2^32.
-            let data_bytes = 2 * chunk.estimate_bytes().max(chunk.row_count);
-            self.reservation.grow(data_bytes + COLUMN_OVERHEAD_BYTES * (self.column_count + 1))?;
-            self.row_count += chunk.row_count;
-            self.chunks.push(chunk);
-        }
-        Ok(())
-    }
-
-    /// Empties the buffer, and returns its rows with the reservation that covers them.
-    pub fn take_rows(&mut self) -> Result<(Batch, Reservation)> {
-        let rows = Batch::concatenate(self.column_count, &std::mem::take(&mut self.chunks));
-        self.row_count = 0;
-        let mut reservation =
-            std::mem::replace(&mut self.reservation, self.memory.create_reservation());
-        reservation.resize(rows.estimate_bytes())?;
-        Ok((rows, reservation))
-    }
+    Ok(flow)
 }

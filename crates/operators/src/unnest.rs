@@ -32,7 +32,7 @@ fn emit_elements(
 ) -> Result<Flow> {
     let arrays: Vec<Vec<Value>> = arrays.columns.iter().map(|column| column.to_values()).collect();
     let byte_count = arrays.iter().map(|values| estimate_distinct_bytes(values)).sum();
-    let _reservation = context.resources.memory.reserve(byte_count)?;
+    let _reservation = context.reserve_memory(byte_count)?;
     let mut positions = (0..chunk.row_count).flat_map(|row| {
         let lengths = arrays.iter().map(|values| get_elements(&values[row]).len());
         (0..lengths.max().unwrap_or(0)).map(move |index| (row as u32, index))
@@ -62,7 +62,7 @@ fn emit_elements(
 /// Counts an array once if consecutive rows share it, as they share a constant.
 fn estimate_distinct_bytes(arrays: &[Value]) -> usize {
     let runs = arrays.chunk_by(|left, right| std::ptr::eq(get_elements(left), get_elements(right)));
-    runs.map(|run| size_of_val(get_elements(&run[0]))).sum()
+    runs.map(|run| run[0].estimate_bytes()).sum()
 }
 
 /// A NULL array has no elements.

@@ -2,41 +2,19 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Window, WindowFunction};
+use cutwise_algebra::{Plan, Window};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
 use crate::candidate::{Candidate, Candidates, Planner};
 
-/// Returns a number that the rank of each row that satisfies `conjunct` does not exceed, and the
-/// index of the call that computes the rank.
-fn find_rank_limit(window: &Window, conjunct: &Expr) -> Option<(i64, usize)> {
-    let (Function::Equal | Function::Less | Function::LessOrEqual, [rank, limit]) =
-        conjunct.as_call()?
-    else {
-        return None;
-    };
-    let call_index = window.calls.iter().position(|(id, _)| rank.as_column() == Some(*id))?;
-    Some((limit.as_literal()?.as_integer()?, call_index))
-}
-
 impl Planner<'_> {
     /// Plans `window` followed by a filter on `predicate`.
     pub fn plan_window(&self, window: &Window, predicate: &Expr) -> Result<Candidates> {
-        use WindowFunction::{DenseRank, Rank, RowNumber};
         let mut inputs = self.distribute(&window.input)?;
         let window = Window { input: Plan::default(), ..window.clone() };
-        // These depend on earlier rows only, and a row's rank on its node is at most its true rank.
-        let has_only_ranks = window
-            .calls
-            .iter()
-            .all(|(_, call)| matches!(call.function, RowNumber | Rank | DenseRank));
-        let rank_limit = predicate
-            .clone()
-            .split_conjuncts()
-            .iter()
-            .find_map(|conjunct| find_rank_limit(&window, conjunct));
-        if let Some((limit, call_index)) = rank_limit.filter(|_| has_only_ranks) {
+        // A row's rank on its node is at most its true rank.
+        if let Some((limit, call_index)) = window.find_rank_limit(predicate) {
             for input in
                 inputs.iter_mut().filter(|input| !input.is_partitioned_by(&window.partition_by))
             {

@@ -33,8 +33,8 @@ pub(crate) fn pack_integers(values: &[i64], output: &mut Vec<u8>) -> Packing {
     let run_count = 1 + values.windows(2).filter(|pair| pair[0] != pair[1]).count();
     let run_bytes = RUN_BYTES * run_count;
     if frame.max_offset <= u32::MAX.into() {
-        let mut offsets: Vec<u32> =
-            values.iter().map(|&value| frame.get_offset(value) as u32).collect();
+        let get_offset = frame.create_offset_function();
+        let mut offsets: Vec<u32> = values.iter().map(|&value| get_offset(value) as u32).collect();
         let last_offset = offsets.last().copied().unwrap_or(0);
         offsets.resize(values.len().next_multiple_of(GROUP_LENGTH), last_offset);
         let is_delta = offsets.is_sorted();

@@ -130,6 +130,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
             max_query_count: arguments.max_queries.into(),
             guaranteed_queries_per_minute: arguments.guaranteed_query_rate,
         },
+        spill_directory: arguments.data_dir.clone(),
         emulates_latency: arguments.emulate_latency,
         ..NodeConfig::new(
             id,

@@ -79,7 +79,8 @@ impl Scenario {
         let tables = (0..3 + choices.draw_index(3))
             .map(|index| Table::generate(choices, index, node_count))
             .collect_vec();
-        let shape = ClusterShape { kind, node_count: node_count as u16, seed };
+        let forces_spilling = seed.is_multiple_of(4);
+        let shape = ClusterShape { kind, node_count: node_count as u16, seed, forces_spilling };
         let mut scenario = Self { shape, steps: Vec::new(), tables: tables.clone() };
         let mut next_ids = vec![0; tables.len()];
         for (table, next_id) in tables.iter().zip(&mut next_ids) {

@@ -85,7 +85,12 @@ fn float_sums_are_bit_identical_over_placements_and_topologies() {
     let queries = build_queries(&loads, &rates);
     assert_ne!(Some(loads.iter().map(|row| row.1).sum()), queries[0].1[1].to_f64());
     for (seed, kind) in (0..PLACEMENT_COUNT).zip(TopologyKind::ALL.into_iter().cycle()) {
-        let shape = ClusterShape { kind, node_count: random.random_range(6..13), seed };
+        let shape = ClusterShape {
+            kind,
+            node_count: random.random_range(6..13),
+            seed,
+            forces_spilling: seed % 2 == 1,
+        };
         let mut cluster = Cluster::start(shape);
         place_rows(&mut cluster, shape.node_count, "loads", &loads, random);
         place_rows(&mut cluster, shape.node_count, "rates", &rates, random);

@@ -2,34 +2,37 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_types::{Batch, Column, ColumnData, DataType, Result, find_set_indexes};
 
+use super::Aggregator;
 use super::extremum::ExtremumAccumulator;
-use super::ordered::{self, list_inputs};
+use super::ordered::{OrderedAccumulator, append_groups, list_inputs, remove_groups};
 use super::sum::SumAccumulator;
+use crate::LocalContext;
 use crate::keys::KeyTable;
 use crate::relation::{evaluate_all, find_non_null_rows, take_indexes};
+use crate::stream::Flow;
 
-pub(super) struct CallState<'a> {
+pub(crate) struct CallState<'a> {
     call: &'a AggregateCall,
-    /// For `DISTINCT`: the tuples of a group id and the inputs, which are accumulated at the end.
-    distinct_inputs: Option<KeyTable>,
-    accumulator: Accumulator,
+    /// For `DISTINCT`: the tuples of the inputs and a group id, which are accumulated at the end.
+    distinct_inputs: Option<Box<Aggregator<'a>>>,
+    accumulator: Accumulator<'a>,
 }
 
-enum Accumulator {
+enum Accumulator<'a> {
     Count(Vec<i64>),
     Sum(SumAccumulator),
     Extremum(ExtremumAccumulator),
-    Ordered { groups: Vec<u32>, inputs: Vec<Batch>, byte_count: usize },
+    Ordered(Box<OrderedAccumulator<'a>>),
 }
 
 impl<'a> CallState<'a> {
-    pub fn new(call: &'a AggregateCall) -> Self {
+    /// Unless the aggregate `has_keys`, all rows are in group 0.
+    pub fn new(call: &'a AggregateCall, has_keys: bool, context: &'a LocalContext) -> Self {
         let accumulator = match call.function {
             AggregateFunction::Count => Accumulator::Count(Vec::new()),
             AggregateFunction::Sum => Accumulator::Sum(SumAccumulator::default()),
@@ -39,21 +42,26 @@ impl<'a> CallState<'a> {
             AggregateFunction::Max => {
                 Accumulator::Extremum(ExtremumAccumulator::new(Ordering::Greater))
             }
-            _ => Accumulator::Ordered { groups: Vec::new(), inputs: Vec::new(), byte_count: 0 },
+            _ => Accumulator::Ordered(Box::new(OrderedAccumulator::new(call, has_keys, context))),
         };
-        let distinct_inputs =
-            call.is_distinct.then(|| KeyTable::new(1 + list_inputs(call).count()));
+        let distinct_inputs = (call.is_distinct && !call.is_mergeable()).then(|| {
+            Box::new(Aggregator::from_table(
+                KeyTable::new(1 + list_inputs(call).count()),
+                &[],
+                context,
+            ))
+        });
         Self { call, distinct_inputs, accumulator }
     }
 
+    /// Excludes the inputs that are kept until the end, which reserve their own memory.
     pub fn estimate_bytes(&self) -> usize {
-        self.distinct_inputs.as_ref().map_or(0, KeyTable::estimate_bytes)
-            + match &self.accumulator {
-                Accumulator::Count(counts) => size_of_val(counts.as_slice()),
-                Accumulator::Sum(sums) => sums.estimate_bytes(),
-                Accumulator::Extremum(extrema) => extrema.estimate_bytes(),
-                Accumulator::Ordered { byte_count, .. } => *byte_count,
-            }
+        match &self.accumulator {
+            Accumulator::Count(counts) => size_of_val(counts.as_slice()),
+            Accumulator::Sum(sums) => sums.estimate_bytes(),
+            Accumulator::Extremum(extrema) => extrema.estimate_bytes(),
+            Accumulator::Ordered(ordered) => ordered.estimate_bytes(),
+        }
     }
 
     pub fn add_chunk(
@@ -74,14 +82,11 @@ impl<'a> CallState<'a> {
                 &chunk,
             );
         }
-        let mut inputs = evaluate_all(list_inputs(self.call), columns, &chunk)?;
+        let inputs = evaluate_all(list_inputs(self.call), columns, &chunk)?;
         let Some(distinct_inputs) = &mut self.distinct_inputs else {
             return self.accumulate_inputs(&groups, group_count, &inputs);
         };
-        let group_column = ColumnData::Integer(groups.iter().map(|&group| group.into()).collect());
-        inputs.columns.insert(0, Arc::new(group_column.into()));
-        distinct_inputs.insert_keys(&inputs);
-        Ok(())
+        distinct_inputs.add_rows(&append_groups(inputs, &groups))
     }
 
     fn accumulate_inputs(
@@ -109,11 +114,8 @@ impl<'a> CallState<'a> {
             Accumulator::Extremum(extrema) => {
                 extrema.add_values(&groups, group_count, &inputs.columns[0]);
             }
-            Accumulator::Ordered { groups: all_groups, inputs: all_inputs, byte_count } => {
-                *byte_count +=
-                    inputs.estimate_bytes() + crate::sort::SORT_BYTES_PER_ROW * groups.len();
-                all_groups.extend_from_slice(&groups);
-                all_inputs.push(inputs.into_owned());
+            Accumulator::Ordered(ordered) => {
+                ordered.add_inputs(&groups, group_count, inputs.into_owned())?
             }
         }
         Ok(())
@@ -121,28 +123,27 @@ impl<'a> CallState<'a> {
 
     pub fn finish(mut self, group_count: usize) -> Result<Column> {
         if let Some(distinct_inputs) = self.distinct_inputs.take() {
-            let mut inputs = distinct_inputs.build_keys();
-            let group_column = inputs.columns.remove(0);
-            let groups = group_column.iter().filter_map(|group| Some(group.as_integer()? as u32));
-            self.accumulate_inputs(&groups.collect::<Vec<_>>(), group_count, &inputs)?;
+            let _ = distinct_inputs.finish(&mut |mut inputs| {
+                let groups = remove_groups(&mut inputs);
+                self.accumulate_inputs(&groups, group_count, &inputs).map(Flow::Continue)
+            })?;
         }
         match self.accumulator {
             Accumulator::Count(mut counts) => {
                 counts.resize(group_count, 0);
-                Ok(match self.call.data_type {
-                    DataType::Numeric(_) => {
-                        ColumnData::Decimal { scale: 0, mantissas: counts }.into()
-                    }
-                    _ => ColumnData::Integer(counts).into(),
-                })
+                Ok(build_counts(counts, &self.call.data_type))
             }
             Accumulator::Sum(sums) => sums.finish(group_count, &self.call.data_type),
             Accumulator::Extremum(extrema) => Ok(extrema.finish(group_count)),
-            Accumulator::Ordered { groups, inputs, .. } => {
-                let inputs = Batch::concatenate(list_inputs(self.call).count(), &inputs);
-                ordered::compute_ordered_groups(self.call, &groups, group_count, &inputs)
-            }
+            Accumulator::Ordered(ordered) => ordered.finish(group_count),
         }
+    }
+}
+
+pub(crate) fn build_counts(counts: Vec<i64>, data_type: &DataType) -> Column {
+    match data_type {
+        DataType::Numeric(_) => ColumnData::Decimal { scale: 0, mantissas: counts }.into(),
+        _ => ColumnData::Integer(counts).into(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use cutwise_types::simd::fold_slice;
 use cutwise_types::{Column, ColumnData, Value, compare_floats};
 
 use crate::keys::compare_representations;
@@ -12,16 +13,23 @@ pub(super) struct ExtremumAccumulator {
     /// Has the fixed-width representation of the input while that stays the same.
     extrema: ColumnData,
     is_empty: Vec<bool>,
+    /// The size of the generic values that have been stored, less that of the replaced ones.
+    value_bytes: usize,
 }
 
 impl ExtremumAccumulator {
     pub fn new(direction: Ordering) -> Self {
-        Self { direction, extrema: ColumnData::Generic(Vec::new()), is_empty: Vec::new() }
+        Self {
+            direction,
+            extrema: ColumnData::Generic(Vec::new()),
+            is_empty: Vec::new(),
+            value_bytes: 0,
+        }
     }
 
     pub fn estimate_bytes(&self) -> usize {
         let is_generic = matches!(self.extrema, ColumnData::Generic(_));
-        self.is_empty.len() * if is_generic { 2 * size_of::<Value>() } else { 9 }
+        self.is_empty.len() * if is_generic { size_of::<Value>() } else { 9 } + self.value_bytes
     }
 
     /// Adds `values`, none of which is NULL, to their `groups`.
@@ -74,9 +82,21 @@ impl ExtremumAccumulator {
             };
         extrema.resize(group_count, Value::Null);
         self.is_empty.resize(group_count, true);
-        for (&group, value) in groups.iter().zip(values.iter()) {
-            update_extremum(&mut extrema[group as usize], &value, self.direction);
-            self.is_empty[group as usize] = false;
+        for (row, &group) in groups.iter().enumerate() {
+            let extremum = &mut extrema[group as usize];
+            let is_better = match (&values.data, &*extremum) {
+                (_, Value::Null) => true,
+                (ColumnData::Text { dictionary, codes }, Value::Text(text)) => {
+                    dictionary[codes[row] as usize].cmp(text) == self.direction
+                }
+                _ => is_further(&values.get_value(row), extremum, self.direction),
+            };
+            if is_better {
+                self.value_bytes = self.value_bytes.saturating_sub(extremum.estimate_bytes());
+                *extremum = values.get_value(row);
+                self.value_bytes += extremum.estimate_bytes();
+                self.is_empty[group as usize] = false;
+            }
         }
         self.extrema = ColumnData::Generic(extrema);
     }
@@ -100,7 +120,7 @@ impl Update<'_> {
         self.is_empty.resize(self.group_count, true);
         let (extrema, is_empty) = (extrema.as_mut_slice(), self.is_empty.as_mut_slice());
         if let [extremum] = extrema {
-            *extremum = values.iter().copied().fold(*extremum, select);
+            *extremum = fold_slice(values, *extremum, select);
             is_empty[0] &= values.is_empty();
             return;
         }
@@ -111,14 +131,10 @@ impl Update<'_> {
     }
 }
 
-/// Replaces `extremum` by `value` if that is further in `direction`. NULL stands for no value.
-pub(crate) fn update_extremum(extremum: &mut Value, value: &Value, direction: Ordering) {
-    let is_better = match value.compare(extremum) {
-        _ if value.is_null() || extremum.is_null() => extremum.is_null(),
+/// Of equal values, the one with the least representation is the furthest in either `direction`.
+fn is_further(value: &Value, extremum: &Value, direction: Ordering) -> bool {
+    match value.compare(extremum) {
         Ordering::Equal => compare_representations(value, extremum).is_lt(),
         ordering => ordering == direction,
-    };
-    if is_better {
-        extremum.clone_from(value);
     }
 }

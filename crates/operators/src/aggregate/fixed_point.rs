@@ -1,5 +1,6 @@
 //! Per-group integer sums of multiples of one unit, and the conversion of doubles to them.
 
+use cutwise_types::simd::fold_slice;
 use cutwise_types::{ExactFloat, Numeric, Result};
 
 use super::exact_sum::ExactSum;
@@ -197,6 +198,23 @@ impl FloatSplitter {
         let (low, low_error) = round_to_multiple(high_error, self.low_offset);
         let is_exact = (value.abs() < self.value_limit) & (low_error == 0.0);
         [if is_exact { high } else { Self::MISFIT }, low]
+    }
+
+    /// Returns the sum as a multiple of the unit, or `None` if it or a value does not fit.
+    pub fn sum_values(self, values: &[f64]) -> Option<i128> {
+        /// This many halves of 52 bits cannot overflow.
+        const BLOCK_LENGTH: usize = 1024;
+        values.chunks(BLOCK_LENGTH).try_fold(0i128, |total, block| {
+            let [high, low, misfit_count] = fold_slice(block, [0i64; 3], move |sums, value| {
+                let [high, low] = self.split_value(value);
+                [
+                    sums[0].wrapping_add(high),
+                    sums[1].wrapping_add(low),
+                    sums[2] + i64::from(high == Self::MISFIT),
+                ]
+            });
+            total.checked_add(Self::join_halves([high, low]).filter(|_| misfit_count == 0)?)
+        })
     }
 
     /// Returns the multiple of the unit, or `None` if the value did not fit.

@@ -1,26 +1,30 @@
 //! Hash aggregation. No result depends on the order or the chunking of the input.
 
+mod aggregator;
+mod bypass;
 mod call;
+mod distribution;
 mod exact_sum;
 mod extremum;
 mod fixed_point;
+mod list;
 mod ordered;
 mod sum;
 
-use std::sync::Arc;
-
-use call::CallState;
+pub(crate) use aggregator::Aggregator;
+use bypass::Bypass;
+pub(crate) use call::{CallState, build_counts};
 use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction};
-use cutwise_expression::{ColumnId, Expr, Field, evaluate};
-use cutwise_types::simd::find_min_max;
-use cutwise_types::{Batch, Column, ColumnData, Result};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::{Batch, DataType, Result};
 pub(crate) use exact_sum::ExactSum;
-pub(crate) use extremum::update_extremum;
-pub(crate) use ordered::{compute_ordered, list_inputs};
+pub(crate) use list::ListFold;
+pub(crate) use ordered::{GroupFold, list_inputs};
 
-use crate::keys::KeyTable;
-use crate::scan::find_monotone_source;
-use crate::{MemoryBudget, Reservation};
+use crate::LocalContext;
+use crate::runtime_filter::{RuntimeFilter, translate_filters};
+use crate::scan::{ScanPipeline, aggregate_pipeline};
+use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
 
 /// What an `Aggregate` computes, without its input and its output ids.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,69 +69,69 @@ impl Aggregation {
     }
 }
 
-pub(crate) struct Aggregator<'a> {
-    aggregation: &'a Aggregation,
-    groups: KeyTable,
-    calls: Vec<CallState<'a>>,
-    reservation: Reservation,
+/// Returns the call for partial aggregates of the mergeable `call`. Only a total is range-checked.
+pub(crate) fn create_partial_call(call: &AggregateCall) -> AggregateCall {
+    let is_integer_sum = call.function == AggregateFunction::Sum && call.data_type.is_integer();
+    let data_type = if is_integer_sum { DataType::Numeric(None) } else { call.data_type.clone() };
+    AggregateCall { data_type, ..call.clone() }
 }
 
-impl<'a> Aggregator<'a> {
-    pub fn new(aggregation: &'a Aggregation, memory: &MemoryBudget) -> Self {
-        let mut groups = KeyTable::new(aggregation.keys.len());
-        if aggregation.keys.is_empty() {
-            groups.insert_keys(&Batch::new(Vec::new(), 1));
+/// The batches may be longer than a chunk.
+pub(crate) fn stream_aggregate(
+    aggregate: &Aggregate,
+    input: Input<'_>,
+    context: &LocalContext,
+    filters: &[RuntimeFilter],
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    // A group that fails a filter may lack some of its rows.
+    let sink = &mut |mut groups: Batch| {
+        for filter in filters {
+            if let Some(index) = aggregate.group_by.iter().position(|(id, _)| *id == filter.column)
+                && let Some(rows) = filter.select_rows(&groups.columns[index])?
+                && rows.len() < groups.row_count
+            {
+                groups = groups.take(&rows);
+            }
         }
-        let calls = aggregation.calls.iter().map(CallState::new).collect();
-        Self { aggregation, groups, calls, reservation: memory.create_reservation() }
+        emit_batch(groups, sink)
+    };
+    let aggregation = Aggregation::from(aggregate);
+    let is_optional = aggregate.is_optional;
+    let input_filters = translate_filters(filters, &aggregate.group_by);
+    if let Input::Plan(plan) = input
+        && let Some(pipeline) = ScanPipeline::from_plan(plan, context)
+    {
+        return aggregate_pipeline(
+            &pipeline,
+            aggregation,
+            is_optional,
+            context,
+            &input_filters,
+            sink,
+        );
     }
-
-    pub fn group_count(&self) -> usize {
-        self.groups.key_count()
-    }
-
-    /// `columns` names the columns of `chunk`.
-    pub fn add_chunk(&mut self, columns: &[ColumnId], chunk: &Batch) -> Result<()> {
-        if chunk.is_empty() {
-            return Ok(());
-        }
-        let evaluate_key = |key| {
-            evaluate_constant_bucket(key, columns, chunk)
-                .map_or_else(|| evaluate(key, columns, chunk), Ok)
-        };
-        let keys = self.aggregation.keys.iter().map(evaluate_key).collect::<Result<_>>()?;
-        let groups = self.groups.insert_keys(&Batch::new(keys, chunk.row_count));
-        let mut state_bytes = self.groups.estimate_bytes();
-        for call in &mut self.calls {
-            call.add_chunk(&groups, self.groups.key_count(), columns, chunk)?;
-            state_bytes += call.estimate_bytes();
-        }
-        // The second half covers the next growth of the tables, or the output.
-        self.reservation.resize(2 * state_bytes)
-    }
-
-    /// Returns the keys followed by the results of the calls.
-    pub fn finish(self) -> Result<Batch> {
-        let mut output = self.groups.build_keys();
-        for call in self.calls {
-            output.columns.push(Arc::new(call.finish(output.row_count)?));
-        }
-        Ok(output)
-    }
+    let produce_rows = |sink: &mut Sink<'_>| input.stream(context, &input_filters, sink);
+    aggregate_rows(&aggregation, is_optional, &input.get_column_ids(), produce_rows, context, sink)
 }
 
-/// Evaluates a time bucket such as `date_trunc('day', time)` only on the least and the greatest
-/// time of a chunk. Returns `None` unless both are in one bucket, as they mostly are.
-fn evaluate_constant_bucket(
-    key: &Expr,
+/// `columns` names the columns of `producer`. If the aggregation `is_optional`, it may output
+/// several rows for a group.
+pub(crate) fn aggregate_rows(
+    aggregation: &Aggregation,
+    is_optional: bool,
     columns: &[ColumnId],
-    chunk: &Batch,
-) -> Option<Arc<Column>> {
-    let source = find_monotone_source(key).filter(|_| key.as_column().is_none())?;
-    let times = &chunk.columns[columns.iter().position(|&id| id == source)?];
-    let (ColumnData::Integer(values), None) = (&times.data, &times.nulls) else { return None };
-    let bounds = ColumnData::Integer(<[i64; 2]>::from(find_min_max(values)?).to_vec());
-    let buckets = evaluate(key, &[source], &Batch::new(vec![Arc::new(bounds.into())], 2)).ok()?;
-    let bucket = buckets.get_value(0);
-    (bucket == buckets.get_value(1)).then(|| Arc::new(Column::repeat(&bucket, chunk.row_count)))
+    producer: impl Producer,
+    context: &LocalContext,
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    let mut aggregator = Aggregator::new(aggregation, context);
+    let mut bypass = Bypass::new(is_optional && !aggregation.keys.is_empty(), context);
+    try_continue!(producer(&mut |chunk| bypass.route_chunk(
+        &mut aggregator,
+        columns,
+        &chunk,
+        sink
+    )));
+    aggregator.finish(sink)
 }

@@ -128,6 +128,18 @@ impl SumAccumulator {
             };
             return Ok(Column::new(data, Some(nulls)));
         }
+        if let ([], [Some(sums), None]) = (&self.decimal_sums[..], &mut self.binary_sums)
+            && self.remainders.is_empty()
+            && *data_type == DataType::ExactFloat
+        {
+            let (mantissas, nulls) = sums.take_sums_and_nulls(group_count);
+            let values =
+                mantissas.into_iter().zip(&nulls).map(|(mantissa, is_null)| match is_null {
+                    true => Value::Null,
+                    false => Value::ExactFloat(ExactFloat::new(mantissa.into(), sums.unit)),
+                });
+            return Ok(Column::new(ColumnData::Generic(values.collect()), Some(nulls)));
+        }
         for sums in self.decimal_sums {
             sums.move_to_remainders(&mut self.remainders)?;
         }
@@ -174,6 +186,12 @@ impl SumAccumulator {
         let sums =
             prepare_binary_sums(&mut self.binary_sums[index], top_exponents, &mut self.remainders)?;
         let (unit, splitter) = (sums.unit, FloatSplitter::new(sums.unit));
+        if group_count == 1
+            && let Some(total) = splitter.sum_values(values)
+        {
+            let addends = std::iter::once(Some(total));
+            return sums.add_rows(&[0], 1, addends, |_| ExactSum::Empty, &mut self.remainders);
+        }
         let halves = map_slice(values, move |value| splitter.split_value(value));
         let addends = halves.iter().zip(values).map(|(&halves, &value)| {
             FloatSplitter::join_halves(halves).or_else(|| {

@@ -2,6 +2,7 @@
 //!
 //! The smaller input is materialized and indexed, and the other streams past it. Candidate pairs
 //! exist one chunk at a time. A join without keys is the case of one key that all rows share.
+//! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
 mod estimate;
 mod probe;
@@ -9,18 +10,25 @@ mod table;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_types::Result;
-use estimate::estimate_row_count;
+use cutwise_types::{Batch, Result};
+use estimate::estimate_row_counts;
 use probe::Prober;
 use table::JoinTable;
 
 use crate::LocalContext;
+use crate::keys::ValueSet;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, find_source_column};
-use crate::stream::{Flow, Input, Sink, try_continue};
+use crate::spill::{BufferedRows, PartitionBuffer, RowStore};
+use crate::stream::{Flow, Input, Sink, emit_chunks, try_continue};
 
 /// A runtime filter pays for its construction when the probe side is this many times larger.
 const MIN_FILTER_SIZE_RATIO: u64 = 4;
+/// A partition that is still too large after this many divisions has a key that is frequent on both
+/// sides, which no hash divides.
+const MAX_PARTITION_DEPTH: u32 = 3;
+/// Partitioning both sides pays only for a table this many times larger than an aggregate's.
+const BUILD_TABLE_RATIO: usize = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
@@ -68,40 +76,146 @@ pub(crate) fn stream_join(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    let columns = inputs.map(Input::get_column_ids);
-    let estimates = inputs.map(|input| estimate_row_count(input, context));
-    let build_side = if estimates[0] < estimates[1] { Side::Left } else { Side::Right };
-    let probe_side = build_side.get_opposite();
-    let (build_columns, probe_columns) =
-        (&columns[build_side as usize], &columns[probe_side as usize]);
+    let columns = &inputs.map(Input::get_column_ids);
+    HashJoin { join, columns, context, depth: 0 }.join_inputs(inputs, filters, sink)
+}
 
-    let build_filters = build_side.select_filters(join.kind, build_columns, filters);
-    let build_rows = inputs[build_side as usize].compute(context, &build_filters)?;
-    if build_rows.is_empty() && !probe_side.is_preserved(join.kind) {
-        return Ok(Flow::Continue(()));
-    }
-    let table_bytes = JoinTable::estimate_bytes(build_rows.row_count, join.keys.len());
-    let _reservation =
-        context.resources.memory.reserve(build_rows.estimate_bytes() + table_bytes)?;
-    let build_keys = evaluate_all(build_side.list_keys(&join.keys), build_columns, &build_rows)?;
+#[derive(Clone, Copy)]
+struct HashJoin<'a> {
+    join: &'a Join,
+    /// The columns of the left and of the right input.
+    columns: &'a [Vec<ColumnId>; 2],
+    context: &'a LocalContext,
+    /// How many times the inputs have been partitioned.
+    depth: u32,
+}
 
-    let mut probe_filters = probe_side.select_filters(join.kind, probe_columns, filters);
-    if !probe_side.is_preserved(join.kind)
-        && estimates[probe_side as usize] >= MIN_FILTER_SIZE_RATIO * build_rows.row_count as u64
-    {
-        let keys = join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
-        probe_filters.extend(keys.filter_map(|((key, probe_key), values)| {
-            let column = find_source_column(probe_key).filter(|_| !key.nulls_equal)?;
-            Some(RuntimeFilter::from_keys(column, values.clone()))
+impl<'a> HashJoin<'a> {
+    fn join_inputs(
+        self,
+        inputs: [Input<'_>; 2],
+        filters: &[RuntimeFilter],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let Self { join, columns, context, .. } = self;
+        let estimates = estimate_row_counts(inputs, context);
+        let build_side = if estimates[0] < estimates[1] { Side::Left } else { Side::Right };
+        let probe_side = build_side.get_opposite();
+        let [build_filters, mut probe_filters] = [build_side, probe_side]
+            .map(|side| side.select_filters(join.kind, &columns[side as usize], filters));
+        let probe_input = inputs[probe_side as usize];
+
+        let (build_rows, _reservation) = match self.buffer_input(
+            build_side,
+            inputs[build_side as usize],
+            &build_filters,
+            false,
+        )? {
+            BufferedRows::Collected(mut rows) => rows.take_rows()?,
+            BufferedRows::Partitioned(build_store) => {
+                let BufferedRows::Partitioned(probe_store) =
+                    self.buffer_input(probe_side, probe_input, &probe_filters, true)?
+                else {
+                    unreachable!("the probe side is partitioned from its first row");
+                };
+                let mut stores = [build_store, probe_store];
+                stores.rotate_left(build_side as usize);
+                return self.join_partitions(&stores, sink);
+            }
+        };
+        if build_rows.is_empty() && !probe_side.is_preserved(join.kind) {
+            return Ok(Flow::Continue(()));
+        }
+        let _table_reservation = context
+            .reserve_memory(JoinTable::estimate_bytes(build_rows.row_count, join.keys.len()))?;
+        let build_keys = self.evaluate_keys(build_side, &build_rows)?;
+        if !probe_side.is_preserved(join.kind)
+            && estimates[probe_side as usize] >= MIN_FILTER_SIZE_RATIO * build_rows.row_count as u64
+        {
+            let keys =
+                join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
+            probe_filters.extend(keys.filter_map(|((key, probe_key), values)| {
+                let column = find_source_column(probe_key).filter(|_| !key.nulls_equal)?;
+                Some(RuntimeFilter::from_keys(column, values.clone()))
+            }));
+        }
+
+        let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
+        if build_side == Side::Right && tests_membership(join) {
+            let mut members = ValueSet::new(build_keys.columns[0].clone());
+            return probe_input.stream(context, &probe_filters, &mut |chunk| {
+                let is_matched =
+                    members.test_values(&self.evaluate_keys(probe_side, &chunk)?.columns[0], true);
+                prober.emit_unpaired_rows(probe_side, &chunk, &is_matched, sink)
+            });
+        }
+        let mut table = JoinTable::new(&build_keys);
+        try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
+            let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
+            prober.probe_chunk(&table, &chunk, &key_ids, sink)
         }));
+        prober.finish(sink)
     }
 
-    let mut table = JoinTable::new(&build_keys);
-    let mut prober = Prober::new(join, build_side, &build_rows, &columns, context);
-    try_continue!(inputs[probe_side as usize].stream(context, &probe_filters, &mut |chunk| {
-        let keys = evaluate_all(probe_side.list_keys(&join.keys), probe_columns, &chunk)?;
-        let key_ids = table.find_key_ids(&keys, &join.keys);
-        prober.probe_chunk(&table, &chunk, &key_ids, sink)
-    }));
-    prober.finish(sink)
+    fn evaluate_keys(self, side: Side, rows: &Batch) -> Result<Batch> {
+        evaluate_all(side.list_keys(&self.join.keys), &self.columns[side as usize], rows)
+    }
+
+    /// Collects `input`, and partitions it at once if it `is_partitioned`, or else when a table of
+    /// its rows would be too large.
+    fn buffer_input(
+        self,
+        side: Side,
+        input: Input<'_>,
+        filters: &[RuntimeFilter],
+        mut is_partitioned: bool,
+    ) -> Result<BufferedRows<'a>> {
+        let Self { join, columns, context, depth } = self;
+        let evaluate_keys = move |rows: &Batch| self.evaluate_keys(side, rows);
+        let mut buffer =
+            PartitionBuffer::new(columns[side as usize].len(), depth, context, evaluate_keys);
+        let can_partition = !join.keys.is_empty() && depth < MAX_PARTITION_DEPTH;
+        let mut table_reservation = context.resources.memory.create_reservation();
+        if is_partitioned {
+            buffer.start_partitioning()?;
+        }
+        let _ = input.stream_batches(context, filters, &mut |rows| {
+            if can_partition && !is_partitioned {
+                let row_count = buffer.collector.row_count() + rows.row_count;
+                let table_bytes = JoinTable::estimate_bytes(row_count, join.keys.len());
+                is_partitioned = row_count
+                    > BUILD_TABLE_RATIO * context.resources.limits.table_key_count
+                    || !context.try_resize_table(
+                        &mut table_reservation,
+                        table_bytes + buffer.collector.byte_count(),
+                    );
+                if is_partitioned {
+                    table_reservation.resize(0)?;
+                    buffer.start_partitioning()?;
+                }
+            }
+            let mut add_rows = |rows| buffer.add_rows(rows).map(Flow::Continue);
+            if is_partitioned { emit_chunks(&rows, context, &mut add_rows) } else { add_rows(rows) }
+        })?;
+        buffer.finish()
+    }
+
+    fn join_partitions(self, stores: &[RowStore<'_>; 2], sink: &mut Sink<'_>) -> Result<Flow> {
+        for index in 0..self.context.resources.limits.partition_count {
+            let inputs = [0, 1].map(|side| Input::Partition {
+                columns: &self.columns[side],
+                store: &stores[side],
+                index,
+            });
+            try_continue!(Self { depth: self.depth + 1, ..self }.join_inputs(inputs, &[], sink));
+        }
+        Ok(Flow::Continue(()))
+    }
+}
+
+/// Whether `join` only asks if the right side has a left row's value.
+fn tests_membership(join: &Join) -> bool {
+    !join.kind.outputs_right_columns()
+        && join.residual.is_none()
+        && matches!(join.keys[..], [JoinKey { nulls_equal: false, .. }])
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Join, JoinKind};
 use cutwise_expression::{ColumnId, evaluate_predicate};
+use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
 
 use super::{JoinTable, Side};
@@ -21,6 +22,8 @@ pub(super) struct Prober<'a> {
     columns: &'a [Vec<ColumnId>; 2],
     /// The columns that the residual reads, and the side and index of each.
     residual_columns: (Vec<ColumnId>, Vec<(Side, usize)>),
+    /// For each build column, a probe column that has identical values in matching rows.
+    equal_probe_columns: Vec<Option<usize>>,
     is_build_matched: Vec<bool>,
     /// For the rows of the current chunk.
     is_probe_matched: Vec<bool>,
@@ -48,8 +51,23 @@ impl<'a> Prober<'a> {
             })
         };
         let residual_ids = join.residual.iter().flat_map(|residual| residual.get_columns());
+        let find_equal_column = |id: &ColumnId| {
+            let mut keys = build_side
+                .list_keys(&join.keys)
+                .zip(build_side.get_opposite().list_keys(&join.keys));
+            let (key, probe_key) = keys.find(|(key, _)| key.as_column() == Some(*id))?;
+            let types = [key.get_type(), probe_key.get_type()];
+            // A build column of text has one dictionary for all chunks, which later operators prefer.
+            let is_identical =
+                types.iter().all(|data_type| data_type.is_integer() || data_type.is_datetime());
+            Some(locate_column(probe_key.as_column().filter(|_| is_identical)?)?.1.1)
+        };
         Self {
             join,
+            equal_probe_columns: columns[build_side as usize]
+                .iter()
+                .map(find_equal_column)
+                .collect(),
             build_side,
             build_rows,
             columns,
@@ -67,12 +85,15 @@ impl<'a> Prober<'a> {
         key_ids: &[u32],
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        let has_key: Vec<bool> = key_ids.iter().map(|&id| id != ABSENT).collect();
+        let has_key: Vec<bool> = map_slice(key_ids, |id| id != ABSENT);
         let probe_rows = find_set_indexes(&has_key);
         let get_candidates = |row: u32| table.get_rows(key_ids[row as usize]);
         self.is_probe_matched = vec![false; chunk.row_count];
-        if table.has_unique_keys() {
-            let build_rows = probe_rows.iter().map(|&row| get_candidates(row)[0]).collect();
+        let list_matched_ids = || match probe_rows.len() == key_ids.len() {
+            true => key_ids.to_vec(),
+            false => take_indexes(key_ids, &probe_rows),
+        };
+        if let Some(build_rows) = table.find_unique_rows(list_matched_ids) {
             try_continue!(self.match_pairs(chunk, Pairs { probe_rows, build_rows }, sink));
         } else if self.join.kind.outputs_right_columns() {
             try_continue!(self.match_candidates(chunk, &probe_rows, &get_candidates, sink));
@@ -168,14 +189,16 @@ impl<'a> Prober<'a> {
             return Ok(Flow::Continue(()));
         }
         let has_each_row_once = pairs.probe_rows.len() == chunk.row_count
-            && pairs.probe_rows.is_sorted_by(|left, right| left < right);
+            && (0..).zip(&pairs.probe_rows).fold(0, |bits, (index, row)| bits | index ^ row) == 0;
         let probe_rows =
             if has_each_row_once { chunk.clone() } else { chunk.take(&pairs.probe_rows) };
-        sink(concatenate_sides(
-            self.build_side,
-            self.build_rows.take(&pairs.build_rows),
-            probe_rows,
-        ))
+        let build_columns = self.build_rows.columns.iter().zip(&self.equal_probe_columns);
+        let build_columns = build_columns.map(|(column, equal_column)| match equal_column {
+            Some(index) => probe_rows.columns[*index].clone(),
+            None => Arc::new(column.take(&pairs.build_rows)),
+        });
+        let build_rows = Batch::new(build_columns.collect(), probe_rows.row_count);
+        sink(concatenate_sides(self.build_side, build_rows, probe_rows))
     }
 
     fn apply_residual(&self, chunk: &Batch, pairs: Pairs) -> Result<Pairs> {
@@ -201,7 +224,7 @@ impl<'a> Prober<'a> {
     }
 
     /// Outputs what the join kind derives from whether each of the `rows` of `side` has a match.
-    fn emit_unpaired_rows(
+    pub fn emit_unpaired_rows(
         &self,
         side: Side,
         rows: &Batch,

@@ -4,12 +4,15 @@ use cutwise_algebra::JoinKey;
 use cutwise_types::Batch;
 
 use crate::keys::{ABSENT, KeyTable};
+use crate::relation::take_indexes;
 
 pub(super) struct JoinTable {
     keys: KeyTable,
     /// The rows with key id `i` are `rows[offsets[i]..offsets[i + 1]]`.
     offsets: Vec<u32>,
     rows: Vec<u32>,
+    /// Whether each key's id is its only row, as when the keys are unique and not NULL.
+    has_rows_as_ids: bool,
 }
 
 impl JoinTable {
@@ -21,6 +24,9 @@ impl JoinTable {
     pub fn new(row_keys: &Batch) -> Self {
         let mut keys = KeyTable::new(row_keys.columns.len());
         let ids = keys.insert_keys(row_keys);
+        if keys.key_count() == ids.len() && ids.is_sorted() {
+            return Self { keys, offsets: Vec::new(), rows: Vec::new(), has_rows_as_ids: true };
+        }
         let mut offsets = vec![0; keys.key_count() + 1];
         ids.iter().for_each(|&id| offsets[id as usize] += 1);
         let mut end = 0;
@@ -33,11 +39,15 @@ impl JoinTable {
             offsets[id as usize] -= 1;
             rows[offsets[id as usize] as usize] = row as u32;
         }
-        Self { keys, offsets, rows }
+        Self { keys, offsets, rows, has_rows_as_ids: false }
     }
 
-    pub fn has_unique_keys(&self) -> bool {
-        self.keys.key_count() == self.rows.len()
+    /// Returns the build row of each of `key_ids`, or `None` unless all keys are unique.
+    pub fn find_unique_rows(&self, key_ids: impl FnOnce() -> Vec<u32>) -> Option<Vec<u32>> {
+        if self.has_rows_as_ids {
+            return Some(key_ids());
+        }
+        (self.keys.key_count() == self.rows.len()).then(|| take_indexes(&self.rows, &key_ids()))
     }
 
     /// Returns the key id of each probe row, or [`ABSENT`] if no build row has an equal key.
@@ -53,7 +63,7 @@ impl JoinTable {
         ids
     }
 
-    /// Returns the build rows, at least one, that have the key.
+    /// Returns the build rows, at least one, that have the key. The keys must not be unique.
     #[inline]
     pub fn get_rows(&self, key_id: u32) -> &[u32] {
         let index = key_id as usize;

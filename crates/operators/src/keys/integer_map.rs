@@ -4,12 +4,14 @@
 //! again whenever the table must grow.
 
 use cutwise_types::find_set_indexes;
-use cutwise_types::simd::{map_pairs, map_slice, test_any};
+use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
 
 use super::ABSENT;
 
-/// An array is used while it has at most this many slots per key.
-const MAX_SLOTS_PER_KEY: usize = 32;
+/// An array is used while the range of the keys is at most this many times their number.
+const MAX_SPAN_PER_KEY: usize = 16;
+/// A larger array misses the cache as a hash table does, and must be four times as dense.
+const MAX_SPARSE_SPAN: usize = 1 << 21;
 const MIN_SLOT_COUNT: usize = 64;
 /// Hash tables with fewer keys are kept sparser, because a collision costs a mispredicted branch.
 const SPARSE_TABLE_KEY_COUNT: usize = 1 << 16;
@@ -43,6 +45,12 @@ impl IntegerMap {
 
     pub fn estimate_bytes(&self) -> usize {
         8 * self.keys.capacity() + 4 * self.slots.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.slots.fill(ABSENT);
+        self.null_id = None;
     }
 
     /// Allocates an id that no key maps to. May be called once.
@@ -150,13 +158,22 @@ impl IntegerMap {
     /// Chooses a layout for the stored keys and `new_keys`, with room for as many again.
     fn rebuild_slots(&mut self, new_keys: &[i64]) {
         let entries = (0..).zip(&self.keys).filter(|(id, _)| Some(*id) != self.null_id);
-        let all_keys = entries.clone().map(|(_, key)| key).chain(new_keys).copied();
-        let Some((min, max)) = all_keys.clone().min().zip(all_keys.max()) else { return };
+        let null_index = self.null_id.map_or(self.keys.len(), |id| id as usize);
+        let later_keys = self.keys.get(null_index + 1..).unwrap_or_default();
+        let ranges =
+            [&self.keys[..null_index], later_keys, new_keys].into_iter().filter_map(find_min_max);
+        let Some((min, max)) =
+            ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+        else {
+            return;
+        };
+        let dense_span = MAX_SPAN_PER_KEY * (self.keys.len() + new_keys.len());
         let span = max.abs_diff(min) as usize;
         let slot_count;
-        if span < MAX_SLOTS_PER_KEY / 2 * (self.keys.len() + new_keys.len()) {
-            slot_count = 2 * span + MIN_SLOT_COUNT;
-            let first_key = min.wrapping_sub(slot_count as i64 / 4);
+        if span < dense_span.min(MAX_SPARSE_SPAN).max(dense_span / 4) {
+            let margin = MIN_SLOT_COUNT + if self.slots.is_empty() { 0 } else { span };
+            slot_count = span + margin;
+            let first_key = min.wrapping_sub(margin as i64 / 2);
             self.layout = SlotLayout::Array { first_key };
         } else {
             let max_key_count = (2 * self.keys.len() + new_keys.len() / 8 + 2).next_power_of_two();

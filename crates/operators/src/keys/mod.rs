@@ -3,6 +3,7 @@
 //! Each column maps its values to ids, and each further column maps the pair of the prefix's id
 //! and its own id to an id. So every step is a pass over integers, whatever the column types.
 
+mod filter;
 mod integer_map;
 mod value_map;
 
@@ -11,8 +12,9 @@ use std::sync::Arc;
 
 use cutwise_types::simd::{map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
+pub(crate) use filter::{HashFilter, ValueSet};
 use integer_map::IntegerMap;
-use value_map::ValueMap;
+pub(crate) use value_map::ValueMap;
 
 use crate::{MemoryBudget, Reservation};
 
@@ -20,7 +22,7 @@ use crate::{MemoryBudget, Reservation};
 pub(crate) const ABSENT: u32 = NULL_INDEX;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Access {
+pub(crate) enum Access {
     Find,
     Insert,
 }
@@ -49,6 +51,20 @@ impl KeyTable {
         Self { columns: (0..column_count).map(|_| KeyColumn::default()).collect(), key_count: 0 }
     }
 
+    pub fn column_count(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// Removes all keys, and keeps the capacity for as many similar ones.
+    pub fn clear(&mut self) {
+        self.key_count = 0;
+        for column in &mut self.columns {
+            column.values.clear();
+            column.pairs.clear();
+            column.representatives = None;
+        }
+    }
+
     pub fn key_count(&self) -> usize {
         self.key_count
     }
@@ -74,6 +90,24 @@ impl KeyTable {
         if keys.is_empty() {
             return Vec::new();
         }
+        self.prepare_representatives(keys);
+        let ids = self.map_keys(keys, Access::Insert);
+        self.key_count = match &self.columns[..] {
+            [] => 1,
+            [column] => column.values.len(),
+            [.., last] => last.pairs.keys().len(),
+        };
+        self.update_representatives(keys, &ids);
+        ids
+    }
+
+    /// Has the effect of [`Self::insert_keys`] for `keys` that are known to have `ids`.
+    pub fn reinsert_keys(&mut self, keys: &Batch, ids: &[u32]) {
+        self.prepare_representatives(keys);
+        self.update_representatives(keys, ids);
+    }
+
+    fn prepare_representatives(&mut self, keys: &Batch) {
         for (index, column) in keys.columns.iter().enumerate() {
             let state = &self.columns[index];
             if state.representatives.is_none()
@@ -83,12 +117,9 @@ impl KeyTable {
                     Some(self.build_keys().columns[index].to_values());
             }
         }
-        let ids = self.map_keys(keys, Access::Insert);
-        self.key_count = match &self.columns[..] {
-            [] => 1,
-            [column] => column.values.len(),
-            [.., last] => last.pairs.keys().len(),
-        };
+    }
+
+    fn update_representatives(&mut self, keys: &Batch, ids: &[u32]) {
         for (state, column) in self.columns.iter_mut().zip(&keys.columns) {
             let Some(representatives) = &mut state.representatives else { continue };
             representatives.resize(self.key_count, Value::Null);
@@ -99,7 +130,6 @@ impl KeyTable {
                 }
             }
         }
-        ids
     }
 
     /// Returns the keys in the order of their ids.

@@ -17,7 +17,7 @@ use crate::relation::find_non_null_rows;
 const MAX_ENTRIES_PER_ROW: usize = 256;
 
 #[derive(Default)]
-pub(super) struct ValueMap {
+pub(crate) struct ValueMap {
     entries: Entries,
     null_id: Option<u32>,
 }
@@ -53,6 +53,14 @@ impl ValueMap {
         match &self.entries {
             Entries::Fixed(_, map) => map.estimate_bytes(),
             Entries::Generic(map) => map.value_bytes + 5 * map.ids.capacity(),
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.null_id = None;
+        match &mut self.entries {
+            Entries::Fixed(_, map) => map.clear(),
+            Entries::Generic(_) => self.entries = Entries::default(),
         }
     }
 

@@ -11,7 +11,7 @@ mod pruning;
 pub use cache::{CacheStatistics, PartialCache};
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_segment::Part;
+use cutwise_segment::{BLOCK_ROW_COUNT, Part};
 use cutwise_types::{Batch, Error, Result, Value};
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
@@ -75,6 +75,26 @@ impl<'a> ScanPipeline<'a> {
             }));
         }
         Ok(Flow::Continue(()))
+    }
+
+    /// Estimates the output from a few evenly spaced blocks.
+    pub fn sample_row_count(&self, context: &LocalContext) -> Result<u64> {
+        const SAMPLE_BLOCK_COUNT: usize = 8;
+        let conjuncts: Vec<&Expr> = self.conjuncts.iter().collect();
+        let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &[], context };
+        let parts = self.get_parts(context)?;
+        let stride = parts.iter().map(Part::row_count).sum::<usize>() / SAMPLE_BLOCK_COUNT + 1;
+        let (mut row, mut estimate) = (stride / 2, 0.0);
+        for part in parts {
+            while row < part.row_count() {
+                estimate +=
+                    stride as f64 * scan.measure_selectivity(part, row / BLOCK_ROW_COUNT)?;
+                row += stride;
+            }
+            row -= part.row_count();
+        }
+        // A sample without a match does not show that the output is empty.
+        Ok((estimate as u64).max((stride / BLOCK_ROW_COUNT) as u64))
     }
 
     fn from_scan(scan: &'a Scan, context: &LocalContext) -> Self {

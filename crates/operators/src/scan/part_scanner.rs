@@ -61,6 +61,17 @@ impl<'a> PartScan<'a> {
         Ok(Flow::Continue(()))
     }
 
+    /// Returns the fraction of the rows of one block that satisfy the conjuncts.
+    pub fn measure_selectivity(&self, part: &Part, block_index: usize) -> Result<f64> {
+        let Some(conjuncts) = self.simplify_block_conjuncts(get_segment(part), block_index) else {
+            return Ok(0.0);
+        };
+        let mut reader = BlockReader::new(part);
+        reader.start_block(block_index);
+        reader.apply_conjuncts(&conjuncts)?;
+        Ok(reader.count_selected_rows() as f64 / reader.rows.len() as f64)
+    }
+
     /// Counts the blocks of `segment` that zone maps do not exclude.
     pub fn count_candidate_blocks(&self, segment: &Segment) -> usize {
         let is_candidate =
@@ -155,7 +166,7 @@ impl<'a> BlockReader<'a> {
             if *backoff_count > 0 {
                 *backoff_count -= 1;
             } else if row_count > 0 && !filter.is_threshold() {
-                match filter.select_rows(&self.read_column(filter.column)?)? {
+                match filter.select_candidates(&self.read_column(filter.column)?)? {
                     Some(positions) if 2 * positions.len() <= row_count => {
                         self.narrow_selection(positions)
                     }

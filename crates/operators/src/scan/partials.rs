@@ -13,19 +13,20 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::AggregateFunction::Sum;
+use cutwise_algebra::{AggregateCall, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
-use cutwise_segment::{BLOCK_ROW_COUNT, Part, Segment};
-use cutwise_types::{Batch, DataType, Result};
+use cutwise_segment::{BLOCK_ROW_COUNT, Part, SEGMENT_ROW_COUNT, Segment};
+use cutwise_types::Result;
 
 use super::cache::{Partial, PartialDefinition, PartialKey};
 use super::part_scanner::{PartScan, get_segment};
 use super::pruning::find_monotone_source;
 use super::{ScanPipeline, list_columns};
 use crate::LocalContext;
-use crate::aggregate::{Aggregation, Aggregator};
+use crate::aggregate::{Aggregation, Aggregator, aggregate_rows, create_partial_call};
+use crate::collector::collect_rows;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::stream::Flow;
+use crate::stream::{Flow, Sink, emit_batch, try_continue};
 
 /// A partial is kept only if it has at least this many rows per group.
 const MIN_ROWS_PER_GROUP: usize = 8;
@@ -38,9 +39,11 @@ const SELECTIVE_SCAN_RATIO: usize = 4;
 pub(crate) fn aggregate_pipeline(
     pipeline: &ScanPipeline<'_>,
     mut aggregation: Aggregation,
+    is_optional: bool,
     context: &LocalContext,
     filters: &[RuntimeFilter],
-) -> Result<Batch> {
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
     aggregation.list_expressions_mut().for_each(|expr| *expr = pipeline.inline_outputs(expr));
     let scan = PartScan {
         conjuncts: &pipeline.conjuncts.iter().collect::<Vec<_>>(),
@@ -49,68 +52,82 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    let is_mergeable = aggregation.calls.iter().all(|call| call.is_mergeable());
     let cache = &context.resources.cache;
-    if !is_mergeable
-        || !cache.is_enabled()
-        || !parts.iter().any(|part| get_large_segment(part).is_some())
+    if aggregation.calls.iter().all(AggregateCall::is_mergeable)
+        && cache.is_enabled()
+        && parts.iter().any(|part| get_large_segment(part).is_some())
     {
-        return aggregate_parts(&scan, &aggregation, parts);
+        cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
+        if let Some(flow) = merge_partials(&scan, &aggregation, parts, sink)? {
+            return Ok(flow);
+        }
     }
-    cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
-    merge_partials(&scan, &aggregation, parts)
+    aggregate_parts(&scan, &aggregation, is_optional, parts, sink)
 }
 
-fn merge_partials(scan: &PartScan<'_>, aggregation: &Aggregation, parts: &[Part]) -> Result<Batch> {
+/// Returns `None`, and outputs nothing, if all parts should be scanned instead.
+fn merge_partials(
+    scan: &PartScan<'_>,
+    aggregation: &Aggregation,
+    parts: &[Part],
+    sink: &mut Sink<'_>,
+) -> Result<Option<Flow>> {
     let (partial_aggregation, merge_aggregation) = split_aggregation(aggregation);
     let partial_columns = list_positions(0..aggregation.keys.len() + aggregation.calls.len());
-    let mut merger = Aggregator::new(&merge_aggregation, &scan.context.resources.memory);
+    let mut merger = Aggregator::new(&merge_aggregation, scan.context);
     let mut scanned_parts = Vec::new();
+    let (mut merged_row_count, mut unusable_row_count) = (0, 0);
     // The partial of an unfiltered fragment of one segment is already the result.
     let needs_merge =
         parts.len() > 1 || !scan.conjuncts.is_empty() || partial_aggregation != *aggregation;
     for part in parts {
         scan.context.check_cancellation()?;
         match find_partial(scan, &partial_aggregation, part)? {
-            Some(partial) if needs_merge => merger.add_chunk(&partial_columns, &partial)?,
-            Some(partial) => return Ok(partial),
-            None => scanned_parts.push(part),
+            Some(Partial::Groups(groups)) if needs_merge => {
+                merged_row_count += part.row_count();
+                merger.add_chunk(&partial_columns, &groups)?;
+                continue;
+            }
+            Some(Partial::Groups(groups)) => return emit_batch(groups, sink).map(Some),
+            Some(Partial::Unusable) => unusable_row_count += part.row_count(),
+            None => {}
         }
+        // The remaining segments probably have too many groups too.
+        if unusable_row_count > merged_row_count + SEGMENT_ROW_COUNT / 2 {
+            return Ok(None);
+        }
+        scanned_parts.push(part);
     }
-    if scanned_parts.len() == parts.len() {
-        return aggregate_parts(scan, aggregation, parts);
+    if merged_row_count == 0 {
+        return Ok(None);
     }
-    merger.add_chunk(
-        &partial_columns,
-        &aggregate_parts(scan, &partial_aggregation, scanned_parts)?,
-    )?;
-    merger.finish()
+    let _ = aggregate_parts(scan, &partial_aggregation, true, scanned_parts, &mut |groups| {
+        merger.add_chunk(&partial_columns, &groups).map(Flow::Continue)
+    })?;
+    merger.finish(sink).map(Some)
 }
 
 fn aggregate_parts<'a>(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
+    is_optional: bool,
     parts: impl IntoIterator<Item = &'a Part>,
-) -> Result<Batch> {
-    let mut aggregator = Aggregator::new(aggregation, &scan.context.resources.memory);
-    for part in parts {
-        let _ = scan.stream(part, &mut |chunk| {
-            aggregator.add_chunk(scan.columns, &chunk).map(Flow::Continue)
-        })?;
-    }
-    aggregator.finish()
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    let scan_parts = |sink: &mut Sink<'_>| {
+        for part in parts {
+            try_continue!(scan.stream(part, sink));
+        }
+        Ok(Flow::Continue(()))
+    };
+    aggregate_rows(aggregation, is_optional, scan.columns, scan_parts, scan.context, sink)
 }
 
 /// Returns the aggregation that computes partials, and the one that merges them. The columns of a
 /// partial are named by their positions.
 fn split_aggregation(aggregation: &Aggregation) -> (Aggregation, Aggregation) {
-    let mut partial = aggregation.clone();
-    // Only the total is range-checked, not the sum of one segment.
-    for call in
-        partial.calls.iter_mut().filter(|call| call.function == Sum && call.data_type.is_integer())
-    {
-        call.data_type = DataType::Numeric(None);
-    }
+    let calls = aggregation.calls.iter().map(create_partial_call).collect();
+    let partial = Aggregation { keys: aggregation.keys.clone(), calls };
     let key_types = aggregation.keys.iter().map(Expr::get_type);
     let types = key_types.chain(aggregation.calls.iter().map(|call| &call.data_type));
     let fields: Vec<Field> = (0..)
@@ -135,7 +152,7 @@ fn find_partial(
     scan: &PartScan<'_>,
     aggregation: &Aggregation,
     part: &Part,
-) -> Result<Option<Batch>> {
+) -> Result<Option<Partial>> {
     let Some(segment) = get_large_segment(part) else { return Ok(None) };
     let Some(plan) = scan
         .simplify_conjuncts(&|id| segment.get_zone(id.0 as usize))
@@ -151,9 +168,11 @@ fn find_partial(
         return Ok(None);
     }
     let compute = || compute_partial(&key.definition, part, scan.context);
-    let Partial::Groups(groups) = cache.get_or_compute(&key, compute)? else { return Ok(None) };
+    let Partial::Groups(groups) = cache.get_or_compute(&key, compute)? else {
+        return Ok(Some(Partial::Unusable));
+    };
     if plan.group_conjuncts.is_empty() {
-        return Ok(Some(groups));
+        return Ok(Some(Partial::Groups(groups)));
     }
     let key_count = key.definition.aggregation.keys.len();
     let predicate = Expr::join_conjuncts(plan.group_conjuncts);
@@ -163,7 +182,7 @@ fn find_partial(
     };
     let columns: Vec<usize> =
         (0..aggregation.keys.len()).chain(key_count..groups.columns.len()).collect();
-    Ok(Some(groups.select_columns(&columns).take(&rows)))
+    Ok(Some(Partial::Groups(groups.select_columns(&columns).take(&rows))))
 }
 
 fn compute_partial(
@@ -174,14 +193,19 @@ fn compute_partial(
     let columns = list_columns(definition.aggregation.list_expressions());
     let conjuncts: Vec<&Expr> = definition.conjuncts.iter().collect();
     let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &columns, context };
-    let mut aggregator = Aggregator::new(&definition.aggregation, &context.resources.memory);
+    let mut aggregator = Aggregator::new(&definition.aggregation, context);
+    let column_count = definition.aggregation.keys.len() + definition.aggregation.calls.len();
     let outcome = scan.stream(part, &mut |chunk| {
         aggregator.add_chunk(&columns, &chunk)?;
-        let is_too_large = aggregator.group_count() * MIN_ROWS_PER_GROUP > part.row_count();
+        let is_too_large = aggregator
+            .count_groups()
+            .is_none_or(|count| count * MIN_ROWS_PER_GROUP > part.row_count());
         Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
     });
-    match outcome.and_then(|flow| flow.is_continue().then(|| aggregator.finish()).transpose()) {
-        Ok(groups) => Ok(groups.map_or(Partial::Unusable, Partial::Groups)),
+    let collect_groups =
+        || collect_rows(column_count, context, |sink: &mut Sink<'_>| aggregator.finish(sink));
+    match outcome.and_then(|flow| flow.is_continue().then(collect_groups).transpose()) {
+        Ok(groups) => Ok(groups.map_or(Partial::Unusable, |(groups, _)| Partial::Groups(groups))),
         // A data exception may come from a row that the query's other conjuncts exclude.
         Err(error) if error.state.as_str().starts_with("22") => Ok(Partial::Unusable),
         Err(error) => Err(error),
@@ -244,7 +268,6 @@ fn express_over_keys(expr: &Expr, keys: &mut Vec<Expr>) -> Expr {
 /// Whether `predicate` has one result for all rows of a group. It need not if it can tell equal
 /// keys apart, as a cast to text does with 1.0 and 1.00, or with 0 and -0.
 fn is_constant_in_group(predicate: &Expr) -> bool {
-    use DataType::{Array, Double, Interval, Numeric, Real};
     match predicate.as_call() {
         Some((function, arguments)) => arguments.iter().all(|argument| {
             function.is_comparison() && argument.as_column().is_some()
@@ -252,10 +275,7 @@ fn is_constant_in_group(predicate: &Expr) -> bool {
         }),
         None => {
             predicate.as_literal().is_some()
-                || !matches!(
-                    predicate.get_type(),
-                    Numeric(None) | Real | Double | Interval | Array(_)
-                )
+                || !has_distinguishable_equal_values(predicate.get_type())
         }
     }
 }

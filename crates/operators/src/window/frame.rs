@@ -1,69 +1,68 @@
-//! Partitions, peer groups and frames of sorted rows.
+//! The frames of the rows of one page.
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
-use cutwise_algebra::{FrameBound, FrameUnit, WindowFrame};
-use cutwise_expression::{ColumnId, evaluate};
-use cutwise_types::{Batch, Column, Error, Result};
+use cutwise_algebra::{FrameBound, FrameUnit, SortKey, WindowFrame};
+use cutwise_expression::Expr;
+use cutwise_types::simd::map_pairs;
+use cutwise_types::{Column, Error, Result};
 
-use crate::sort::SortColumn;
+use super::rows::SortedRows;
 
-/// Consecutive runs of rows.
-pub(super) struct Runs {
-    /// The first row of each run, followed by the row count.
-    starts: Vec<u32>,
-    run_indexes: Vec<u32>,
+/// The rows whose results are being computed. Row numbers count from the start of `sorted`.
+pub(super) struct Page<'a> {
+    pub sorted: &'a SortedRows<'a>,
+    pub rows: Range<usize>,
+    /// The partition of each of `rows`.
+    pub partitions: RowRanges,
+    index: usize,
+    first_sort_key: Option<&'a SortKey>,
 }
 
-impl Runs {
-    /// Finds the runs of rows that are equal in all of `keys`.
-    pub fn new(keys: &[SortColumn], row_count: usize) -> Self {
-        let mut starts = Vec::new();
-        let mut run_indexes = Vec::with_capacity(row_count);
-        for row in 0..row_count {
-            let differs =
-                |key: &SortColumn| key.column.compare_at(row - 1, &key.column, row).is_ne();
-            if row == 0 || keys.iter().any(differs) {
-                starts.push(row as u32);
-            }
-            run_indexes.push(starts.len() as u32 - 1);
-        }
-        starts.push(row_count as u32);
-        Self { starts, run_indexes }
+/// A range of rows for each row of a page.
+pub(super) struct RowRanges {
+    pub starts: Vec<u32>,
+    pub ends: Vec<u32>,
+}
+
+impl RowRanges {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
+        self.starts.iter().zip(&self.ends).map(|(&start, &end)| start as usize..end as usize)
     }
 
-    pub fn get_index(&self, row: usize) -> usize {
-        self.run_indexes[row] as usize
-    }
-
-    /// The rows of the run that contains `row`.
-    pub fn get_rows(&self, row: usize) -> Range<usize> {
-        self.get_start(row, 0)..self.get_start(row, 1)
-    }
-
-    /// The first row of the run `offset` runs after that of `row`, clamped to all rows.
-    fn get_start(&self, row: usize, offset: i64) -> usize {
-        let index = self.get_index(row).saturating_add_signed(offset as isize);
-        self.starts[index.min(self.starts.len() - 1)] as usize
+    pub fn map_bounds(&mut self, mut map: impl FnMut(u32) -> u32) {
+        self.starts.iter_mut().chain(&mut self.ends).for_each(|bound| *bound = map(*bound));
     }
 }
 
-/// The input of a `Window`, sorted by its partition keys and then its sort keys.
-pub(super) struct SortedRows {
-    pub columns: Vec<ColumnId>,
-    pub batch: Batch,
-    pub partitions: Runs,
-    pub peers: Runs,
-    pub first_sort_key: Option<SortColumn>,
-}
+impl<'a> Page<'a> {
+    pub fn new(
+        sorted: &'a SortedRows<'a>,
+        index: usize,
+        first_sort_key: Option<&'a SortKey>,
+    ) -> Self {
+        let rows = sorted.get_page_rows(index);
+        let [starts, ends] =
+            [0, 1].map(|offset| sorted.partitions.list_starts(rows.clone(), offset));
+        Self { sorted, rows, partitions: RowRanges { starts, ends }, index, first_sort_key }
+    }
 
-impl SortedRows {
-    /// Returns the frame of each row.
-    pub fn compute_frames(&self, frame: &WindowFrame) -> Result<Vec<Range<usize>>> {
+    pub fn evaluate(&self, expr: &Expr) -> Result<Arc<Column>> {
+        self.sorted.evaluate_page(expr, self.index)
+    }
+
+    /// For each row, returns the first row of the peer group that is `offset` groups after its own.
+    pub fn list_peer_starts(&self, offset: i64) -> Vec<u32> {
+        self.sorted.peers.list_starts(self.rows.clone(), offset)
+    }
+
+    pub fn compute_frames(&self, frame: &WindowFrame) -> Result<RowRanges> {
         let starts = self.compute_bounds(frame.unit, &frame.start, false)?;
-        let ends = self.compute_bounds(frame.unit, &frame.end, true)?;
-        Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
+        let ends =
+            map_pairs(&self.compute_bounds(frame.unit, &frame.end, true)?, &starts, u32::max);
+        Ok(RowRanges { starts, ends })
     }
 
     /// An end bound is exclusive.
@@ -72,45 +71,69 @@ impl SortedRows {
         unit: FrameUnit,
         bound: &FrameBound,
         is_end: bool,
-    ) -> Result<Vec<usize>> {
-        let rows = 0..self.batch.row_count;
-        let offset = match bound {
-            FrameBound::Unbounded if is_end => i64::MAX,
-            FrameBound::Unbounded => i64::MIN,
+    ) -> Result<Vec<u32>> {
+        let offset: i64 = match bound {
+            FrameBound::Unbounded if is_end => return Ok(self.partitions.ends.clone()),
+            FrameBound::Unbounded => return Ok(self.partitions.starts.clone()),
+            FrameBound::KeyValue(expr) => {
+                return self.search_bounds(&*self.evaluate(expr)?, is_end);
+            }
             FrameBound::CurrentRow => is_end.into(),
             FrameBound::Offset(offset) => offset.saturating_add(is_end.into()),
-            FrameBound::KeyValue(expr) => {
-                let values = evaluate(expr, &self.columns, &self.batch)?;
-                let key = self.first_sort_key.as_ref();
-                let key = key.ok_or_else(|| Error::internal("a RANGE offset needs a sort key"))?;
-                return Ok(rows.map(|row| self.search_bound(key, &values, row, is_end)).collect());
-            }
         };
-        let compute_bound = |row: usize| {
-            let partition = self.partitions.get_rows(row);
-            let bound = match unit {
-                FrameUnit::Rows => row.saturating_add_signed(offset as isize),
-                FrameUnit::Range | FrameUnit::Groups => self.peers.get_start(row, offset),
-            };
-            bound.clamp(partition.start, partition.end)
+        let rows = self.rows.start as u32..self.rows.end as u32;
+        let distance = u32::try_from(offset.unsigned_abs()).unwrap_or(u32::MAX);
+        let bounds = match unit {
+            FrameUnit::Rows if offset < 0 => rows.map(|row| row.saturating_sub(distance)).collect(),
+            FrameUnit::Rows => rows.map(|row| row.saturating_add(distance)).collect(),
+            FrameUnit::Range | FrameUnit::Groups => self.list_peer_starts(offset),
         };
-        Ok(rows.map(compute_bound).collect())
+        let bounds = map_pairs(&bounds, &self.partitions.starts, u32::max);
+        Ok(map_pairs(&bounds, &self.partitions.ends, u32::min))
     }
 
-    /// Finds the first row of the partition of `row` whose `key` sorts after `values[row]`, or for a
-    /// start bound not before it. A NULL value gives the bounds of the NULL keys.
-    fn search_bound(&self, key: &SortColumn, values: &Column, row: usize, is_end: bool) -> usize {
-        let Range { mut start, mut end } = self.partitions.get_rows(row);
-        while start < end {
-            let middle = start.midpoint(end);
-            let has_null = key.column.is_null(middle) || values.is_null(row);
+    /// For each row, finds the first row of its partition whose sort key follows its entry of
+    /// `values`, or for a start bound does not precede it. NULL gives the bounds of the NULL keys.
+    fn search_bounds(&self, values: &Column, is_end: bool) -> Result<Vec<u32>> {
+        let key = self
+            .first_sort_key
+            .ok_or_else(|| Error::internal("a RANGE offset needs a sort key"))?;
+        let (mut key_rows, mut keys) = (self.rows.clone(), self.evaluate(&key.expr)?);
+        let mut is_before = |row: usize, position: usize| -> Result<bool> {
+            if !key_rows.contains(&row) {
+                let page_index = self.sorted.find_page(row);
+                key_rows = self.sorted.get_page_rows(page_index);
+                keys = self.sorted.evaluate_page(&key.expr, page_index)?;
+            }
+            let has_null = keys.is_null(row - key_rows.start) || values.is_null(position);
             let is_reversed = if has_null { key.nulls_first } else { key.is_descending };
-            let is_before = match key.column.compare_at(middle, values, row) {
+            Ok(match keys.compare_at(row - key_rows.start, values, position) {
                 Ordering::Equal => is_end,
                 ordering => ordering.is_lt() != is_reversed,
-            };
-            (start, end) = if is_before { (middle + 1, end) } else { (start, middle) };
+            })
+        };
+        // A binary search finds the first bound. Each later one is near its predecessor.
+        let (mut bound, mut end) =
+            (self.partitions.starts[0] as usize, self.partitions.ends[0] as usize);
+        while bound < end {
+            let middle = bound.midpoint(end);
+            (bound, end) = if is_before(middle, 0)? { (middle + 1, end) } else { (bound, middle) };
         }
-        start
+        let mut bounds = Vec::with_capacity(self.rows.len());
+        for (position, partition) in self.partitions.iter().enumerate() {
+            bound = bound.max(partition.start);
+            let previous_bound = bound;
+            while bound < partition.end && is_before(bound, position)? {
+                bound += 1;
+            }
+            while bound > partition.start
+                && bound <= previous_bound
+                && !is_before(bound - 1, position)?
+            {
+                bound -= 1;
+            }
+            bounds.push(bound as u32);
+        }
+        Ok(bounds)
     }
 }

@@ -1,162 +1,95 @@
 //! Window functions.
 
 mod frame;
+mod frame_aggregate;
+mod functions;
+mod rows;
+mod runs;
 mod sliding;
+mod top_rows;
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{Window, WindowCall, WindowFunction};
-use cutwise_types::{Batch, Column, Error, Result, SqlState, Value};
-use frame::{Runs, SortedRows};
+use cutwise_algebra::{FrameBound, FrameUnit, Window, WindowCall, WindowFunction};
+use cutwise_expression::Expr;
+use cutwise_types::Result;
+use frame::Page;
+use rows::SortedRows;
+use top_rows::{RankLimit, stream_top_rows};
 
 use crate::LocalContext;
-use crate::relation::evaluate_all;
-use crate::sort::{SortColumn, evaluate_sort_keys, sort_rows};
-use crate::stream::Input;
+use crate::sort::{ColumnOrder, GroupSorter, KeyColumns};
+use crate::stream::{Flow, Input, Sink, try_continue};
 
-/// The working memory of one call: sort entries, runs, frames, stack states and results.
-const WORKING_BYTES_PER_ROW: usize = 144;
-const INVALID_NTILE_ARGUMENT: SqlState = SqlState(*b"22014");
-const INVALID_NTH_VALUE_ARGUMENT: SqlState = SqlState(*b"22016");
+/// The working memory of one call: bounds, frames, and prefix sums or stack states.
+const WORKING_BYTES_PER_ROW: usize = 96;
 
-pub(crate) fn execute_window(
+/// The batches may be longer than a chunk. Rows that fail `predicate` may be left out.
+pub(crate) fn stream_window(
     window: &Window,
     input: Input<'_>,
+    predicate: Option<&Expr>,
     context: &LocalContext,
-) -> Result<Batch> {
-    let batch = input.compute(context, &[])?;
-    let row_count = batch.row_count;
-    let row_bytes = WORKING_BYTES_PER_ROW + size_of::<Value>() * window.calls.len();
-    let _reservation =
-        context.resources.memory.reserve(2 * batch.estimate_bytes() + row_bytes * row_count)?;
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
+    let mut columns = KeyColumns::new(input.get_column_ids());
+    let mut order = Vec::from_iter(
+        window.partition_by.iter().map(|key| ColumnOrder::ascending(columns.add_key(key))),
+    );
+    order.extend(
+        window.order_by.iter().map(|key| ColumnOrder::new(columns.add_key(&key.expr), key)),
+    );
+    let (partition_keys, sort_keys) = order.split_at(window.partition_by.len());
+    let peer_keys =
+        if window.calls.iter().any(|(_, call)| reads_peers(call)) { sort_keys } else { &[] };
 
-    let columns = input.get_column_ids();
-    let partition_keys = evaluate_all(&window.partition_by, &columns, &batch)?;
-    let mut keys: Vec<SortColumn> =
-        partition_keys.columns.into_iter().map(SortColumn::ascending).collect();
-    keys.extend(evaluate_sort_keys(&window.order_by, &columns, &batch)?);
-    let order = sort_rows(&keys, &batch.columns, row_count);
-    keys.iter_mut().for_each(|key| key.column = Arc::new(key.column.take(&order)));
-    let rows = SortedRows {
-        columns,
-        batch: batch.take(&order),
-        partitions: Runs::new(&keys[..window.partition_by.len()], row_count),
-        peers: Runs::new(&keys, row_count),
-        first_sort_key: keys.into_iter().nth(window.partition_by.len()),
-    };
-
-    let mut output = rows.batch.clone();
-    for (_, call) in &window.calls {
-        context.check_cancellation()?;
-        output.columns.push(Arc::new(Column::from_values(compute_call(call, &rows, context)?)));
+    let mut sorter =
+        GroupSorter::new(columns.count_columns(), &order, partition_keys.len(), context);
+    let mut add_rows = |rows| sorter.add_rows(columns.append_keys(rows)?);
+    match predicate.and_then(|predicate| RankLimit::find(window, predicate)) {
+        Some(limit) => stream_top_rows(window, limit, input, context, &mut add_rows)?,
+        None => _ = input.stream(context, &[], &mut |chunk| add_rows(chunk).map(Flow::Continue))?,
     }
-    Ok(output)
-}
-
-fn compute_call(
-    call: &WindowCall,
-    rows: &SortedRows,
-    context: &LocalContext,
-) -> Result<Vec<Value>> {
-    use WindowFunction::{Aggregate, FirstValue, LastValue, NthValue};
-    let arguments = evaluate_all(&call.arguments, &rows.columns, &rows.batch)?;
-    match &call.function {
-        Aggregate(aggregate) => {
-            sliding::aggregate_frames(aggregate, rows, rows.compute_frames(&call.frame)?, context)
-        }
-        function @ (FirstValue | LastValue | NthValue) => {
-            let frames = rows.compute_frames(&call.frame)?.into_iter().enumerate();
-            frames
-                .map(|(row, frame)| select_frame_value(function, &arguments, row, frame))
-                .collect()
-        }
-        function => (0..rows.batch.row_count)
-            .map(|row| compute_positional_value(function, &arguments, rows, row))
-            .collect(),
-    }
-}
-
-fn select_frame_value(
-    function: &WindowFunction,
-    arguments: &Batch,
-    row: usize,
-    mut frame: Range<usize>,
-) -> Result<Value> {
-    let selected_row = match function {
-        WindowFunction::FirstValue => frame.next(),
-        WindowFunction::LastValue => frame.next_back(),
-        _ => get_positive_argument(
-            &arguments.columns[1],
-            row,
-            "nth_value",
-            INVALID_NTH_VALUE_ARGUMENT,
-        )?
-        .and_then(|position| frame.nth(position - 1)),
-    };
-    Ok(selected_row.map_or(Value::Null, |row| arguments.columns[0].get_value(row)))
-}
-
-/// Computes a function that ignores the frame.
-fn compute_positional_value(
-    function: &WindowFunction,
-    arguments: &Batch,
-    rows: &SortedRows,
-    row: usize,
-) -> Result<Value> {
-    let (partition, peers) = (rows.partitions.get_rows(row), rows.peers.get_rows(row));
-    let to_ordinal = |index: usize| Value::Integer(index as i64 + 1);
-    let to_ratio = |count: usize, total: usize| Value::Float(count as f64 / total.max(1) as f64);
-    Ok(match function {
-        WindowFunction::RowNumber => to_ordinal(row - partition.start),
-        WindowFunction::Rank => to_ordinal(peers.start - partition.start),
-        WindowFunction::DenseRank => {
-            to_ordinal(rows.peers.get_index(row) - rows.peers.get_index(partition.start))
-        }
-        WindowFunction::PercentRank => to_ratio(peers.start - partition.start, partition.len() - 1),
-        WindowFunction::CumeDist => to_ratio(peers.end - partition.start, partition.len()),
-        WindowFunction::Ntile => get_positive_argument(
-            &arguments.columns[0],
-            partition.start,
-            "ntile",
-            INVALID_NTILE_ARGUMENT,
-        )?
-        .map(|tile_count| find_tile(row - partition.start, partition.len(), tile_count))
-        .map_or(Value::Null, to_ordinal),
-        _ => {
-            let get_argument = |index: usize| Some(arguments.columns.get(index)?.get_value(row));
-            let Some(offset) = get_argument(1).map_or(Some(1), |offset| offset.as_integer()) else {
-                return Ok(Value::Null);
-            };
-            let offset =
-                if *function == WindowFunction::Lag { offset.saturating_neg() } else { offset };
-            match row.checked_add_signed(offset as isize).filter(|row| partition.contains(row)) {
-                Some(row) => arguments.columns[0].get_value(row),
-                None => get_argument(2).unwrap_or(Value::Null),
-            }
-        }
+    sorter.finish(&mut |sorter| {
+        emit_results(
+            window,
+            &SortedRows::new(sorter, &columns, partition_keys, peer_keys, context)?,
+            sink,
+        )
     })
 }
 
-/// The first `row_count % tile_count` tiles have one more row than the others.
-fn find_tile(index: usize, row_count: usize, tile_count: usize) -> usize {
-    let (small_length, large_count) = (row_count / tile_count, row_count % tile_count);
-    match index.checked_sub(large_count * (small_length + 1)) {
-        Some(later_index) => large_count + later_index / small_length,
-        None => index / (small_length + 1),
+fn reads_peers(call: &WindowCall) -> bool {
+    use WindowFunction::*;
+    let counts_peers = |bound| matches!(bound, &FrameBound::CurrentRow | &FrameBound::Offset(_));
+    match call.function {
+        RowNumber | Ntile | Lag | Lead => false,
+        Rank | DenseRank | PercentRank | CumeDist => true,
+        FirstValue | LastValue | NthValue | Aggregate(_) => {
+            call.frame.unit != FrameUnit::Rows
+                && (counts_peers(&call.frame.start) || counts_peers(&call.frame.end))
+        }
     }
 }
 
-fn get_positive_argument(
-    column: &Column,
-    row: usize,
-    function_name: &str,
-    state: SqlState,
-) -> Result<Option<usize>> {
-    match column.get_value(row).as_integer() {
-        Some(..=0) => {
-            Err(Error::new(state, format!("argument of {function_name} must be greater than zero")))
+fn emit_results(window: &Window, sorted: &SortedRows<'_>, sink: &mut Sink<'_>) -> Result<Flow> {
+    let context = sorted.context;
+    let mut page_totals = vec![vec![None; sorted.count_pages()]; window.calls.len()];
+    for page_index in 0..sorted.count_pages() {
+        let mut output = sorted.read_page(page_index)?;
+        let working_bytes = WORKING_BYTES_PER_ROW * output.row_count;
+        let mut reservation = context.reserve_memory(working_bytes)?;
+        let page = Page::new(sorted, page_index, window.order_by.first());
+        for ((_, call), totals) in window.calls.iter().zip(&mut page_totals) {
+            context.check_cancellation()?;
+            let results = functions::compute_call(call, &page, totals)?;
+            let byte_count = reservation.get_byte_count() + results.estimate_bytes();
+            context.resize_reservation(&mut reservation, byte_count)?;
+            output.columns.push(Arc::new(results));
         }
-        argument => Ok(argument.map(|argument| argument as usize)),
+        drop(page);
+        reservation.shrink(working_bytes);
+        try_continue!(sink(output));
     }
+    Ok(Flow::Continue(()))
 }

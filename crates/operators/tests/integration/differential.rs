@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use crate::create_context;
 use crate::generator::Generator;
 use crate::reference::{Row, interpret_plan};
+use crate::spilling::MemoryStorage;
 
 /// Returns two contexts with the same two tables: ordered by time, and shuffled.
 fn create_contexts(generator: &mut Generator, row_counts: [usize; 2]) -> [LocalContext; 2] {
@@ -66,6 +67,13 @@ fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
     assert!(
         to_rows(apply_each_operator(plan, &contexts[0])) == actual,
         "seed {seed}: depends on fusion:\n{plan}"
+    );
+    let mut spilling_context = contexts[1].clone();
+    spilling_context.resources.limits = spilling_context.resources.limits.force_spilling();
+    spilling_context.resources.spill_storage = MemoryStorage::create(usize::MAX);
+    assert!(
+        to_rows(execute_local(plan, &spilling_context)) == actual,
+        "seed {seed}: depends on spilling:\n{plan}"
     );
     actual.map_or(0, |rows| rows.len())
 }

@@ -4,6 +4,7 @@ mod generator;
 mod limits;
 mod partials;
 mod reference;
+mod spilling;
 
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, NodeResources, execute_local};

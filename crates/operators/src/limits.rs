@@ -1,0 +1,41 @@
+//! The sizes at which operators partition their input and spill it.
+//!
+//! journal/bounded-operators.md has the measurements.
+
+#[derive(Clone, Copy, Debug)]
+pub struct OperatorLimits {
+    /// A hash table with more keys or bytes is split into partitions.
+    pub(crate) table_key_count: usize,
+    pub(crate) table_bytes: usize,
+    /// The most rows and bytes that are sorted or partitioned at once.
+    pub(crate) batch_row_count: usize,
+    pub(crate) batch_bytes: usize,
+    /// A power of two.
+    pub(crate) partition_count: usize,
+    /// The partitioned rows that all queries together keep in memory. Further rows are spilled.
+    pub(crate) resident_bytes: usize,
+}
+
+impl OperatorLimits {
+    pub fn from_memory_limit(memory_bytes: usize) -> Self {
+        Self {
+            table_key_count: 1 << 20,
+            table_bytes: memory_bytes / 6,
+            batch_row_count: 1 << 18,
+            batch_bytes: (memory_bytes / 32).min(24 << 20),
+            partition_count: 512,
+            resident_bytes: memory_bytes / 2,
+        }
+    }
+
+    /// Makes every operator partition and spill an input of a few rows. Only tests should call it.
+    pub fn force_spilling(self) -> Self {
+        Self {
+            table_key_count: 2,
+            batch_row_count: 3,
+            partition_count: 4,
+            resident_bytes: 0,
+            ..self
+        }
+    }
+}

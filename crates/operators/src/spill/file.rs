@@ -1,0 +1,54 @@
+//! Temporary files for rows that do not fit in memory.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use cutwise_types::{Error, SqlState};
+
+/// Spilling leaves this much of the disk, or a twentieth of a small one, to the tables and the log.
+const MIN_FREE_BYTES: u64 = 256 << 20;
+
+pub trait SpillStorage: Send + Sync {
+    fn create_file(&self) -> io::Result<Box<dyn SpillFile>>;
+}
+
+/// Dropping it frees its bytes.
+pub trait SpillFile {
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+}
+
+/// Creates files without a name, which the kernel frees also when the process crashes.
+pub struct SpillDirectory(pub PathBuf);
+
+impl SpillStorage for SpillDirectory {
+    fn create_file(&self) -> io::Result<Box<dyn SpillFile>> {
+        Ok(Box::new(tempfile::tempfile_in(&self.0)?))
+    }
+}
+
+impl SpillFile for File {
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let disk = rustix::fs::fstatvfs(&*self)?;
+        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let min_free_bytes = MIN_FREE_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 20);
+        if free_bytes.saturating_sub(bytes.len() as u64) < min_free_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.write_all_at(bytes, offset)
+    }
+
+    fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
+    }
+}
+
+pub(super) fn convert_io_error(error: io::Error) -> Error {
+    let state = match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+        _ => SqlState::IO_ERROR,
+    };
+    Error::new(state, format!("the query exceeds memory and cannot use a spill file: {error}"))
+}

@@ -1,0 +1,204 @@
+//! Drops rows that cannot be among the first of their partition, before anything is sorted.
+//!
+//! Each partition keeps its `limit` best values of the first sort key. A row whose value is worse
+//! than all of them is dropped. The others wait in a buffer, where later rows may displace them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use cutwise_algebra::{SortKey, Window, WindowFunction};
+use cutwise_expression::{Expr, evaluate};
+use cutwise_types::simd::{map_pairs, map_slice};
+use cutwise_types::{Batch, Column, ColumnData, Result, find_set_indexes};
+
+use crate::collector::Collector;
+use crate::keys::{ABSENT, KeyTable};
+use crate::relation::evaluate_all;
+use crate::runtime_filter::{RuntimeFilter, Threshold};
+use crate::sort::{rank_float, rank_prefix};
+use crate::stream::{Flow, Input};
+use crate::{LocalContext, Reservation};
+
+/// An insertion shifts up to this many values.
+const MAX_LIMIT: i64 = 1024;
+/// The buffer is filtered again when it has this many rows more than twice those that last remained.
+const BUFFER_SLACK: usize = 1 << 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct RankLimit {
+    count: usize,
+    /// Whether equal values count once.
+    is_dense: bool,
+}
+
+impl RankLimit {
+    /// Returns `None` unless `predicate` on the output of `window` keeps only a few first rows.
+    pub fn find(window: &Window, predicate: &Expr) -> Option<Self> {
+        let (limit, call_index) = window.find_rank_limit(predicate)?;
+        let is_dense = window.calls[call_index].1.function == WindowFunction::DenseRank;
+        (limit <= MAX_LIMIT && !window.order_by.is_empty())
+            .then_some(Self { count: limit.max(1) as usize, is_dense })
+    }
+}
+
+/// Passes on a superset of the rows of `input` whose rank in `window` is within `limit`.
+pub(super) fn stream_top_rows(
+    window: &Window,
+    limit: RankLimit,
+    input: Input<'_>,
+    context: &LocalContext,
+    consume: &mut dyn FnMut(Batch) -> Result<()>,
+) -> Result<()> {
+    let (columns, key) = (input.get_column_ids(), &window.order_by[0]);
+    let mut state = TopRows {
+        context,
+        limit,
+        groups: KeyTable::new(window.partition_by.len()),
+        best_ranks: Vec::new(),
+        is_full: false,
+        scale: None,
+        buffer: Collector::new(columns.len() + 2, context),
+        reservation: context.resources.memory.create_reservation(),
+    };
+    // A threshold without a value only asks a scan to start where the best rows probably are.
+    let scan_hint =
+        key.expr.as_column().map(|id| RuntimeFilter::from_threshold(id, Threshold::new(key)));
+    let max_buffer_bytes = context.resources.limits.table_bytes / 2;
+    let mut kept_count = 0;
+    let _ = input.stream(context, scan_hint.as_slice(), &mut |chunk| {
+        let keys = evaluate_all(&window.partition_by, &columns, &chunk)?;
+        let ranks = state.rank_values(&*evaluate(&key.expr, &columns, &chunk)?, key);
+        state.add_rows(&chunk, &keys, ranks)?;
+        let slack = BUFFER_SLACK.min(context.resources.limits.batch_row_count);
+        if state.buffer.row_count() > 2 * kept_count + slack
+            || state.buffer.byte_count() > max_buffer_bytes
+        {
+            state.filter_buffer()?;
+            if state.buffer.byte_count() > max_buffer_bytes * 2 / 3 {
+                state.flush_buffer(consume)?;
+            }
+            kept_count = state.buffer.row_count();
+        }
+        Ok(Flow::Continue(()))
+    })?;
+    state.filter_buffer()?;
+    state.flush_buffer(consume)
+}
+
+struct TopRows<'a> {
+    context: &'a LocalContext,
+    limit: RankLimit,
+    groups: KeyTable,
+    /// The least `limit.count` ranks of each group in ascending order, padded with `i64::MAX`.
+    best_ranks: Vec<i64>,
+    /// Whether new groups are no longer tracked.
+    is_full: bool,
+    /// The scale of the numerics that have been ranked.
+    scale: Option<u16>,
+    /// Each row is followed by its rank and by its group, which may be [`ABSENT`].
+    buffer: Collector<'a>,
+    reservation: Reservation,
+}
+
+impl TopRows<'_> {
+    fn add_rows(&mut self, rows: &Batch, keys: &Batch, ranks: Option<Vec<i64>>) -> Result<()> {
+        let (groups, ranks) = match ranks {
+            Some(ranks) => (self.find_groups(keys)?, ranks),
+            None => (vec![ABSENT; rows.row_count], vec![0; rows.row_count]),
+        };
+        let candidates = find_set_indexes(&map_pairs(&groups, &ranks, |group, rank| {
+            self.can_qualify(group, rank)
+        }));
+        for &row in &candidates {
+            self.insert_rank(groups[row as usize], ranks[row as usize]);
+        }
+        let mut rows = rows.take(&candidates);
+        let ranks = map_slice(&candidates, |row| ranks[row as usize]);
+        let groups = map_slice(&candidates, |row| groups[row as usize].into());
+        rows.columns
+            .extend([ranks, groups].map(|values| Arc::new(ColumnData::Integer(values).into())));
+        self.buffer.add_rows(rows)
+    }
+
+    fn find_groups(&mut self, keys: &Batch) -> Result<Vec<u32>> {
+        let max_group_count = self.groups.key_count() + keys.row_count;
+        let max_bytes =
+            self.groups.estimate_bytes() + size_of::<i64>() * self.limit.count * max_group_count;
+        self.is_full |= !self.context.try_resize_table(&mut self.reservation, 2 * max_bytes);
+        if self.is_full {
+            return Ok(self.groups.find_ids(keys));
+        }
+        let groups = self.groups.insert_keys(keys);
+        self.best_ranks.resize(self.groups.key_count() * self.limit.count, i64::MAX);
+        Ok(groups)
+    }
+
+    /// Returns a nondecreasing function of the sort order, or `None` if `values` has none.
+    fn rank_values(&mut self, values: &Column, key: &SortKey) -> Option<Vec<i64>> {
+        let inversion = -i64::from(key.is_descending);
+        let ranks = match &values.data {
+            ColumnData::Decimal { scale, .. } if scale != self.scale.get_or_insert(*scale) => {
+                return None;
+            }
+            ColumnData::Integer(values) | ColumnData::Decimal { mantissas: values, .. } => {
+                map_slice(values, move |value| value ^ inversion)
+            }
+            ColumnData::Boolean(values) => {
+                map_slice(values, move |value| i64::from(value) ^ inversion)
+            }
+            ColumnData::Float(values) => {
+                map_slice(values, move |value| rank_float(value) ^ inversion)
+            }
+            ColumnData::Text { dictionary, codes } => map_slice(codes, |code| {
+                rank_prefix(dictionary[code as usize].as_bytes()) ^ inversion
+            }),
+            ColumnData::Generic(_) => return None,
+        };
+        let Some(nulls) = &values.nulls else { return Some(ranks) };
+        let null_rank = if key.nulls_first { i64::MIN } else { i64::MAX };
+        Some(map_pairs(&ranks, nulls, move |rank, is_null| if is_null { null_rank } else { rank }))
+    }
+
+    #[inline(always)]
+    fn locate_ranks(&self, group: u32) -> Range<usize> {
+        group as usize * self.limit.count..(group as usize + 1) * self.limit.count
+    }
+
+    #[inline(always)]
+    fn can_qualify(&self, group: u32, rank: i64) -> bool {
+        self.best_ranks.get(self.locate_ranks(group).end - 1).is_none_or(|&worst| rank <= worst)
+    }
+
+    fn insert_rank(&mut self, group: u32, rank: i64) {
+        let range = self.locate_ranks(group);
+        let Some(ranks) = self.best_ranks.get_mut(range) else { return };
+        let index = ranks.partition_point(|&other| other <= rank);
+        if index < ranks.len() && !(self.limit.is_dense && index > 0 && ranks[index - 1] == rank) {
+            ranks.copy_within(index..ranks.len() - 1, index + 1);
+            ranks[index] = rank;
+        }
+    }
+
+    fn filter_buffer(&mut self) -> Result<()> {
+        let (chunks, _reservation) = self.buffer.take_chunks();
+        for chunk in chunks {
+            let columns =
+                chunk.columns.last_chunk().map(|[ranks, groups]| (&ranks.data, &groups.data));
+            let Some((ColumnData::Integer(ranks), ColumnData::Integer(groups))) = columns else {
+                unreachable!("add_rows appends two integer columns");
+            };
+            let is_kept =
+                map_pairs(groups, ranks, |group, rank| self.can_qualify(group as u32, rank));
+            self.buffer.add_rows(chunk.filter(&is_kept))?;
+        }
+        Ok(())
+    }
+
+    fn flush_buffer(&mut self, consume: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
+        let (chunks, _reservation) = self.buffer.take_chunks();
+        chunks.into_iter().try_for_each(|mut chunk| {
+            chunk.columns.truncate(chunk.columns.len() - 2);
+            consume(chunk)
+        })
+    }
+}
