@@ -137,6 +137,10 @@ def write_bundle(bundle: Path, arguments: argparse.Namespace) -> None:
         )
         statements.append(f"CREATE TABLE {table} ({definitions});\n")
     (bundle / "schema.sql").write_text("".join(statements))
+    write_topology(bundle)
+
+
+def write_topology(bundle: Path) -> None:
     link = {
         "source": "home",
         "target": "replica",
