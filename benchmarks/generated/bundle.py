@@ -22,7 +22,7 @@ from rows import write_table
 from schema import Schema, SchemaGenerator, format_schema
 
 # Raise it with any change to what a seed draws or to the reference time.
-GENERATOR_VERSION = 1
+GENERATOR_VERSION = 2
 FULL_SIZE_ROWS = 60_000_000
 MAX_REFERENCE_SECONDS = 30
 INTERACTIVE_REFERENCE_SECONDS = 1
@@ -54,7 +54,7 @@ def start_worker(
     scale = options.max_rows / FULL_SIZE_ROWS
     oracle = Oracle(
         database_path,
-        round(1500 + 12_000 * scale),
+        round(1500 + 8000 * scale),
         3 + 2 * MAX_REFERENCE_SECONDS * scale,
     )
     worker_generator = QueryGenerator(options.seed, schema, mesh, oracle)

@@ -22,11 +22,12 @@ class FilterTemplate:
 
 
 def draw_templates(random: Random, query: Query) -> list[FilterTemplate]:
-    """One atom keeps from one row to all. Others keep more, so that most answers have rows."""
+    """At most one atom may keep as little as one row, so that most answers have rows."""
     templates = []
-    selective_atom = random.randrange(len(query.tables))
+    main_atom = random.randrange(len(query.tables))
+    is_selective = random.random() < 0.55
     for atom, table in enumerate(query.tables):
-        if random.random() > (0.9 if atom == selective_atom else 0.3):
+        if random.random() > (0.9 if atom == main_atom else 0.25):
             continue
         choices = [
             ("range", [name])
@@ -39,7 +40,9 @@ def draw_templates(random: Random, query: Query) -> list[FilterTemplate]:
                 [("unequal", ["category"]), ("either", ["category", "label"])]
             )
         ]
-        if atom == selective_atom:
+        minimum = 0.05
+        if atom == main_atom and is_selective:
+            minimum = 1 / table.row_count
             choices += [
                 ("equal", random.choice(table.keys).list_columns()),
                 ("equal", ["code"]),
@@ -48,7 +51,6 @@ def draw_templates(random: Random, query: Query) -> list[FilterTemplate]:
                 ("list", [random.choice(["code", "label"])]),
                 ("equal", ["event_date", "category"]),
             ]
-        minimum = 1 / table.row_count if atom == selective_atom else 0.05
         templates.append(
             FilterTemplate(
                 atom, *random.choice(choices), draw_log_uniform(random, minimum, 1)

@@ -8,6 +8,7 @@ from typing import Any
 
 from answers import are_rows_equal, encode_rows
 from filters import Row, draw_predicate, draw_templates
+from join_trees import list_join_trees
 from mesh import Mesh
 from oracle import Oracle, TimedRows
 from query import Query
@@ -15,7 +16,7 @@ from schema import Schema, Table
 from shapes import ShapeGenerator
 from sql_text import format_factorized_query, format_query
 from survivors import Survivors
-from walk import WalkSearch
+from walk import Walk, WalkSearch
 
 Record = dict[str, Any]
 
@@ -75,19 +76,26 @@ class QueryGenerator:
         }
         return record | self.compute_reference(query, client)
 
-    def compute_reference(self, query: Query, client: int) -> Record:
-        survivors = Survivors(query, self.mesh, self.oracle)
-        search = WalkSearch(survivors, client)
+    def search_walks(self, query: Query, client: int) -> tuple[Walk, WalkSearch]:
+        search = WalkSearch(Survivors(query, self.mesh, self.oracle), client)
         walk = search.find_best_walk()
+        search.survivors.release_arrays()
+        return walk, search
+
+    def compute_reference(self, query: Query, client: int) -> Record:
+        results = (self.search_walks(tree, client) for tree in list_join_trees(query))
+        walk, search = min(results, key=lambda result: result[0].seconds)
         if math.isinf(walk.seconds):
             return {}
         node_rows = sum(
             (self.fragment_sizes[table] for table in query.tables), Counter[int]()
         )
         is_huge = (
-            float(survivors.count_join_rows()) > HUGE_JOIN_FACTOR * node_rows.total()
+            float(search.survivors.count_join_rows())
+            > HUGE_JOIN_FACTOR * node_rows.total()
         )
-        answer = self.compute_answer(query, walk.messages[-1].sender.atom, is_huge)
+        rewrite = format_factorized_query(search.query, walk.messages[-1].sender.atom)
+        answer = self.compute_answer(format_query(query), rewrite, is_huge)
         if answer is None:
             return {}
         is_fragmented = any(table.placement != "pinned" for table in query.tables)
@@ -100,15 +108,18 @@ class QueryGenerator:
             "network_seconds": network_seconds,
             "duckdb_seconds": share * answer.cpu_seconds,
             "largest_node_share": share,
-            "walk": walk.steps,
+            "walk": [
+                ", ".join(
+                    f"t{atom} = {table.name}"
+                    for atom, table in enumerate(search.query.tables)
+                ),
+                *walk.steps,
+            ],
             "expected": encode_rows(answer.rows),
         }
 
-    def compute_answer(
-        self, query: Query, root: int, is_huge: bool
-    ) -> TimedRows | None:
+    def compute_answer(self, sql: str, rewrite: str, is_huge: bool) -> TimedRows | None:
         """Times the query as written and, for a huge join, its rewrite. The faster one counts."""
-        sql, rewrite = format_query(query), format_factorized_query(query, root)
         if not is_huge:
             return self.oracle.run_query(sql) or self.oracle.run_query(rewrite)
         factorized = self.oracle.run_query(rewrite)

@@ -96,6 +96,7 @@ class SchemaGenerator:
     ) -> None:
         self.random = Random(f"schema {seed}")
         self.mesh = mesh
+        self.pins_every_table = seed % 4 == 0
         self.max_rows = max_rows
         weights = [min(self.random.paretovariate(1.0), 30) for _ in mesh.names]
         self.node_weights = [weight / sum(weights) for weight in weights]
@@ -162,6 +163,7 @@ class SchemaGenerator:
         self, name: str, row_count: int, keys: list[Key], placement: str
     ) -> Table:
         random, nodes = self.random, range(self.mesh.node_count)
+        placement = "pinned" if self.pins_every_table else placement
         home_count = {"pinned": 1, "regional": random.randint(2, 8)}.get(
             placement, len(nodes)
         )

@@ -71,12 +71,17 @@ class Survivors:
     def __init__(self, query: Query, mesh: Mesh, oracle: Oracle) -> None:
         self.query, self.mesh, self.oracle = query, mesh, oracle
         self.columns = [self.fetch_columns(atom) for atom in range(len(query.tables))]
-        self.get_rows = functools.lru_cache(16)(self.compute_rows)
+        self.get_rows = functools.lru_cache(8)(self.compute_rows)
         self.get_keys = functools.lru_cache(64)(self.compute_keys)
         self.get_fraction = functools.cache(self.compute_fraction)
-        self.get_stored_holders = functools.cache(self.fetch_stored_holders)
+        self.get_stored_holders = functools.lru_cache(8)(self.fetch_stored_holders)
         self.get_latency = functools.cache(self.compute_latency)
         self.get_transfer = functools.cache(self.compute_transfer)
+
+    def release_arrays(self) -> None:
+        self.get_rows.cache_clear()
+        self.get_keys.cache_clear()
+        self.get_stored_holders.cache_clear()
 
     def fetch_columns(self, atom: int) -> dict[str, Integers]:
         query = self.query
@@ -153,7 +158,11 @@ class Survivors:
         matches = self.match_keys(
             last, state.atom, self.get_ordinals(state.atom, last.atom)[rows]
         )
-        return np.flatnonzero(matches) if isinstance(rows, slice) else rows[matches]
+        return (
+            np.flatnonzero(matches).astype(np.int32)
+            if isinstance(rows, slice)
+            else rows[matches]
+        )
 
     def compute_latency(self, sender: int, receiver: int) -> float:
         """The latency from a node with a key to the first and last receiver of that key."""

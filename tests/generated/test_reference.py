@@ -8,6 +8,7 @@ from random import Random
 import duckdb
 import pytest
 from answers import are_rows_equal
+from join_trees import list_join_trees
 from mesh import Mesh
 from oracle import Oracle
 from query import COUNT_ROWS, Join, Output, Query
@@ -51,8 +52,9 @@ def test_factorized_rewrite_equals_the_query(mesh, tmp_path):
         random = Random(seed)
         query = ShapeGenerator(random, schema).draw_query()
         if Survivors(query, mesh, oracle).count_join_rows() < 100_000:
+            tree = random.choice(list(list_join_trees(query)))
             rewrite = format_factorized_query(
-                query, random.choice(query.list_atoms(("inner",)))
+                tree, random.choice(tree.list_atoms(("inner",)))
             )
             expected = oracle.run_query(format_query(query)).rows
             assert are_rows_equal(oracle.run_query(rewrite).rows, expected, False), (
