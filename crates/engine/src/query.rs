@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
-use cutwise_execution::{QueryOptions, QueryPermit, QueryRequest, SnapshotOverlay};
+use cutwise_execution::{CacheMode, QueryOptions, QueryPermit, QueryRequest, SnapshotOverlay};
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
@@ -14,7 +14,9 @@ use cutwise_sql::Query;
 use cutwise_types::{Batch, Error, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
-use crate::settings::{FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT};
+use crate::settings::{
+    CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
+};
 use crate::{Node, ResultSet, Session, StatementResult};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
@@ -41,7 +43,7 @@ impl Session {
         query: Query,
         is_analyze: bool,
     ) -> Result<StatementResult> {
-        let _permit = admit_query(&self.node).await?;
+        let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(query.plan)?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
@@ -49,7 +51,7 @@ impl Session {
     }
 
     pub(crate) async fn analyze_tables(&mut self) -> Result<StatementResult> {
-        let _permit = admit_query(&self.node).await?;
+        let _permit = reserve_query_slot(&self.node)?;
         self.node.executor.prepare_metadata().await?;
         Ok(StatementResult::from_tag("ANALYZE"))
     }
@@ -74,7 +76,7 @@ impl Session {
     async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
         // A query that waits for other nodes must not block this node's writers.
         self.transaction.write_guard = None;
-        let _permit = admit_query(&self.node).await?;
+        let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(plan)?;
         let output = self.node.executor.run_query(request).await?;
         self.notices.extend(output.notices);
@@ -164,6 +166,11 @@ impl Session {
             unavailable_timeout: settings.get_duration(UNAVAILABLE_TIMEOUT),
             max_query_time: settings.get_time_limit(MAX_QUERY_TIME).unwrap_or(UNLIMITED_TIME),
             planner: settings.build_planner_options(),
+            cache_mode: match settings.get_value(CONTENT_CACHE)? {
+                "off" => CacheMode::Off,
+                "all" => CacheMode::All,
+                _ => CacheMode::On,
+            },
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
         };
@@ -197,8 +204,8 @@ impl Session {
     }
 }
 
-async fn admit_query(node: &Node) -> Result<QueryPermit> {
-    let result = node.admission.admit_query().await;
+fn reserve_query_slot(node: &Node) -> Result<QueryPermit> {
+    let result = node.admission.reserve_slot();
     result
         .map_err(|error| error.add_context(format_args!("node {} is overloaded", node.get_name())))
 }

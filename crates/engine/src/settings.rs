@@ -11,6 +11,7 @@ pub const SCOPE: &str = "cutwise.scope";
 pub const UNAVAILABLE_TIMEOUT: &str = "cutwise.unavailable_timeout";
 pub const MAX_QUERY_TIME: &str = "cutwise.max_query_time";
 pub const SEND_TIMEOUT: &str = "cutwise.send_timeout";
+pub const CONTENT_CACHE: &str = "cutwise.content_cache";
 pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
@@ -73,6 +74,7 @@ const DEFINITIONS: &[Definition] = &[
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
     define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
+    define(CONTENT_CACHE, "on", Domain::Choice(&["on", "off", "all"]), "Whether unchanged messages and stage outputs are reused. It never changes an answer."),
     define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
     define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),

@@ -11,8 +11,8 @@ use cutwise_types::Result;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::exchange::SliceCache;
 use crate::query::{Mode, QueryLog, QueryProgram, QueryRun, WarmedShapes};
+use crate::stage::Backlog;
 use crate::{ExecutorConfig, QueryMetrics, QueryOutput, QueryRecord, QueryRequest};
 
 /// Coordinates this node's queries and runs its ranks of all jobs. Clones share one executor.
@@ -25,7 +25,7 @@ pub struct Executor {
 pub(crate) struct ExecutorState {
     pub node: Arc<JobNode>,
     pub metadata: Arc<Metadata>,
-    pub slices: SliceCache,
+    pub backlog: Backlog,
     pub inference_cache: Arc<InferenceCache>,
     pub query_log: QueryLog,
     pub warmed_shapes: WarmedShapes,
@@ -55,7 +55,7 @@ impl Executor {
         let node = JobNode::new(config, shutdown);
         let state = Arc::new(ExecutorState {
             metadata: Metadata::start(node.clone()),
-            slices: SliceCache::default(),
+            backlog: Backlog::default(),
             inference_cache: InferenceCache::new(node.resources.memory.clone()),
             query_log: QueryLog::default(),
             warmed_shapes: WarmedShapes::default(),
@@ -104,6 +104,11 @@ impl Executor {
     /// Returns the number of ranks, of any coordinator's jobs, that are running on this node.
     pub fn count_running_ranks(&self) -> usize {
         self.state.node.count_running_ranks()
+    }
+
+    /// Returns the memory of cached programs, messages, stage outputs and slices.
+    pub fn get_content_cache_bytes(&self) -> usize {
+        self.state.node.cache.get_used_bytes()
     }
 
     pub fn count_fences(&self) -> usize {

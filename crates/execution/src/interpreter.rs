@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cutwise_algebra::{Plan, RouteIndex};
 use cutwise_collective::Communicator;
@@ -19,10 +20,10 @@ use tokio::sync::oneshot;
 
 use crate::exchange::StartedLookup;
 use crate::executor::ExecutorState;
-use crate::query::QueryProgram;
+use crate::query::{QueryProgram, compute_shape};
 use crate::stage::{
-    Overflow, Pipeline, Profiler, Stage, StageGraph, StageId, StageOutput, StageOutputs,
-    add_cpu_time,
+    BacklogEntry, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler, Stage,
+    StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -42,6 +43,8 @@ pub(crate) struct ProgramContext<'a> {
     /// Spans all ranks. Use it when the result of a reduction is needed everywhere.
     pub central_tree: &'a Tree,
     pub profiler: &'a Profiler,
+    /// Whether overload may still refuse the query on this rank.
+    pub is_refusable: AtomicBool,
 }
 
 /// One run of a plan.
@@ -185,7 +188,7 @@ impl<'a> Interpreter<'a> {
             let plan =
                 Plan::Reference { id: stage.id.to_output_id(), fields: output.rows.fields.clone() };
             let pipeline = Pipeline::bind_inputs(plan, &[(stage.id, output)].into());
-            Ok(self.compute_pipeline(pipeline, Overflow::Hold).await?)
+            Ok(self.compute_pipeline(stage.id, pipeline, Overflow::Hold).await?)
         };
         let output = self.profiler.profile_stage(stage.id, finish_output).await?;
         if self.program.is_profiled && stage.step.is_none() {
@@ -211,7 +214,7 @@ impl<'a> Interpreter<'a> {
         };
         let pipeline = Pipeline::bind_inputs(plan.clone(), &inputs);
         drop(inputs);
-        let run = async { Ok(self.compute_pipeline(pipeline, overflow).await?) };
+        let run = async { Ok(self.compute_pipeline(*id, pipeline, overflow).await?) };
         // A pipeline without operators has the index of the stage that it reads.
         if stage.inputs.contains(id) {
             run.await
@@ -220,8 +223,10 @@ impl<'a> Interpreter<'a> {
         }
     }
 
+    /// Computes the output of `pipeline` for the stage `id`, or takes it from the cache.
     pub async fn compute_pipeline(
         &self,
+        id: StageId,
         pipeline: Pipeline,
         overflow: Overflow,
     ) -> Result<StageOutput> {
@@ -229,11 +234,49 @@ impl<'a> Interpreter<'a> {
             true => 0,
             false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
         };
-        let pipeline = Arc::new(pipeline);
-        self.compute(pipeline.is_short(), move |context| {
-            pipeline.compute_output(overflow, max_held_bytes, context)
-        })
-        .await
+        let (pipeline, cache) = (Arc::new(pipeline), self.rank.node.cache.clone());
+        let (mode, snapshot_sequence) = (self.program.cache_mode, self.rank.snapshot_sequence);
+        let is_short = pipeline.is_short();
+        let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
+        // The CPU time is `None` if the output was reused.
+        let compute_output = move |context: &LocalContext| {
+            let entry = snapshot_sequence
+                .and_then(|sequence| OutputEntry::open(&cache, mode, &pipeline, context, sequence));
+            if let Some(entry) = &entry
+                && let Some(rows) = entry.find_output()?
+            {
+                return Ok((StageOutput::from(rows), None));
+            }
+            let (output, cpu_time) =
+                measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
+            let output = output?;
+            if let (Some(entry), None, None) = (entry, &output.deferred, output.discarded) {
+                entry.store_output(&output.rows.batch, cpu_time);
+            }
+            Ok((output, Some(cpu_time)))
+        };
+        let (output, cpu_time) = self.compute(is_short, compute_output).await?;
+        match (cpu_time, backlog_entry) {
+            (Some(cpu_time), Some(entry)) => entry.record_cpu_time(cpu_time),
+            (Some(_), None) => {}
+            (None, _) => self.profiler.update_profile(id, |profile| profile.reused_count += 1),
+        }
+        Ok(output)
+    }
+
+    /// Refuses only the first long pipeline of a query, so that no finished work is discarded.
+    fn admit_pipeline(&self, pipeline: &Pipeline) -> Result<Option<BacklogEntry<'a>>> {
+        let row_count = pipeline.count_input_rows(&self.rank.local);
+        if row_count < MIN_TRACKED_ROW_COUNT {
+            return Ok(None);
+        }
+        let work = Work { shape: compute_shape(&pipeline.plan), row_count };
+        let entry =
+            self.context.executor.backlog.admit_work(work, self.is_refusable.swap(false, Relaxed));
+        let name = self.rank.catalog.topology.get_name(self.rank.node.id);
+        entry
+            .map(Some)
+            .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))
     }
 
     /// Runs `work`, which handles about `row_count` rows, without stalling the links.

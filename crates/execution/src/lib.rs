@@ -13,4 +13,4 @@ pub use cutwise_job::{
 };
 pub use executor::Executor;
 pub use query::{Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest};
-pub use stage::StageProfile;
+pub use stage::{CacheMode, StageProfile};

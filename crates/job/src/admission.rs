@@ -3,13 +3,16 @@
 //! A node runs a rank of nearly every job, so its ranks show the load of the whole mesh. Their number
 //! alone does not prove overload: jobs also pile up behind a fault or on a slow machine. So a token
 //! bucket, which every coordinator's new queries drain, guarantees a rate that is always admitted.
-//! Only the queries beyond it depend on the number of ranks. See journal/admission-control.md.
+//! Only the queries beyond it depend on the number of ranks, and only on those that cost no more.
+//! See journal/admission-control.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
@@ -37,33 +40,50 @@ impl AdmissionLimits {
     }
 }
 
+/// The base-4 logarithm of a query's predicted milliseconds of CPU and link time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CostClass(u8);
+
+impl CostClass {
+    /// A query's fixed cost on all nodes makes smaller predictions alike.
+    const MIN_MILLISECONDS: u64 = 4;
+
+    pub fn from_seconds(seconds: f64) -> Self {
+        Self(((seconds * 1e3) as u64).max(Self::MIN_MILLISECONDS).ilog(4) as u8)
+    }
+}
+
 pub struct Admission {
     limits: AdmissionLimits,
     query_slots: Arc<Semaphore>,
-    /// Held by the first waiting query. The lock is fair, so the others wait in order of arrival.
-    queue: tokio::sync::Mutex<()>,
     load: Mutex<Load>,
     load_decrease: Notify,
 }
 
+/// Each member has a cost and a sequence number.
+type LoadSet = BTreeSet<(CostClass, u64)>;
+
 struct Load {
     token_count: f64,
     refill_time: Instant,
-    rank_count: usize,
-    /// The admitted queries that had no token. Those that are being planned have no rank yet.
-    excess_query_count: usize,
+    ranks: LoadSet,
+    /// The admitted queries that had no token. Those that are between attempts have no rank.
+    excess_queries: LoadSet,
+    /// Only the first may be admitted: the cheapest, and among equals the oldest.
+    waiting_queries: LoadSet,
+    next_sequence: u64,
 }
 
-/// One unit of a counter of [`Load`], until it is dropped.
-pub(crate) struct LoadGuard {
+/// A member of one set of [`Load`], until it is dropped.
+pub struct LoadGuard {
     admission: Arc<Admission>,
-    select_counter: fn(&mut Load) -> &mut usize,
+    key: (CostClass, u64),
+    select_set: fn(&mut Load) -> &mut LoadSet,
 }
 
 /// Held while the query runs.
 pub struct QueryPermit {
     _slot: OwnedSemaphorePermit,
-    _excess: Option<LoadGuard>,
 }
 
 impl Admission {
@@ -71,71 +91,82 @@ impl Admission {
         let load = Load {
             token_count: limits.get_token_rate() * BURST_SECONDS,
             refill_time: Instant::now(),
-            rank_count: 0,
-            excess_query_count: 0,
+            ranks: LoadSet::new(),
+            excess_queries: LoadSet::new(),
+            waiting_queries: LoadSet::new(),
+            next_sequence: 0,
         };
         Arc::new(Self {
             limits,
             query_slots: Arc::new(Semaphore::new(limits.max_query_count)),
-            queue: Default::default(),
             load: Mutex::new(load),
             load_decrease: Notify::new(),
         })
     }
 
-    /// Waits for at most a second, and fails with SQLSTATE 53000 under overload.
-    pub async fn admit_query(self: &Arc<Self>) -> Result<QueryPermit> {
-        let AdmissionLimits { max_query_count, guaranteed_queries_per_minute } = self.limits;
+    /// Fails with SQLSTATE 53000 if the node already coordinates as many queries as it may.
+    pub fn reserve_slot(&self) -> Result<QueryPermit> {
         let slot = self.query_slots.clone().try_acquire_owned().map_err(|_| {
-            let message = format!("all of its {max_query_count} query slots are in use");
+            let message =
+                format!("all of its {} query slots are in use", self.limits.max_query_count);
             Error::new(SqlState::OVERLOADED, message)
         })?;
-        let excess = timeout(QUEUE_TIMEOUT, self.wait_for_capacity()).await.map_err(|_| {
+        Ok(QueryPermit { _slot: slot })
+    }
+
+    /// Waits for at most a second, and fails with SQLSTATE 53000 under overload. Returns a guard if
+    /// the query is beyond the guaranteed rate.
+    pub async fn admit_query(self: &Arc<Self>, cost: CostClass) -> Result<Option<LoadGuard>> {
+        timeout(QUEUE_TIMEOUT, self.wait_for_capacity(cost)).await.map_err(|_| {
             let message = format!(
-                "queries arrive faster than the guaranteed {guaranteed_queries_per_minute} a minute, \
-                 and the mesh had no free capacity within {QUEUE_TIMEOUT:?}"
+                "queries arrive faster than the guaranteed {} a minute, and the mesh had no free \
+                 capacity within {QUEUE_TIMEOUT:?}",
+                self.limits.guaranteed_queries_per_minute
             );
             Error::new(SqlState::OVERLOADED, message)
-        })?;
-        Ok(QueryPermit { _slot: slot, _excess: excess })
+        })
     }
 
     /// Counts a running rank. It `takes_token` if it announces another coordinator's new query.
-    pub(crate) fn record_rank(self: &Arc<Self>, takes_token: bool) -> LoadGuard {
+    pub(crate) fn record_rank(self: &Arc<Self>, cost: CostClass, takes_token: bool) -> LoadGuard {
         let load = &mut self.load.lock();
         if takes_token {
             self.refill_tokens(load);
             load.token_count =
                 (load.token_count - 1.0).max(-MAX_DEBT_SECONDS * self.limits.get_token_rate());
         }
-        self.add_load(load, |load| &mut load.rank_count)
+        self.add_load(load, cost, |load| &mut load.ranks)
     }
 
     pub(crate) fn count_ranks(&self) -> usize {
-        self.load.lock().rank_count
+        self.load.lock().ranks.len()
     }
 
-    async fn wait_for_capacity(self: &Arc<Self>) -> Option<LoadGuard> {
-        let _first_in_queue = self.queue.lock().await;
+    async fn wait_for_capacity(self: &Arc<Self>, cost: CostClass) -> Option<LoadGuard> {
+        let waiter = self.add_load(&mut self.load.lock(), cost, |load| &mut load.waiting_queries);
+        // Links and cores serve short work first, so costlier queries hardly delay this one.
+        let has_capacity =
+            |set: &LoadSet| set.range(..=(cost, u64::MAX)).nth(MAX_RANK_COUNT - 1).is_none();
         loop {
+            let load_decrease = self.load_decrease.notified();
             let missing_token_count = {
                 let load = &mut self.load.lock();
                 self.refill_tokens(load);
-                if load.token_count >= 1.0 {
+                if load.waiting_queries.first() != Some(&waiter.key) {
+                    f64::MAX
+                } else if load.token_count >= 1.0 {
                     load.token_count -= 1.0;
                     return None;
-                }
-                if load.rank_count.max(load.excess_query_count) < MAX_RANK_COUNT {
+                } else if has_capacity(&load.ranks) && has_capacity(&load.excess_queries) {
                     load.token_count = load.token_count.min(0.0);
-                    return Some(self.add_load(load, |load| &mut load.excess_query_count));
+                    return Some(self.add_load(load, cost, |load| &mut load.excess_queries));
+                } else {
+                    1.0 - load.token_count
                 }
-                1.0 - load.token_count
             };
             let refill_seconds =
                 (missing_token_count / self.limits.get_token_rate()).clamp(1e-3, 1.0);
-            timeout(Duration::from_secs_f64(refill_seconds), self.load_decrease.notified())
-                .await
-                .ok();
+            timeout(Duration::from_secs_f64(refill_seconds), load_decrease).await.ok();
         }
     }
 
@@ -149,17 +180,20 @@ impl Admission {
     fn add_load(
         self: &Arc<Self>,
         load: &mut Load,
-        select_counter: fn(&mut Load) -> &mut usize,
+        cost: CostClass,
+        select_set: fn(&mut Load) -> &mut LoadSet,
     ) -> LoadGuard {
-        *select_counter(load) += 1;
-        LoadGuard { admission: self.clone(), select_counter }
+        let key = (cost, load.next_sequence);
+        load.next_sequence += 1;
+        select_set(load).insert(key);
+        LoadGuard { admission: self.clone(), key, select_set }
     }
 }
 
 impl Drop for LoadGuard {
     fn drop(&mut self) {
-        *(self.select_counter)(&mut self.admission.load.lock()) -= 1;
-        self.admission.load_decrease.notify_one();
+        (self.select_set)(&mut self.admission.load.lock()).remove(&self.key);
+        self.admission.load_decrease.notify_waiters();
     }
 }
 
@@ -169,8 +203,10 @@ mod tests {
 
     use super::*;
 
+    const LARGE: CostClass = CostClass(4);
+
     fn record_ranks(admission: &Arc<Admission>, count: usize, takes_token: bool) -> Vec<LoadGuard> {
-        (0..count).map(|_| admission.record_rank(takes_token)).collect()
+        (0..count).map(|_| admission.record_rank(LARGE, takes_token)).collect()
     }
 
     #[tokio::test(start_paused = true)]
@@ -180,7 +216,7 @@ mod tests {
             (record_ranks(&admission, 500, false), record_ranks(&admission, 30, true));
         let (start_time, mut permits) = (Instant::now(), Vec::new());
         for _ in 0..200 {
-            permits.push(admission.admit_query().await.unwrap());
+            permits.push(admission.admit_query(LARGE).await.unwrap());
             sleep(Duration::from_millis(200)).await;
         }
         assert_eq!(start_time.elapsed(), Duration::from_secs(40));
@@ -191,7 +227,7 @@ mod tests {
         let (admission, start_time) = (Admission::new(AdmissionLimits::DEFAULT), Instant::now());
         let _ranks = record_ranks(&admission, MAX_RANK_COUNT - 1, true);
         for _ in 0..1000 {
-            admission.admit_query().await.unwrap();
+            admission.admit_query(LARGE).await.unwrap();
         }
         assert_eq!(start_time.elapsed(), Duration::ZERO);
     }
@@ -202,19 +238,36 @@ mod tests {
         let mut ranks = record_ranks(&admission, 200, true);
         let start_remote_queries = async {
             for _ in 0..100 {
-                ranks.push(admission.record_rank(true));
+                ranks.push(admission.record_rank(LARGE, true));
                 sleep(Duration::from_millis(20)).await;
             }
         };
-        let (result, ()) = tokio::join!(admission.admit_query(), start_remote_queries);
+        let (result, ()) = tokio::join!(admission.admit_query(LARGE), start_remote_queries);
         assert_eq!(result.err().unwrap().state, SqlState::OVERLOADED);
-        admission.admit_query().await.unwrap();
+        admission.admit_query(LARGE).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_query_overtakes_a_flood_of_large_ones() {
+        let admission = Admission::new(AdmissionLimits::DEFAULT);
+        let flood = futures::future::join_all((0..200).map(|_| admission.admit_query(LARGE)));
+        let small_query = async {
+            let start_time = Instant::now();
+            admission.admit_query(CostClass::from_seconds(0.01)).await.unwrap();
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+        };
+        let (results, ()) = tokio::join!(flood, async {
+            sleep(Duration::from_millis(1)).await;
+            small_query.await
+        });
+        assert!(results.iter().any(Result::is_err));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_at_one_node_admits_the_burst_and_a_bounded_excess() {
         let admission = Admission::new(AdmissionLimits::DEFAULT);
-        let results = futures::future::join_all((0..1000).map(|_| admission.admit_query())).await;
+        let results =
+            futures::future::join_all((0..1000).map(|_| admission.admit_query(LARGE))).await;
         let admitted_count = results.iter().flatten().count();
         assert!((80 + MAX_RANK_COUNT..=88 + MAX_RANK_COUNT).contains(&admitted_count));
     }

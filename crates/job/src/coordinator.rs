@@ -44,6 +44,9 @@ pub struct Job<'a> {
     pub is_fenced: bool,
     /// Whether the job is the first attempt of a query, which admission control counts.
     pub is_new_query: bool,
+    /// Whether a rank sends a digest in place of a payload that the receiver has.
+    pub caches_messages: bool,
+    pub cost: crate::CostClass,
     pub program: Program,
     /// Equal for programs that differ little, so that one compresses the other.
     pub shape: u32,
@@ -167,6 +170,8 @@ impl Job<'_> {
             lease_milliseconds: lease.map(|lease| lease.as_millis() as u32),
             timeout_seconds: u32::try_from(self.timeout.as_secs() + 2).unwrap_or(u32::MAX),
             is_new_query: self.is_new_query,
+            caches_messages: self.caches_messages,
+            cost: self.cost,
         })
     }
 

@@ -5,7 +5,8 @@ use std::iter::successors;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::decode_message;
+use cutwise_collective::Message;
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Class, MeshEvent, Service};
 use cutwise_types::NodeId;
 
@@ -43,17 +44,38 @@ fn handle_envelope(node: &Arc<JobNode>, source: NodeId, class: Class, envelope: 
         (None, Class::Query { flow }) => JobId::from_flow(flow),
         (None, _) => return tracing::warn!(?class, "a message names no job"),
     };
+    let deliver_message = |message| {
+        let memory = &node.resources.memory;
+        if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
+            report_failure(node, job, error.into());
+            node.registry.abort_rank(job, destination, false);
+        }
+    };
+    let send_reply = |body| {
+        let payload = encode_message(&Envelope { job: None, destination, body });
+        let class = Class::Query { flow: job.to_flow() };
+        if node.mesh.send(source, Service::COLLECTIVE, class, payload).is_err() {
+            report_failure(node, job, Failure::DISCONNECTED);
+        }
+    };
     match body {
         Body::Start { header, logical_time } => {
             start_rank(node, job, destination, header, logical_time, Origin::ParentHost(source))
         }
-        Body::Data(message) => {
-            let memory = &node.resources.memory;
-            if let Err(error) = node.registry.deliver_message(job, destination, message, memory) {
-                report_failure(node, job, error.into());
-                node.registry.abort_rank(job, destination, false);
-            }
+        Body::Data(message) => deliver_message(message),
+        Body::CacheableData(message) => {
+            node.cache.record_received_payload(&message.payload);
+            deliver_message(message);
         }
+        Body::UnchangedData(message) => match node.cache.find_payload(&message.payload) {
+            Some(payload) => deliver_message(Message { payload, ..message }),
+            None => send_reply(Body::MissingData(message)),
+        },
+        Body::MissingData(message) => match node.cache.find_payload(&message.payload) {
+            Some(payload) => send_reply(Body::CacheableData(Message { payload, ..message })),
+            // The next attempt sends the payload itself.
+            None => report_failure(node, job, Failure::DISCONNECTED),
+        },
         Body::Abort { may_unfence } => {
             node.registry.abort_rank(job, destination, may_unfence);
         }

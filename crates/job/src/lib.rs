@@ -11,6 +11,7 @@
 mod admission;
 mod binding;
 mod calls;
+mod content_cache;
 mod coordinator;
 mod dispatch;
 mod failure;
@@ -18,6 +19,7 @@ mod hosts;
 mod identifiers;
 mod liveness;
 mod mesh_view;
+mod message_cache;
 mod node;
 mod outbox;
 mod pins;
@@ -30,9 +32,10 @@ mod retry;
 mod retry_queue;
 mod wire;
 
-pub use admission::{Admission, AdmissionLimits, QueryPermit};
+pub use admission::{Admission, AdmissionLimits, CostClass, LoadGuard, QueryPermit};
 pub use binding::is_binding_valid;
 pub use calls::Request;
+pub use content_cache::{ContentCache, Digest, compute_digest};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};
 pub use failure::{ExchangeSize, Failure, Fault, JobResult, Stale};
 pub use identifiers::{JobId, JobIdGenerator, Priority};

@@ -25,6 +25,7 @@ pub(crate) async fn end_orphaned_ranks(node: Arc<JobNode>) {
     loop {
         interval.tick().await;
         node.registry.remove_expired_entries();
+        node.cache.remove_expired_values();
         let hosts = node.registry.list_dependencies(PROBE_INTERVAL);
         join_all(
             hosts.into_iter().map(|(host, dependencies)| probe_host(&node, host, dependencies)),

@@ -19,7 +19,7 @@ use crate::program_cache::ProgramCache;
 use crate::registry::Registry;
 use crate::requests::handle_request;
 use crate::retry_queue::RetryQueue;
-use crate::{Admission, JobIdGenerator, JobResult, MeshViewCache, Program, Rank};
+use crate::{Admission, ContentCache, JobIdGenerator, JobResult, MeshViewCache, Program, Rank};
 
 pub struct JobNodeConfig {
     pub mesh: Mesh,
@@ -49,6 +49,7 @@ pub struct JobNode {
     pub store: Store,
     pub resources: NodeResources,
     pub admission: Arc<Admission>,
+    pub cache: Arc<ContentCache>,
     pub job_ids: JobIdGenerator,
     pub mesh_views: MeshViewCache,
     pub(crate) registry: Registry,
@@ -65,6 +66,7 @@ pub struct JobNode {
 impl JobNode {
     pub fn new(config: JobNodeConfig, shutdown: CancellationToken) -> Arc<Self> {
         let id = config.mesh.get_node();
+        let cache = ContentCache::new(&config.resources.memory);
         Arc::new(Self {
             id,
             mesh: config.mesh,
@@ -76,7 +78,8 @@ impl JobNode {
             mesh_views: MeshViewCache::default(),
             registry: Registry::default(),
             retries: RetryQueue::default(),
-            programs: ProgramCache::default(),
+            programs: ProgramCache::new(cache.clone()),
+            cache,
             fence_token: Arc::default(),
             runner: OnceLock::new(),
             random_state: AtomicU64::new(mix_bits(mix_bits(config.seed) ^ u64::from(id.0))),

@@ -22,6 +22,10 @@ pub(crate) const TICK_SECONDS: f64 = 1e-4;
 pub(crate) const PIN_CHANNEL: usize = 0;
 /// The envelope and frame header of a message.
 const MESSAGE_OVERHEAD_BYTES: usize = 30;
+/// A digest saves too little of a shorter payload.
+const MIN_CACHED_PAYLOAD_BYTES: usize = 256;
+/// A rank's first bytes to a node are not cached, so that small queries neither hash nor keep any.
+const UNCACHED_BYTES: usize = 4 << 10;
 
 pub(crate) struct MeshOutbox {
     node: Arc<JobNode>,
@@ -31,6 +35,8 @@ pub(crate) struct MeshOutbox {
     /// For each neighbour, and under `None` for all routed messages, the logical interval in which
     /// the link was last busy.
     busy_intervals: Mutex<BTreeMap<Option<NodeId>, (f64, f64)>>,
+    /// By host, the bytes of the payloads that were long enough to cache.
+    sent_bytes: Mutex<BTreeMap<NodeId, usize>>,
     has_failed: AtomicBool,
 }
 
@@ -42,6 +48,7 @@ impl MeshOutbox {
             header,
             topology,
             busy_intervals: Mutex::default(),
+            sent_bytes: Mutex::default(),
             has_failed: false.into(),
         }
     }
@@ -59,6 +66,30 @@ impl MeshOutbox {
     pub fn send_abort(&self, child: NodeId, may_unfence: bool) {
         self.has_failed.store(true, Relaxed);
         self.send_body(child, Class::Control, Body::Abort { may_unfence });
+    }
+
+    fn create_data_body(&self, destination: NodeId, mut message: Message) -> Body {
+        let (host, byte_count) = (self.header.get_host(destination), message.payload.len());
+        if !self.header.caches_messages
+            || byte_count < MIN_CACHED_PAYLOAD_BYTES
+            || host == self.node.id
+        {
+            return Body::Data(message);
+        }
+        let sent_bytes = *self
+            .sent_bytes
+            .lock()
+            .entry(host)
+            .and_modify(|sum| *sum += byte_count)
+            .or_insert(byte_count);
+        if sent_bytes <= UNCACHED_BYTES {
+            return Body::Data(message);
+        }
+        let Some(digest) = self.node.cache.record_sent_payload(&message.payload, host) else {
+            return Body::CacheableData(message);
+        };
+        message.payload = digest.to_vec().into();
+        Body::UnchangedData(message)
     }
 
     fn send_body(&self, destination: NodeId, class: Class, body: Body) {
@@ -111,15 +142,20 @@ impl MeshOutbox {
 }
 
 impl Outbox for MeshOutbox {
-    fn send_message(&self, destination: NodeId, mut message: Message) {
-        message.logical_time =
-            self.compute_arrival_time(destination, message.logical_time, message.payload.len());
+    fn send_message(&self, destination: NodeId, message: Message) {
         let class = if message.channel.starts_with(PIN_CHANNEL) || message.channel.carries_credits()
         {
             Class::Control
         } else {
             Class::Query { flow: self.job.to_flow() }
         };
-        self.send_body(destination, class, Body::Data(message));
+        let mut body = self.create_data_body(destination, message);
+        if let Body::Data(message) | Body::CacheableData(message) | Body::UnchangedData(message) =
+            &mut body
+        {
+            message.logical_time =
+                self.compute_arrival_time(destination, message.logical_time, message.payload.len());
+        }
+        self.send_body(destination, class, body);
     }
 }

@@ -2,6 +2,7 @@
 //! little more than its literals.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +12,10 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_128;
 use zstd::bulk::Compressor;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
-use crate::{JobResult, Program, ProgramKind, Stale};
+use crate::{ContentCache, Digest, JobResult, Program, ProgramKind, Stale, compute_digest};
 
 const CAPACITY: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const MAX_DICTIONARY_BYTES: usize = 16 << 10;
@@ -24,7 +24,7 @@ const COMPRESSION_LEVEL: i32 = 9;
 /// A program could overtake a younger dictionary on its way to the other ranks.
 const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
 
-pub(crate) type Digest = [u8; 16];
+const DICTIONARY_RETENTION: Duration = Duration::from_secs(3600);
 
 /// A program that came without a dictionary, and can be the dictionary of its shape.
 pub(crate) struct NewDictionary {
@@ -48,23 +48,21 @@ struct CompressedProgram {
 }
 
 pub(crate) struct ProgramCache {
-    dictionaries: Mutex<LruCache<Digest, Bytes>>,
+    dictionaries: Arc<ContentCache>,
     shapes: Mutex<LruCache<u32, SharedDictionary>>,
     /// Creating one takes longer than decompressing a program.
     decompressor: Mutex<DCtx<'static>>,
 }
 
-impl Default for ProgramCache {
-    fn default() -> Self {
+impl ProgramCache {
+    pub fn new(dictionaries: Arc<ContentCache>) -> Self {
         Self {
-            dictionaries: LruCache::new(CAPACITY).into(),
+            dictionaries,
             shapes: LruCache::new(CAPACITY).into(),
             decompressor: Mutex::new(DCtx::create()),
         }
     }
-}
 
-impl ProgramCache {
     /// Uses a dictionary only if all of `ranks` were sent it.
     pub(crate) fn compress_program(
         &self,
@@ -93,7 +91,12 @@ impl ProgramCache {
     }
 
     pub fn find_dictionary(&self, digest: Digest) -> Option<Bytes> {
-        self.dictionaries.lock().get(&digest).cloned()
+        self.dictionaries.find_value(digest).map(Arc::unwrap_or_clone)
+    }
+
+    fn store_dictionary(&self, digest: Digest, dictionary: &Bytes) {
+        let value = Arc::new(dictionary.clone());
+        self.dictionaries.insert_value(digest, value, dictionary.len(), DICTIONARY_RETENTION);
     }
 
     /// Calls `fetch_dictionary` if this node lacks the program's dictionary, as after a restart.
@@ -108,7 +111,7 @@ impl ProgramCache {
             Some((_, Some(dictionary))) => dictionary,
             Some((digest, None)) => {
                 let dictionary = fetch_dictionary(digest).await.ok_or(Stale::Dictionary)?;
-                self.dictionaries.lock().put(digest, dictionary.clone());
+                self.store_dictionary(digest, &dictionary);
                 dictionary
             }
         };
@@ -126,8 +129,8 @@ impl ProgramCache {
         if compressed.dictionary.is_some() || bytes.len() > MAX_DICTIONARY_BYTES {
             return Ok((program, None));
         }
-        let digest = xxh3_128(&bytes).to_le_bytes();
-        self.dictionaries.lock().put(digest, bytes);
+        let digest = compute_digest(&bytes);
+        self.store_dictionary(digest, &bytes);
         Ok((program, Some(NewDictionary { shape: compressed.shape, digest })))
     }
 
@@ -136,8 +139,7 @@ impl ProgramCache {
         let NewDictionary { shape, digest } = dictionary;
         let mut shapes = self.shapes.lock();
         let is_covered = shapes.get(&shape).is_some_and(|shared| {
-            receivers.is_subset(&shared.receivers)
-                && self.dictionaries.lock().contains(&shared.digest)
+            receivers.is_subset(&shared.receivers) && self.find_dictionary(shared.digest).is_some()
         });
         if !is_covered {
             shapes.put(shape, SharedDictionary { digest, receivers, receive_time: Instant::now() });

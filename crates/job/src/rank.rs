@@ -147,7 +147,9 @@ pub(crate) fn start_rank(
     }
     tracing::trace!(?job, ?rank, host = ?node.id, "starting a rank");
     let timeout = Duration::from_secs(header.timeout_seconds.into());
-    let load = node.admission.record_rank(header.is_new_query && root.is_none() && is_own_rank);
+    let load = node
+        .admission
+        .record_rank(header.cost, header.is_new_query && root.is_none() && is_own_rank);
     let task = RankTask {
         node: node.clone(),
         job,

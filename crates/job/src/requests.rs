@@ -8,8 +8,7 @@ use cutwise_transport::{Class, Service};
 use cutwise_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::program_cache::Digest;
-use crate::{Failure, JobId, JobNode, Request};
+use crate::{Digest, Failure, JobId, JobNode, Request};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum JobRequest {

@@ -7,8 +7,8 @@ use cutwise_collective::Message;
 use cutwise_types::{NodeId, NodeSet, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::JobId;
 use crate::mesh_view::ReplicaHosts;
+use crate::{CostClass, JobId};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -29,6 +29,12 @@ pub(crate) enum Body {
     Abort {
         may_unfence: bool,
     },
+    /// As `Data`, and the receiver keeps the payload.
+    CacheableData(Message),
+    /// The payload is the digest of an earlier `CacheableData`.
+    UnchangedData(Message),
+    /// Returns an `UnchangedData` whose digest is unknown. The envelope keeps its destination.
+    MissingData(Message),
 }
 
 /// What a rank needs in order to pin. The program follows as a broadcast.
@@ -47,6 +53,9 @@ pub(crate) struct Header {
     pub timeout_seconds: u32,
     /// Whether the job is the first attempt of a query, which admission control counts.
     pub is_new_query: bool,
+    /// Whether a rank sends a digest in place of a payload that the receiver has.
+    pub caches_messages: bool,
+    pub cost: CostClass,
 }
 
 impl Header {

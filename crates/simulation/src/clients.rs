@@ -114,7 +114,11 @@ impl Clients {
         is_local: bool,
     ) -> Option<Result<()>> {
         let start_time = self.record_time();
-        let prefix = if is_local { "SET cutwise.scope = 'local'; " } else { "" };
+        let prefix = if is_local {
+            "SET cutwise.scope = 'local'; "
+        } else {
+            "SET cutwise.content_cache = 'all'; "
+        };
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let result = self.run_sql(node, &format!("{prefix}{}", shape.format_sql())).await?;
         let (end_time, status) =

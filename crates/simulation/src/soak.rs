@@ -204,8 +204,9 @@ impl Soak {
         let (fault_epoch, start_time) = (self.get_fault_epoch(node), Instant::now());
         let process = self.cluster.get_node(node).filter(|_| fault_epoch.is_multiple_of(2));
         let Some(process) = process else { return };
-        let setting =
-            perturbation_seed.map(|seed| format!("SET cutwise.perturbation_seed = {seed}; "));
+        let setting = perturbation_seed.map(|seed| {
+            format!("SET cutwise.content_cache = 'all'; SET cutwise.perturbation_seed = {seed}; ")
+        });
         let text = setting.unwrap_or_default() + QUERIES[query_index];
         let result = fetch_sorted_rows(&self.cluster, node, &text).await;
         let (latency, is_required) =

@@ -318,3 +318,50 @@ async fn guessed_size_above_the_budget_is_measured_before_it_is_sent_or_refused(
     let result = pair.mesh.run_sql(COORDINATOR, &selective_query).await.unwrap();
     assert_eq!(result.format_rows(), ["0"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_transfer_sends_only_its_changed_chunks() {
+    let pair = Pair::start().await;
+    sleep(Duration::from_secs(20)).await;
+    let query = "SET cutwise.tree_packing = off; SELECT part, class FROM registry";
+    let first_bytes = pair.measure_bytes(query).await;
+    // Equally short routes take turns.
+    for _ in 0..20 {
+        pair.check_query(query).await;
+    }
+    pair.write(REGISTRY_HOME, "INSERT INTO registry VALUES (500000000000, 1)").await;
+    let patch_bytes = pair.measure_bytes(query).await;
+    assert!(patch_bytes < first_bytes / 4, "{patch_bytes} of {first_bytes} bytes");
+    let uncached_bytes =
+        pair.measure_bytes(&format!("SET cutwise.content_cache = off; {query}")).await;
+    assert!(uncached_bytes > 3 * patch_bytes, "{uncached_bytes} bytes");
+    // The neighbours still take the coordinator to have the chunks.
+    pair.mesh.start_node(COORDINATOR).await.unwrap();
+    pair.mesh.wait_until_ready().await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(pair.check_query(query).await.measurements.attempt_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stage_output_is_patched_after_an_insert_and_computed_again_after_a_delete() {
+    let pair = Pair::start().await;
+    let query = "SELECT amount % 5, count(*), sum(amount), min(part) FROM uses GROUP BY 1";
+    let setting = "SET cutwise.content_cache = 'all'";
+    pair.check_query(&format!("{setting}; {query}")).await;
+    for (statement, expected_count) in [
+        ("INSERT INTO uses VALUES (-1, 7), (NULL, NULL)", NODE_COUNT),
+        ("UPDATE uses SET amount = 8 WHERE part = -1", NODE_COUNT - 1),
+        ("DELETE FROM uses WHERE part = -1", NODE_COUNT - 1),
+    ] {
+        pair.write(3, statement).await;
+        pair.mesh
+            .run_sql(COORDINATOR, &format!("{setting}; EXPLAIN ANALYZE {query}"))
+            .await
+            .unwrap();
+        let record = pair.mesh.get_node(COORDINATOR).unwrap().executor.list_queries().remove(0);
+        let scan = record.measurements.stages.last().unwrap();
+        assert_eq!(scan.reused_count, u32::from(expected_count), "{statement}");
+        pair.check_query(&format!("{setting}; {query}")).await;
+        pair.check_query(&format!("{setting}; {JOIN}")).await;
+    }
+}

@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{build_ring, check_script, run_statement};
 
 const SCHEMA: &str = "CREATE TABLE samples (value BIGINT) WITH (nodes = 's001')";
+/// With the cache, a repeated result would put no load on the links.
+const QUERY: &str = "SET cutwise.content_cache = off; SELECT value FROM samples";
 
 /// The row count or the SQLSTATE of a query, and its latency.
 type Outcome = (Result<usize, String>, Duration);
@@ -24,7 +26,7 @@ async fn submit_queries(
     for &node in nodes.iter().cycle().take(count) {
         let (mut session, start_time) = (cluster.open_session(NodeId(node)), Instant::now());
         clients.spawn(async move {
-            let result = session.run_sql("SELECT value FROM samples").await;
+            let result = session.run_sql(QUERY).await;
             let row_count = result.map(|result| result.format_rows().len());
             (row_count.map_err(|error| format!("{:?}", error.state)), start_time.elapsed())
         });

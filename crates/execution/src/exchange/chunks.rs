@@ -9,7 +9,7 @@ use cutwise_expression::Field;
 use cutwise_operators::{LocalContext, Relation, apply_operator};
 use cutwise_topology::Route;
 use cutwise_transport::MAX_FRAME_PAYLOAD_BYTES;
-use cutwise_types::{Batch, Error, Result};
+use cutwise_types::{Batch, Error, Result, hash_rows};
 
 const SAMPLE_ROW_COUNT: usize = 1024;
 /// The headers of a chunk, its message, its frame, TLS and TCP.
@@ -18,6 +18,8 @@ const MIN_CHUNK_BYTES: usize = 800;
 const MAX_CHUNK_FRAME_COUNT: usize = 6;
 /// Leaves room in a chunk's last frame for the message header and an error of the size estimate.
 const FRAME_MARGIN_BYTES: usize = 100;
+/// A chunk ends within the last sixteenth of its greatest length.
+const BOUNDARY_WINDOW_BITS: u32 = 4;
 
 /// No rows take no bytes.
 pub(super) fn encode_rows(rows: &Batch) -> Bytes {
@@ -65,12 +67,26 @@ pub(super) fn encode_chunks(rows: &Batch, hop_count: usize) -> Vec<Bytes> {
     let total_bytes = sample.len() * rows.row_count / sample_row_count;
     let chunk_bytes = choose_chunk_bytes(total_bytes, hop_count);
     let chunk_row_count = (chunk_bytes * sample_row_count).div_ceil(sample.len());
-    (0..rows.row_count)
-        .step_by(chunk_row_count)
-        .map(|start| {
-            encode_batch(&rows.slice(start..rows.row_count.min(start + chunk_row_count))).into()
-        })
-        .collect()
+    let ranges = split_by_content(rows, chunk_row_count);
+    ranges.map(|range| encode_batch(&rows.slice(range)).into()).collect()
+}
+
+/// Divides `rows` into ranges of slightly under `max_row_count` rows. A range ends before the row
+/// with the least hash among its last few, so a few changed rows leave the other ranges unchanged.
+fn split_by_content(rows: &Batch, max_row_count: usize) -> impl Iterator<Item = Range<usize>> {
+    // Rounding keeps a small change of the sample from moving every boundary.
+    let window_length = 1 << max_row_count.ilog2().saturating_sub(BOUNDARY_WINDOW_BITS);
+    let max_row_count = max_row_count / window_length * window_length;
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let mut end = rows.row_count.min(start + max_row_count);
+        if end < rows.row_count {
+            let window = end + 1 - window_length..end + 1;
+            let hashes = hash_rows(&rows.slice(window.clone()).columns, window_length);
+            end = hashes.into_iter().zip(window).min()?.1;
+        }
+        (start < end).then(|| std::mem::replace(&mut start, end)..end)
+    })
 }
 
 /// Sorts by the first `key_count` columns, in the order of `Column::compare_at`.
@@ -136,5 +152,16 @@ mod tests {
         let decoded: Vec<_> =
             chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows()).collect();
         assert_eq!(decoded, rows);
+    }
+
+    #[test]
+    fn a_removed_row_changes_few_chunks() {
+        let mut rows: Vec<_> =
+            (0..50_000).map(|index| vec![Value::Integer(mix_bits(index) as i64 >> 32)]).collect();
+        let old_chunks = encode_chunks(&Batch::from_rows(1, &rows), 10);
+        rows.remove(2000);
+        let new_chunks = encode_chunks(&Batch::from_rows(1, &rows), 10);
+        let changed_count = new_chunks.iter().filter(|chunk| !old_chunks.contains(chunk)).count();
+        assert!(10 * changed_count < new_chunks.len(), "{changed_count} of {}", new_chunks.len());
     }
 }

@@ -4,19 +4,16 @@
 //! table's version crosses the mesh.
 
 use std::collections::{BTreeMap, HashSet};
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{ColumnAllocator, Lookup, ScanColumn};
+use cutwise_algebra::{ColumnAllocator, Lookup};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_job::JobResult;
-use cutwise_runtime::run_compute;
+use cutwise_job::{JobResult, compute_digest};
+use cutwise_runtime::{encode_message, run_compute};
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Error, NodeId, Result, TableId, Value};
-use lru::LruCache;
-use parking_lot::Mutex;
+use cutwise_types::{Batch, Error, NodeId, Result, Value};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -31,39 +28,17 @@ use crate::stage::{Overflow, Pipeline, Stage, StageOutputs};
 const TREE_CHANNEL: usize = 0;
 const REQUEST_CHANNEL: usize = 1;
 const RESPONSE_CHANNEL: usize = 2;
-const SLICE_CAPACITY: NonZeroUsize = NonZeroUsize::new(32).unwrap();
-/// A larger slice serves one query and is not kept.
-const MAX_KEPT_ENTRY_COUNT: usize = 500_000;
+const SLICE_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// The versions in a history keep their segments on the disk.
+const HISTORY_RETENTION: Duration = Duration::from_secs(3600);
+/// An estimate. The versions share nearly all their rows with the table.
+const HISTORY_BYTES: usize = 256 << 10;
 /// A query waits for the fetch of another only as long as its own would take: this long, and
 /// `KEY_FETCH_TIME` for each missing key of each requester.
 const MIN_FETCH_TIME: Duration = Duration::from_millis(250);
 const KEY_FETCH_TIME: Duration = Duration::from_micros(20);
 
 type KeySet = HashSet<Value, foldhash::fast::FixedState>;
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct SliceId {
-    requester: NodeId,
-    home: NodeId,
-    table: TableId,
-    columns: Vec<ScanColumn>,
-    /// `ColumnId(i)` is `columns[i]`.
-    keys: Vec<Expr>,
-}
-
-pub(crate) struct SliceCache {
-    slices: Mutex<LruCache<SliceId, CachedSlice>>,
-    histories: Mutex<LruCache<(NodeId, TableId), History>>,
-}
-
-impl Default for SliceCache {
-    fn default() -> Self {
-        Self {
-            slices: LruCache::new(SLICE_CAPACITY).into(),
-            histories: LruCache::new(SLICE_CAPACITY).into(),
-        }
-    }
-}
 
 /// A query works on its own copy of the slice, so it depends on no other query.
 #[derive(Clone)]
@@ -103,9 +78,12 @@ impl Interpreter<'_> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
         let server = (self.rank.id() == home).then(|| {
-            let mut histories = self.executor.slices.histories.lock();
-            let history =
-                histories.get_or_insert((home, lookup.scan.table), History::default).clone();
+            let (cache, name) = (
+                &self.rank.node.cache,
+                compute_digest(&encode_message(&(home, lookup.scan.table))),
+            );
+            let history: History = cache.find_value(name).unwrap_or_default();
+            cache.insert_value(name, history.clone(), HISTORY_BYTES, HISTORY_RETENTION);
             Arc::new(SliceServer {
                 scan: lookup.scan.clone(),
                 scan_keys: lookup.scan_keys.clone(),
@@ -146,7 +124,7 @@ impl Interpreter<'_> {
         let mut columns = ColumnAllocator::start_above(&plan);
         let keys = lookup.keys.iter().map(|key| (columns.allocate_id(), key.clone())).collect();
         let pipeline = Pipeline { plan: plan.aggregate(keys, Vec::new()), relations };
-        Ok(self.compute_pipeline(pipeline, Overflow::Hold).await?.rows.batch)
+        Ok(self.compute_pipeline(stage.id, pipeline, Overflow::Hold).await?.rows.batch)
     }
 
     /// Returns a slice of the pinned table that covers the keys of the lookup's input.
@@ -163,20 +141,23 @@ impl Interpreter<'_> {
             return Ok(Batch::empty(lookup.scan.columns.len()));
         }
         let empty_slice = Slice::new(lookup);
-        let id = SliceId {
-            requester: self.rank.id(),
-            home: started.home,
-            table: lookup.scan.table,
-            columns: lookup.scan.columns.iter().map(|(column, _)| *column).collect(),
-            keys: empty_slice.keys.clone(),
-        };
+        let columns = Vec::from_iter(lookup.scan.columns.iter().map(|(column, _)| column));
+        let definition =
+            (self.rank.id(), started.home, lookup.scan.table, columns, &empty_slice.keys);
+        let name = compute_digest(&encode_message(&definition));
         let (announcement, arrival_time) = (&mut started.announcement)
             .await
             .map_err(|_| Error::internal("a requester is not in the lookup's tree"))?;
         communicator.advance_clock(arrival_time);
-        let slices = &self.executor.slices.slices;
+        let cache = &self.rank.node.cache;
         let empty_entry = CachedSlice { slice: Arc::new(empty_slice), fetch_end: None };
-        let read_entry = || slices.lock().get_or_insert_ref(&id, || empty_entry.clone()).clone();
+        let read_entry =
+            || cache.find_value(name).map_or(empty_entry.clone(), Arc::unwrap_or_clone);
+        let write_entry = |entry: CachedSlice| {
+            let Slice { rows, covered_keys, .. } = &*entry.slice;
+            let byte_count = rows.estimate_bytes() + covered_keys.capacity() * size_of::<Value>();
+            cache.insert_value(name, Arc::new(entry), byte_count, SLICE_RETENTION);
+        };
         let fetch_end = CancellationToken::new();
         let _fetch_guard = fetch_end.drop_guard_ref();
 
@@ -203,9 +184,7 @@ impl Interpreter<'_> {
                 is_current = slice.apply_announcement(&announcement)?;
                 continue;
             }
-            if let Some(entry) = slices.lock().get_mut(&id) {
-                entry.fetch_end = Some(fetch_end.clone());
-            }
+            write_entry(CachedSlice { fetch_end: Some(fetch_end.clone()), ..read_entry() });
             let request = SliceRequest { stamp: slice.stamp, keys: encode_rows(&missing_keys) };
             communicator.open_channel(REQUEST_CHANNEL).send(started.home, &request);
             let response =
@@ -218,9 +197,9 @@ impl Interpreter<'_> {
             is_current = true;
         }
         let rows = slice.rows.clone();
-        let is_kept = slice.covered_keys.len() + rows.row_count <= MAX_KEPT_ENTRY_COUNT;
-        if let Some(entry) = slices.lock().get_mut(&id).filter(|_| slice.stamp.is_some()) {
-            entry.slice = if is_kept { slice } else { empty_entry.slice };
+        let entry = read_entry();
+        if slice.stamp.is_some() && !Arc::ptr_eq(&slice, &entry.slice) {
+            write_entry(CachedSlice { slice, ..entry });
         }
         Ok(rows)
     }

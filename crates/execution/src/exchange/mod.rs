@@ -19,7 +19,7 @@ use cutwise_planner::SIZE_TOLERANCE;
 use cutwise_types::{Batch, NodeSet, Result, mix_bits};
 
 pub(crate) use self::chunks::estimate_encoded_bytes;
-pub(crate) use self::lookup::{SliceCache, StartedLookup};
+pub(crate) use self::lookup::StartedLookup;
 use crate::interpreter::Interpreter;
 use crate::query::SizeCheck;
 use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};

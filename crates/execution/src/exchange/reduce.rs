@@ -113,6 +113,12 @@ impl ExchangeRun<'_> {
             return Ok(self.combine_batches(combine, batches).await?);
         }
         let rows = if contribution.is_truncated { Batch::empty(self.fields.len()) } else { rows };
+        if *self.senders == NodeSet::single(rank)
+            && stripes.iter().all(|stripe| stripe.pending_children.is_empty())
+        {
+            self.send_as_only_sender(rows, route, stripes).await?;
+            return Ok(Batch::empty(self.fields.len()));
+        }
         let shares = self.split_rows(rows, route, combine, is_streamed, rank).await?;
         let (leaves, relays): (Vec<_>, Vec<_>) = stripes
             .into_iter()
@@ -121,6 +127,25 @@ impl ExchangeRun<'_> {
         let groups = relays.into_iter().map(|relay| vec![relay]).chain([leaves]);
         try_join_all(groups.map(relay_stripes).collect::<Vec<_>>()).await?;
         Ok(Batch::empty(self.fields.len()))
+    }
+
+    /// Deals whole chunks to the trees, so that the chunks of equal rows are equal on any route.
+    async fn send_as_only_sender(
+        &self,
+        rows: Batch,
+        route: &Route,
+        stripes: Vec<Stripe<'_>>,
+    ) -> Result<()> {
+        let (fields, key_count) = (self.fields.to_vec(), count_sort_keys(stripes[0].combine));
+        let hop_count = stripes.iter().map(Stripe::count_hops).max().unwrap_or(1);
+        let encode = self.interpreter.compute_rows(rows.row_count, move |context| {
+            Ok(encode_chunks(&sort_rows(rows, &fields, key_count, context)?, hop_count))
+        });
+        let chunks = encode.await?;
+        let shares =
+            split_by_weight(route, chunks.len(), 0).into_iter().map(|range| chunks[range].to_vec());
+        send_last_chunks(stripes.into_iter().zip(shares).collect()).await;
+        Ok(())
     }
 
     /// Returns each tree's share of `rows`, sorted. Rows that may merge take the same tree.
@@ -165,17 +190,28 @@ fn count_sort_keys(combine: &Combine) -> usize {
     if let Combine::Merge { key_count, .. } = combine { *key_count } else { 1 }
 }
 
-/// Sends the last chunks of `stripes` interleaved. If one stripe waited for another on a shared
-/// link, the other links of its tree would be idle meanwhile.
-async fn relay_stripes(mut stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
-    let mut queue = Vec::new();
-    for (index, (stripe, rows)) in stripes.iter_mut().enumerate() {
+async fn relay_stripes(stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
+    let mut last_chunks = Vec::new();
+    for (mut stripe, rows) in stripes {
         let Some(parent) = stripe.tree.get_parent(stripe.channel.rank()) else { continue };
-        let chunks = stripe.relay_rows(parent, std::mem::take(rows)).await?;
+        let chunks = stripe.relay_rows(parent, rows).await?;
+        last_chunks.push((stripe, chunks));
+    }
+    send_last_chunks(last_chunks).await;
+    Ok(())
+}
+
+/// Ends each of `stripes` with its chunks, interleaved. If one stripe waited for another on a shared
+/// link, the other links of its tree would be idle meanwhile.
+async fn send_last_chunks(mut stripes: Vec<(Stripe<'_>, Vec<Bytes>)>) {
+    let mut queue = Vec::new();
+    for (index, (stripe, chunks)) in stripes.iter_mut().enumerate() {
+        let Some(parent) = stripe.tree.get_parent(stripe.channel.rank()) else { continue };
+        chunks.resize(chunks.len().max(1), Bytes::new());
         let chunk_count = chunks.len() as f64;
         queue.extend(
             (1..)
-                .zip(chunks)
+                .zip(chunks.drain(..))
                 .map(|(number, rows)| (f64::from(number) / chunk_count, index, parent, rows)),
         );
     }
@@ -183,7 +219,6 @@ async fn relay_stripes(mut stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
     for (progress, index, parent, rows) in queue {
         stripes[index].0.send_chunk(parent, rows, progress == 1.0).await;
     }
-    Ok(())
 }
 
 /// A rank's part in one tree of a reduction.
@@ -204,6 +239,11 @@ struct Stripe<'a> {
 }
 
 impl Stripe<'_> {
+    fn count_hops(&self) -> usize {
+        let parent = self.tree.get_parent(self.channel.rank());
+        std::iter::successors(parent, |&node| self.tree.get_parent(node)).count()
+    }
+
     /// Returns the next chunk's sender and rows, and whether it is that sender's last.
     async fn receive_chunk(&mut self) -> Result<(NodeId, Bytes, bool)> {
         let (child, chunk) = self.channel.receive_any::<Chunk>().await?;
@@ -244,7 +284,7 @@ impl Stripe<'_> {
         Ok(batches)
     }
 
-    /// Returns the chunks that remain to be sent when all children have finished: at least one.
+    /// Returns the chunks that remain to be sent when all children have finished.
     async fn relay_rows(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Bytes>> {
         let last_batches = match self.combine {
             Combine::Merge { key_count, .. } if !self.is_streamed => {
@@ -252,9 +292,7 @@ impl Stripe<'_> {
             }
             _ => self.forward_chunks(parent, own_rows).await?,
         };
-        let mut chunks = self.encode_batches(last_batches).await?;
-        chunks.resize(chunks.len().max(1), Bytes::new());
-        Ok(chunks)
+        self.encode_batches(last_batches).await
     }
 
     /// Sends merged keys as they become complete. Returns the rows that remain at the end.
@@ -321,11 +359,8 @@ impl Stripe<'_> {
             return Ok(Vec::new());
         }
         let (combine, fields) = (self.combine.clone(), self.run.fields.to_vec());
-        let ancestors = std::iter::successors(self.tree.get_parent(self.channel.rank()), |&node| {
-            self.tree.get_parent(node)
-        });
         // The trees may share their busiest link, which then carries the headers of all of them.
-        let hop_count = ancestors.count().div_ceil(self.tree_count);
+        let hop_count = self.count_hops().div_ceil(self.tree_count);
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
         self.run
             .interpreter

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use cutwise_algebra::Statistics;
 use cutwise_job::{
-    Fault, Job, JobNode, JobResult, PlanFeedback, Program, ProgramKind, Retrier, RetryLimits, Stale,
+    Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program, ProgramKind, Retrier,
+    RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, Subject, Version};
 use cutwise_runtime::{decode_message, encode_message};
@@ -20,6 +21,7 @@ use super::messages::{
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
 use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, SizeCheck};
+use crate::CacheMode;
 use crate::executor::ExecutorState;
 
 /// The budget applies to predictions, so a running query gets at least this long.
@@ -36,6 +38,8 @@ pub(crate) struct QueryRun<'a> {
     /// The holder indexes of the latest job, each with the epoch that the job named.
     named_epochs: Vec<(Subject, Version)>,
     attempt_count: u32,
+    /// Held if the query was admitted beyond the guaranteed rate.
+    excess_load: Option<LoadGuard>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +76,7 @@ impl<'a> QueryRun<'a> {
             query_log: &executor.query_log,
             named_epochs: Vec::new(),
             attempt_count: 0,
+            excess_load: None,
         }
     }
 
@@ -148,6 +153,12 @@ impl<'a> QueryRun<'a> {
                 measurements,
             });
         }
+        if self.attempt_count == 0 {
+            let name = attempt.catalog.topology.get_name(self.node.id);
+            let permit = self.node.admission.admit_query(attempt.predict_cost()).await;
+            self.excess_load = permit
+                .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))?;
+        }
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
         let versions = attempt.epochs.iter().map(|epoch| epoch.version);
@@ -204,6 +215,8 @@ impl<'a> QueryRun<'a> {
                 _ if feedback.allows_replanning() => SizeCheck::On,
                 _ => SizeCheck::Off,
             },
+            cache_mode: options.cache_mode,
+            is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,
             is_profiled: mode == Mode::ExplainAnalyze,
         };
@@ -220,6 +233,8 @@ impl<'a> QueryRun<'a> {
             view_names: &self.request.view_names,
             is_fenced: true,
             is_new_query: self.attempt_count == 1,
+            caches_messages: options.cache_mode != CacheMode::Off,
+            cost: attempt.predict_cost(),
             shape: compute_shape(&plan.root),
             program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },
             overlay: self.request.overlay.clone(),

@@ -19,8 +19,9 @@ use cutwise_types::{Batch, NodeId};
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
-pub(crate) use self::program::{QueryProgram, SizeCheck};
+pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
 pub(crate) use self::warming::WarmedShapes;
+use crate::{CacheMode, StageProfile};
 
 pub struct QueryRequest {
     pub plan: Plan,
@@ -45,6 +46,7 @@ pub struct QueryOptions {
     pub unavailable_timeout: Duration,
     pub max_query_time: Duration,
     pub planner: PlannerOptions,
+    pub cache_mode: CacheMode,
     /// Stops the first two plans at a random exchange, and perturbs the next. Off because it only
     /// wastes time; tests turn it on to change plans between stages (journal/stages.md).
     pub forces_replanning: bool,
@@ -59,6 +61,7 @@ impl Default for QueryOptions {
             unavailable_timeout: Duration::from_secs(10),
             max_query_time: Duration::from_secs(60),
             planner: PlannerOptions::default(),
+            cache_mode: CacheMode::On,
             forces_replanning: false,
             forces_streaming: false,
         }
@@ -85,5 +88,5 @@ pub struct Measurements {
     pub busiest_link: Option<(NodeId, NodeId, u64)>,
     pub total_bytes: u64,
     /// Of the last attempt, in the plan's preorder. Only `EXPLAIN ANALYZE` gathers them.
-    pub stages: Vec<crate::StageProfile>,
+    pub stages: Vec<StageProfile>,
 }

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::warming::warm_replicas;
 use crate::executor::ExecutorState;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
-use crate::stage::{Profiler, StageGraph};
+use crate::stage::{CacheMode, Profiler, StageGraph};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
@@ -43,6 +43,8 @@ pub(crate) struct QueryProgram {
     pub epochs: Vec<NamedEpoch>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
+    pub cache_mode: CacheMode,
+    pub is_first_attempt: bool,
     /// Whether every pipeline's output counts as too large to hold.
     pub forces_streaming: bool,
     /// Whether the ranks send their `StageProfile`s to the coordinator.
@@ -96,8 +98,15 @@ impl QueryProgram {
         let central_tree = central_tree.as_ref().unwrap_or(&rank.control_tree);
 
         let definitions = IndexDefinition::list_for_plan(&self.root);
-        let context =
-            ProgramContext { executor, rank, program: self, routes, central_tree, profiler };
+        let context = ProgramContext {
+            executor,
+            rank,
+            program: self,
+            routes,
+            central_tree,
+            profiler,
+            is_refusable: self.is_first_attempt.into(),
+        };
         let graph = StageGraph::new(&self.root, rank.id(), rank.id() == rank.control_tree.root);
         let run_plan = |views: Vec<HolderViewFuture>, channel, validation| {
             let views = definitions.iter().zip(views).collect();
@@ -153,7 +162,7 @@ pub(super) fn needs_central_tree(root: &Plan) -> bool {
 }
 
 /// Hashes the operators and functions of `root`, but not its literals.
-pub(super) fn compute_shape(root: &Plan) -> u32 {
+pub(crate) fn compute_shape(root: &Plan) -> u32 {
     let mut hasher = Xxh3Default::new();
     root.visit_operators(&mut |operator| {
         discriminant(operator).hash(&mut hasher);

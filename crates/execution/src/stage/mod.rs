@@ -4,11 +4,16 @@
 //! that consumes its rows, if there is one. All stages of a rank start at once, and each waits only
 //! for the stages that its pipeline reads.
 
+mod backlog;
 mod graph;
 mod pipeline;
 mod profile;
+mod reuse;
 
+pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
 pub(crate) use self::pipeline::{Overflow, Pipeline, StageOutput, StageOutputs};
 pub use self::profile::StageProfile;
 pub(crate) use self::profile::{Profiler, add_cpu_time};
+pub use self::reuse::CacheMode;
+pub(crate) use self::reuse::OutputEntry;

@@ -8,7 +8,8 @@ use cutwise_algebra::{Plan, RelationId};
 use cutwise_expression::Field;
 use cutwise_job::ExchangeSize;
 use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
-use cutwise_types::{Batch, Result};
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{Batch, Result, TableId};
 
 use super::StageId;
 use crate::exchange::estimate_encoded_bytes;
@@ -107,6 +108,23 @@ impl Pipeline {
             Plan::Window(_) | Plan::Sort { .. } | Plan::Let { .. } | Plan::Recursive(_) => true,
             _ => false,
         })
+    }
+
+    /// Lists the fragment that each scan reads on the rank of `context`.
+    pub fn list_fragments<'a>(
+        &'a self,
+        context: &'a LocalContext,
+    ) -> impl Iterator<Item = (TableId, &'a TableSnapshot)> {
+        let scans =
+            self.plan.list_scans().into_iter().filter(|scan| scan.homes.contains(context.rank));
+        scans.filter_map(|scan| Some((scan.table, &**context.tables.get(&scan.table)?)))
+    }
+
+    /// Counts the rows of the fragments and relations that the pipeline reads.
+    pub fn count_input_rows(&self, context: &LocalContext) -> u64 {
+        let fragments =
+            self.list_fragments(context).map(|(_, snapshot)| snapshot.count_live_rows());
+        fragments.chain(self.relations.values().map(|relation| relation.row_count() as u64)).sum()
     }
 
     pub fn create_context(&self, context: &LocalContext) -> LocalContext {

@@ -1,0 +1,214 @@
+//! Keeps the output of an expensive pipeline for the next plan, attempt or query that has it too.
+//!
+//! The name of an output is its rank and its operators, whatever their column ids. It is reused only
+//! if its inputs have the same content and its fragments the same rows. If one fragment has only
+//! gained rows, the output is patched with the result over those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::{ColumnAllocator, Combine, JoinKind, Plan, RelationId};
+use cutwise_encoding::encode_unordered_batch;
+use cutwise_job::{ContentCache, Digest, compute_digest};
+use cutwise_operators::{LocalContext, Relation, combine_batches, execute_local};
+use cutwise_runtime::encode_message;
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{Batch, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+use super::Pipeline;
+
+const RETENTION: Duration = Duration::from_secs(120);
+/// A pipeline over fewer rows is not even named.
+const MIN_ROW_COUNT: u64 = 100_000;
+/// An output is kept if computing it took `MIN_CPU_TIME`, and `INPUT_ROW_TIME` for each input row:
+/// about ten times as long as naming that row.
+const MIN_CPU_TIME: Duration = Duration::from_millis(10);
+const INPUT_ROW_TIME: Duration = Duration::from_nanos(500);
+
+/// What a query keeps in, and takes from, the content cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CacheMode {
+    /// No messages and no stage outputs. For measuring repeated queries.
+    Off,
+    On,
+    /// Also the outputs that are cheaper to compute than to keep. For tests (journal/content-cache.md).
+    All,
+}
+
+/// The rows of a fragment with ids below `row_id_limit`. Rows are immutable and ids only grow, so a
+/// later snapshot with `row_count` such rows has the same ones.
+#[derive(Clone, Copy)]
+struct FragmentVersion {
+    row_id_limit: u64,
+    row_count: u64,
+}
+
+struct CachedOutput {
+    snapshot_sequence: u64,
+    fragments: BTreeMap<TableId, FragmentVersion>,
+    /// The row count and the digest of each input.
+    inputs: Vec<(usize, Digest)>,
+    rows: Batch,
+}
+
+/// The cache entry of one pipeline over one snapshot.
+pub(crate) struct OutputEntry<'a> {
+    cache: &'a ContentCache,
+    mode: CacheMode,
+    name: Digest,
+    pipeline: &'a Pipeline,
+    /// In the order of their first use.
+    inputs: Vec<&'a Batch>,
+    context: &'a LocalContext,
+    snapshot_sequence: u64,
+}
+
+impl<'a> OutputEntry<'a> {
+    /// Returns `None` if the output of `pipeline` is not worth a name.
+    pub fn open(
+        cache: &'a ContentCache,
+        mode: CacheMode,
+        pipeline: &'a Pipeline,
+        context: &'a LocalContext,
+        snapshot_sequence: u64,
+    ) -> Option<Self> {
+        if mode == CacheMode::Off
+            || (mode == CacheMode::On && pipeline.count_input_rows(context) < MIN_ROW_COUNT)
+        {
+            return None;
+        }
+        let mut ids: Vec<RelationId> = Vec::new();
+        let (plan, _) = ColumnAllocator::default().copy_plan(&pipeline.plan);
+        let plan = plan.rewrite_bottom_up(&mut |mut operator| {
+            if let Plan::Reference { id, .. } = &mut operator
+                && pipeline.relations.contains_key(id)
+            {
+                let index = ids.iter().position(|other| other == id).unwrap_or(ids.len());
+                ids.extend((index == ids.len()).then_some(*id));
+                *id = RelationId(u32::MAX - index as u32);
+            }
+            operator
+        });
+        let name = compute_digest(&encode_message(&(context.rank, plan)));
+        let inputs = ids.iter().map(|id| &pipeline.relations[id].batch).collect();
+        Some(Self { cache, mode, name, pipeline, inputs, context, snapshot_sequence })
+    }
+
+    /// Returns the pipeline's output, if an earlier one is valid or can be patched.
+    pub fn find_output(&self) -> Result<Option<Relation>> {
+        let cached = self.cache.find_value::<CachedOutput>(self.name);
+        let Some((new_rows, cached)) =
+            cached.and_then(|cached| Some((self.list_new_rows(&cached)?, cached)))
+        else {
+            return Ok(None);
+        };
+        let (plan, mut rows) = (&self.pipeline.plan, cached.rows.clone());
+        if let Some((table, snapshot)) = new_rows.first() {
+            let Some(combine) = find_patch_rule(plan, *table).filter(|_| new_rows.len() == 1)
+            else {
+                return Ok(None);
+            };
+            let mut context = self.pipeline.create_context(self.context);
+            context.tables.insert(*table, snapshot.clone());
+            let patch = execute_local(plan, &context)?;
+            rows = combine_batches(&combine, &patch.fields, &[rows, patch.batch], &context)?;
+            self.insert_rows(&rows, cached.inputs.clone());
+        }
+        Relation::reserve(plan.get_fields(), rows, &self.context.resources.memory).map(Some)
+    }
+
+    /// Keeps `rows`, the whole output, if `cpu_time` justifies that.
+    pub fn store_output(&self, rows: &Batch, cpu_time: Duration) {
+        let input_row_count: usize = self.inputs.iter().map(|input| input.row_count).sum();
+        if self.mode == CacheMode::All
+            || cpu_time >= MIN_CPU_TIME + INPUT_ROW_TIME.mul_f64(input_row_count as f64)
+        {
+            self.insert_rows(
+                rows,
+                self.inputs.iter().map(|input| (input.row_count, name_rows(input))).collect(),
+            );
+        }
+    }
+
+    fn insert_rows(&self, rows: &Batch, inputs: Vec<(usize, Digest)>) {
+        let fragments = self.pipeline.list_fragments(self.context).map(|(table, snapshot)| {
+            let (row_id_limit, row_count) = (snapshot.next_row_id(), snapshot.count_live_rows());
+            (table, FragmentVersion { row_id_limit, row_count })
+        });
+        let output = CachedOutput {
+            snapshot_sequence: self.snapshot_sequence,
+            fragments: fragments.collect(),
+            inputs,
+            rows: rows.clone(),
+        };
+        self.cache.insert_value(self.name, Arc::new(output), rows.estimate_bytes(), RETENTION);
+    }
+
+    /// Returns the rows that fragments have gained since `cached`, or `None` if anything else differs.
+    fn list_new_rows(&self, cached: &CachedOutput) -> Option<Vec<(TableId, Arc<TableSnapshot>)>> {
+        if self.snapshot_sequence < cached.snapshot_sequence {
+            return None;
+        }
+        let mut new_rows = Vec::new();
+        for (&table, version) in &cached.fragments {
+            let snapshot = self.context.tables.get(&table)?;
+            let appended = snapshot.select_rows_from(version.row_id_limit);
+            let appended_count = appended.count_live_rows();
+            if snapshot.count_live_rows() != version.row_count + appended_count {
+                return None;
+            }
+            new_rows.extend((appended_count > 0).then(|| (table, Arc::new(appended))));
+        }
+        let mut inputs = self.inputs.iter().zip(&cached.inputs);
+        inputs
+            .all(|(input, &(row_count, name))| {
+                input.row_count == row_count && name_rows(input) == name
+            })
+            .then_some(new_rows)
+    }
+}
+
+/// The encoding sorts the rows, so the order of their arrival mostly does not change the name.
+fn name_rows(rows: &Batch) -> Digest {
+    compute_digest(&encode_unordered_batch(rows))
+}
+
+/// Returns how the outputs of `plan` over two parts of `table` combine into its output over both.
+fn find_patch_rule(plan: &Plan, table: TableId) -> Option<Combine> {
+    let Plan::Aggregate(aggregate) = plan else {
+        return is_linear(plan, table).then_some(Combine::Concatenate);
+    };
+    // A floating-point sum has been rounded.
+    let functions = aggregate.calls.iter().map(|(_, call)| {
+        (call.is_mergeable() && (call.function.is_idempotent() || !call.data_type.is_float()))
+            .then(|| call.function.get_merge_function())
+    });
+    let combine = Combine::Merge {
+        key_count: aggregate.group_by.len(),
+        functions: functions.collect::<Option<_>>()?,
+    };
+    is_linear(&aggregate.input, table).then_some(combine)
+}
+
+/// Whether each output row of `plan` depends on exactly one row of `table`, in no order.
+fn is_linear(plan: &Plan, table: TableId) -> bool {
+    let is_independent = |plan: &Plan| plan.list_scans().iter().all(|scan| scan.table != table);
+    match plan {
+        Plan::Scan(scan) => scan.table == table,
+        Plan::Filter { input, .. }
+        | Plan::Project { input, .. }
+        | Plan::Unnest { input, .. }
+        | Plan::At { input, .. } => is_linear(input, table),
+        Plan::Join(join) if is_independent(&join.right) => {
+            join.kind != JoinKind::Full && is_linear(&join.left, table)
+        }
+        Plan::Join(join) => {
+            join.kind == JoinKind::Inner
+                && is_independent(&join.left)
+                && is_linear(&join.right, table)
+        }
+        _ => false,
+    }
+}
