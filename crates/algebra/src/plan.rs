@@ -1,7 +1,7 @@
 //! Relational operators.
 
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{NodeSet, TableId, Value};
+use cutwise_types::{DataType, NodeSet, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{AggregateCall, Exchange, Lookup, Window};
@@ -160,11 +160,22 @@ pub struct Recursive {
 /// The `marginals` table function. In a distributed plan its rows are on the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Marginals {
-    /// Reads `factor_id`, `variables`, `states` and `weight`, in that order.
+    /// Reads the columns of [`Self::list_model_columns`], in that order.
     pub factors: Scan,
     /// `None` for all variables.
     pub variables: Option<Vec<String>>,
     pub evidence: Vec<(String, i32)>,
     /// The output: `variable`, `state` and `probability`.
     pub fields: Vec<Field>,
+}
+
+impl Marginals {
+    pub fn list_model_columns() -> [(&'static str, DataType); 4] {
+        [
+            ("factor_id", DataType::BigInt),
+            ("variables", DataType::Text.to_array()),
+            ("states", DataType::Integer.to_array()),
+            ("weight", DataType::Double),
+        ]
+    }
 }

@@ -14,6 +14,7 @@ mod genesis;
 mod login;
 mod lost_nodes;
 mod membership;
+mod model_sections;
 mod node;
 mod passwords;
 mod prepared;

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
 use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
+use cutwise_inference::{InferenceCache, SectionStore};
 use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{Connector, Mesh, MeshConfig};
@@ -15,6 +16,7 @@ use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::dropped_tables::inspect_dropped_fragments;
 use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
+use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
@@ -110,7 +112,8 @@ impl Node {
         };
         let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;
         let store_configuration = build_store_configuration(&catalog.get_snapshot());
-        let store = Store::start(disk, mesh.clone(), store_configuration, shutdown.clone()).await?;
+        let store =
+            Store::start(disk.clone(), mesh.clone(), store_configuration, shutdown.clone()).await?;
         let admission = Admission::new(config.admission_limits);
         let executor_config = ExecutorConfig {
             admission: admission.clone(),
@@ -120,7 +123,12 @@ impl Node {
             resources: resources.clone(),
             seed: config.seed,
         };
-        let executor = Executor::start(executor_config, shutdown.clone());
+        let inference_cache = InferenceCache::new(
+            resources.memory.clone(),
+            disk.clone(),
+            SectionStore::DEFAULT_SECTION_ROW_COUNT,
+        );
+        let executor = Executor::start(executor_config, inference_cache.clone(), shutdown.clone());
         let node = Self {
             config: Arc::new(config),
             mesh,
@@ -137,6 +145,7 @@ impl Node {
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
+        node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)
     }
 

@@ -4,14 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
-use cutwise_segment::{Part, PartRows, TableSnapshot};
+use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
     Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_row,
 };
-
-/// Uncommitted rows have ids from here on, above those of any fragment.
-const FIRST_PROVISIONAL_ROW_ID: u64 = 1 << 62;
 
 #[derive(Clone, Default)]
 pub struct WriteSet {

@@ -51,12 +51,16 @@ impl ProgramRunner for ExecutorState {
 }
 
 impl Executor {
-    pub fn start(config: ExecutorConfig, shutdown: CancellationToken) -> Self {
+    pub fn start(
+        config: ExecutorConfig,
+        inference_cache: Arc<InferenceCache>,
+        shutdown: CancellationToken,
+    ) -> Self {
         let node = JobNode::new(config, shutdown);
         let state = Arc::new(ExecutorState {
             metadata: Metadata::start(node.clone()),
             backlog: Backlog::default(),
-            inference_cache: InferenceCache::new(node.resources.memory.clone()),
+            inference_cache,
             query_log: QueryLog::default(),
             warmed_shapes: WarmedShapes::default(),
             node,

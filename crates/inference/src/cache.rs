@@ -3,11 +3,13 @@
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
+use cutwise_disk::Disk;
 use cutwise_runtime::{EvictableCache, MemoryBudget};
 use cutwise_types::{Result, SqlState};
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use crate::SectionStore;
 use crate::wire::Version;
 
 const MAX_SLOT_COUNT: usize = 512;
@@ -18,6 +20,7 @@ const MAX_SLOT_COUNT: usize = 512;
 /// Each value holds a reservation of `memory`, and is evicted when other work needs those bytes.
 pub struct InferenceCache {
     slots: Mutex<LruCache<Version, Entry>>,
+    pub sections: SectionStore,
     pub(crate) memory: MemoryBudget,
     /// The account of what a query frees when it ends.
     pub(crate) query_memory: MemoryBudget,
@@ -39,10 +42,19 @@ impl EvictableCache for InferenceCache {
 }
 
 impl InferenceCache {
-    pub fn new(query_memory: MemoryBudget) -> Arc<Self> {
+    pub fn new(
+        query_memory: MemoryBudget,
+        disk: Arc<dyn Disk>,
+        section_row_count: u32,
+    ) -> Arc<Self> {
         let memory = query_memory.open_account();
-        let cache =
-            Arc::new(Self { slots: Mutex::new(LruCache::unbounded()), memory, query_memory });
+        let sections = SectionStore::new(disk, memory.clone(), section_row_count);
+        let cache = Arc::new(Self {
+            slots: Mutex::new(LruCache::unbounded()),
+            sections,
+            memory,
+            query_memory,
+        });
         cache.memory.register_cache(Arc::<Self>::downgrade(&cache));
         cache
     }
@@ -76,15 +88,27 @@ impl InferenceCache {
         version: Version,
         build: impl FnOnce() -> Result<Arc<T>>,
     ) -> Result<Arc<T>> {
-        let cell = self.open_cell::<T>(slot, version);
-        let outcome = cell.get_or_init(|| {
-            let outcome = build();
-            if outcome.as_ref().is_err_and(|error| error.state != SqlState::LIMIT_EXCEEDED) {
-                self.slots.lock().pop(&slot);
+        let mut build = Some(build);
+        loop {
+            let cell = self.open_cell::<T>(slot, version);
+            let outcome = cell.get_or_init(|| {
+                let outcome = build.take().expect("a call that has built returns")();
+                if outcome.as_ref().is_err_and(|error| error.state != SqlState::LIMIT_EXCEEDED) {
+                    self.clear_slot(slot);
+                }
+                outcome
+            });
+            // The cancellation of another query does not fail this one.
+            if build.is_none()
+                || !outcome.as_ref().is_err_and(|error| error.state == SqlState::CANCELLED)
+            {
+                return outcome.clone();
             }
-            outcome
-        });
-        outcome.clone()
+        }
+    }
+
+    pub(crate) fn clear_slot(&self, slot: Version) {
+        let _entry = self.slots.lock().pop(&slot);
     }
 
     fn open_cell<T: Any + Send + Sync>(&self, slot: Version, version: Version) -> Arc<Cell<T>> {

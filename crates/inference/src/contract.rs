@@ -5,9 +5,10 @@ use std::sync::Arc;
 use cutwise_types::Result;
 use foldhash::HashMap;
 use itertools::Itertools;
+use smallvec::{SmallVec, smallvec};
 
 use crate::plan::{MAX_TABLE_ENTRIES, create_width_error};
-use crate::table::{Axis, Table, advance_states, count_cells};
+use crate::table::{Axes, Axis, Table, advance_states, count_cells};
 use crate::weight::Weight;
 
 /// Returns the product of `tables`, of which there is at least one, summed onto the variables that
@@ -19,14 +20,14 @@ pub fn contract_tables<W: Weight>(
     if tables.iter().any(|table| table.is_sparse()) {
         return Ok(sum_sparse(&multiply_sparse(tables)?, is_kept));
     }
-    let mut axes: Vec<Axis> = tables.iter().flat_map(|table| &table.axes).copied().collect();
+    let mut axes: SmallVec<[Axis; 16]> =
+        tables.iter().flat_map(|table| &table.axes).copied().collect();
     axes.sort_unstable_by_key(|axis| (!is_kept(axis.variable), axis.variable));
     axes.dedup();
     let kept_count = axes.partition_point(|axis| is_kept(axis.variable));
     check_entry_count(count_cells(&axes[..kept_count]))?;
     let weights = contract_dense(tables, &axes, kept_count);
-    axes.truncate(kept_count);
-    Ok(Table { axes, sparse_states: None, weights })
+    Ok(Table { axes: Axes::from_slice(&axes[..kept_count]), sparse_states: None, weights })
 }
 
 fn check_entry_count(entry_count: usize) -> Result<()> {
@@ -42,10 +43,10 @@ fn check_entry_count(entry_count: usize) -> Result<()> {
 
 /// Enumerates the joint states of `axes` without storing their products.
 fn contract_dense<W: Weight>(tables: &[Arc<Table<W>>], axes: &[Axis], kept_count: usize) -> Vec<W> {
-    let steps = compute_steps(tables, axes);
+    let steps = &compute_steps(tables, axes)[..];
     let term_count = count_cells(&axes[kept_count..]);
-    let mut states = vec![0; axes.len()];
-    let mut offsets = vec![0usize; tables.len()];
+    let states = &mut SmallVec::<[u32; 16]>::from_elem(0, axes.len())[..];
+    let offsets = &mut SmallVec::<[usize; 8]>::from_elem(0, tables.len())[..];
     let compute_cell = |_| {
         let mut sum = W::default();
         for _ in 0..term_count {
@@ -54,7 +55,7 @@ fn contract_dense<W: Weight>(tables: &[Arc<Table<W>>], axes: &[Axis], kept_count
                 product = product.multiply(&table.weights[offset]);
             }
             sum = sum.add(&product);
-            if let Some(axis_index) = advance_states(&mut states, axes) {
+            if let Some(axis_index) = advance_states(states, axes) {
                 for (offset, &step) in offsets.iter_mut().zip(&steps[axis_index * tables.len()..]) {
                     *offset = offset.wrapping_add_signed(step);
                 }
@@ -67,8 +68,8 @@ fn contract_dense<W: Weight>(tables: &[Arc<Table<W>>], axes: &[Axis], kept_count
 
 /// For each axis and table, the change of the table's offset when that axis is incremented and all
 /// later axes wrap to zero.
-fn compute_steps<W>(tables: &[Arc<Table<W>>], axes: &[Axis]) -> Vec<isize> {
-    let mut steps = vec![0; axes.len() * tables.len()];
+fn compute_steps<W>(tables: &[Arc<Table<W>>], axes: &[Axis]) -> SmallVec<[isize; 32]> {
+    let mut steps = smallvec![0; axes.len() * tables.len()];
     for (table_index, table) in tables.iter().enumerate() {
         let mut wrapped_offset = 0;
         for (axis_index, axis) in axes.iter().enumerate().rev() {
@@ -129,7 +130,7 @@ fn join_tables<W: Weight>(left: &Table<W>, right: &Table<W>) -> Result<Table<W>>
     });
     check_entry_count(entry_count)?;
 
-    let axes: Vec<Axis> =
+    let axes: Axes =
         left.axes.iter().copied().chain(select_items(&right.axes, &new_positions)).collect();
     let mut joint_states = Vec::with_capacity(entry_count * axes.len());
     let mut products = Vec::with_capacity(entry_count);
@@ -160,7 +161,7 @@ fn sum_sparse<W: Weight>(table: &Table<W>, is_kept: impl Fn(u32) -> bool) -> Tab
         });
         sums[index] = sums[index].add(weight);
     });
-    Table::from_entries(select_items(&table.axes, &kept_positions).collect(), kept_states, sums)
+    Table::from_entries(select_items(&table.axes, &kept_positions).collect(), &kept_states, sums)
 }
 
 fn select_items<T: Copy>(items: &[T], positions: &[usize]) -> impl Iterator<Item = T> {

@@ -2,35 +2,33 @@
 
 use std::sync::Arc;
 
-use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_runtime::{MemoryBudget, Reservation, check_cancellation};
 use cutwise_types::Result;
 use foldhash::HashSet;
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use crate::contract::contract_tables;
 use crate::model::{Model, Variables, create_zero_model_error};
 use crate::plan::{Cluster, MAX_STORED_ENTRIES, PlanOptions, create_width_error, plan_clusters};
-use crate::table::{Table, count_cells};
+use crate::table::Table;
 use crate::weight::Weight;
 
 /// A cluster's record, its scope and inputs, and the headers of its message's allocations.
 const CLUSTER_BYTES: usize = 224;
+const RESERVATION_STEP_BYTES: usize = 256 << 10;
 
-/// Clones share the clusters and their messages.
-#[derive(Clone)]
 pub struct Forest<W> {
-    pub variables: Arc<Variables>,
+    pub variables: Variables,
     /// For each factor of `residual`, its cluster, in ascending order.
     pub residual_clusters: Vec<u32>,
     pub residual: Arc<Model<W>>,
-    clusters: Arc<Vec<Cluster>>,
+    clusters: Vec<Cluster>,
     /// For each variable, the cluster that eliminates it, if one does.
-    eliminating_clusters: Arc<Vec<Option<u32>>>,
+    eliminating_clusters: Vec<Option<u32>>,
     /// `None` for a transient cluster.
-    messages: Arc<Vec<Option<Arc<Table<W>>>>>,
-    /// The clusters that are no part of this forest. Invariant: it has the parent of each.
-    removed_clusters: HashSet<u32>,
-    reservations: Vec<Arc<Reservation>>,
+    messages: Vec<Option<Arc<Table<W>>>>,
+    reservation: Reservation,
 }
 
 /// What one query's evidence changes in a forest, by cluster.
@@ -47,7 +45,7 @@ impl<W: Weight> Forest<W> {
             return Err(create_zero_model_error());
         }
         let min_cluster_count = model.factors.len() + model.variables.list.len();
-        let mut reservation =
+        let reservation =
             memory.reserve(model.estimate_bytes() + CLUSTER_BYTES * min_cluster_count)?;
         let clusters = plan_clusters(&model, options)?;
         let mut eliminating_clusters = vec![None; model.variables.list.len()];
@@ -57,55 +55,30 @@ impl<W: Weight> Forest<W> {
             }
         }
         let mut forest = Self {
-            variables: model.variables.into(),
+            variables: model.variables,
             residual_clusters: clusters
                 .iter()
                 .positions(Cluster::is_open_root)
                 .map(|index| index as u32)
                 .collect(),
             residual: Arc::default(),
-            clusters: clusters.into(),
-            eliminating_clusters: eliminating_clusters.into(),
-            messages: Arc::new(model.factors.into_iter().map(Some).collect()),
-            removed_clusters: HashSet::default(),
-            reservations: Vec::new(),
+            clusters,
+            eliminating_clusters,
+            messages: model.factors.into_iter().map(Some).collect(),
+            reservation,
         };
-        forest.store_messages(&mut reservation)?;
-        forest.attach_residual(reservation)
-    }
-
-    /// Returns this forest without `clusters`, which include their ancestors. The variables that
-    /// they eliminated are left to the next stage, and their remaining inputs join the residual.
-    ///
-    /// # Panics
-    /// If such an input is transient, because a query would not report its change.
-    pub fn remove_clusters(&self, clusters: &HashSet<u32>, memory: &MemoryBudget) -> Result<Self> {
-        let mut forest = self.clone();
-        forest.removed_clusters.extend(clusters);
-        forest
-            .residual_clusters
-            .extend(clusters.iter().flat_map(|&index| &self.get_cluster(index).inputs));
-        forest.residual_clusters.retain(|index| !clusters.contains(index));
-        forest.residual_clusters.sort_unstable();
-        assert!(
-            forest.residual_clusters.iter().all(|&index| !self.get_cluster(index).is_transient)
-        );
-        forest.attach_residual(memory.create_reservation())
-    }
-
-    fn attach_residual(mut self, mut reservation: Reservation) -> Result<Self> {
-        self.residual = Arc::new(self.build_residual()?);
-        reservation.grow(self.residual.estimate_bytes())?;
-        self.reservations.push(Arc::new(reservation));
-        Ok(self)
+        forest.store_messages()?;
+        forest.residual = Arc::new(forest.build_residual()?);
+        forest.reservation.grow(forest.residual.estimate_bytes())?;
+        Ok(forest)
     }
 
     /// Counts the entries again, because the plan only estimates those of sparse messages.
-    fn store_messages(&mut self, reservation: &mut Reservation) -> Result<()> {
-        let (overlay, mut entry_count) = (Overlay::default(), 0.0);
+    fn store_messages(&mut self) -> Result<()> {
+        let (overlay, mut entry_count, mut unreserved_bytes) = (Overlay::default(), 0.0, 0);
         for index in self.messages.len()..self.clusters.len() {
             if self.clusters[index].is_transient {
-                Arc::make_mut(&mut self.messages).push(None);
+                self.messages.push(None);
                 continue;
             }
             let message = self.compute_message(index as u32, &overlay)?;
@@ -120,10 +93,14 @@ impl<W: Weight> Forest<W> {
                     MAX_STORED_ENTRIES,
                 ));
             }
-            reservation.grow(message.estimate_bytes())?;
-            Arc::make_mut(&mut self.messages).push(Some(message));
+            unreserved_bytes += message.estimate_bytes();
+            if unreserved_bytes >= RESERVATION_STEP_BYTES {
+                self.reservation.grow(std::mem::take(&mut unreserved_bytes))?;
+                check_cancellation()?;
+            }
+            self.messages.push(Some(message));
         }
-        Ok(())
+        self.reservation.grow(unreserved_bytes)
     }
 
     fn build_residual(&self) -> Result<Model<W>> {
@@ -155,11 +132,10 @@ impl<W: Weight> Forest<W> {
 
     pub fn find_eliminating_cluster(&self, variable: u32) -> Option<u32> {
         self.eliminating_clusters[variable as usize]
-            .filter(|index| !self.removed_clusters.contains(index))
     }
 
     pub fn get_parent(&self, index: u32) -> Option<u32> {
-        self.get_cluster(index).parent.filter(|parent| !self.removed_clusters.contains(parent))
+        self.get_cluster(index).parent
     }
 
     /// Includes `clusters` themselves.
@@ -172,15 +148,6 @@ impl<W: Weight> Forest<W> {
             }
         }
         ancestors
-    }
-
-    pub fn count_clusters(&self) -> usize {
-        self.clusters.len() - self.removed_clusters.len()
-    }
-
-    pub fn count_message_cells(&self, index: u32) -> usize {
-        let scope = self.get_cluster(index).scope.iter();
-        count_cells(&scope.map(|&variable| self.variables.get_axis(variable)).collect_vec())
     }
 
     pub fn get_message(&self, index: u32, overlay: &Overlay<W>) -> Result<Arc<Table<W>>> {
@@ -202,7 +169,7 @@ impl<W: Weight> Forest<W> {
         index: u32,
         excluded_input: Option<u32>,
         overlay: &Overlay<W>,
-    ) -> Result<Vec<Arc<Table<W>>>> {
+    ) -> Result<SmallVec<[Arc<Table<W>>; 8]>> {
         let inputs =
             self.get_cluster(index).inputs.iter().filter(|&&input| Some(input) != excluded_input);
         let indicator = overlay.indicators.get(&index).cloned().map(Ok);

@@ -10,16 +10,18 @@
 
 mod cache;
 mod contract;
-mod digest;
 mod forest;
 mod load;
 mod local_stage;
+mod merge;
 mod model;
 mod ordering;
 mod plan;
 mod propagate;
 mod protocol;
 mod query;
+mod runs;
+mod sections;
 mod stage;
 mod table;
 mod weight;
@@ -27,3 +29,5 @@ mod wire;
 
 pub use cache::InferenceCache;
 pub use query::{RankInput, compute_marginals};
+pub use runs::ModelFragment;
+pub use sections::SectionStore;

@@ -1,166 +1,181 @@
-//! Compiles the local stage of a fragment, or patches an earlier one after a write.
-//!
-//! A patch removes the clusters that depend on a changed factor or eliminate one of its variables.
-//! The messages below them still hold. They become part of the residual, so the merge stage
-//! eliminates the reopened variables together with the new rows. See journal/marginals.md.
+//! The local stage: a forest over the factors of a small fragment, or over the summaries of a large
+//! one's sections.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cutwise_holders::{KeyCode, compute_text_code};
-use cutwise_types::Result;
+use cutwise_holders::KeyCode;
+use cutwise_types::{Result, SqlState};
 use itertools::Itertools;
 
-use crate::digest::{FragmentDigest, FragmentReader};
 use crate::forest::Forest;
-use crate::load::{FactorIndexes, Loader};
-use crate::model::{ReservedModel, Variable};
-use crate::plan::PlanOptions;
-use crate::query::Attempt;
+use crate::load::Loader;
+use crate::merge::{Merged, StageInput};
+use crate::model::{IndexedTables, Model};
+use crate::plan::{PlanOptions, StageKind};
+use crate::propagate::{Propagation, ResultRows};
+use crate::runs::ModelFragment;
+use crate::sections::SectionedFragment;
+use crate::stage::{RankContext, Role};
 use crate::weight::Weight;
 use crate::wire::Version;
 
-/// A smaller forest compiles in a few milliseconds.
-const MIN_PATCHED_CLUSTER_COUNT: usize = 1024;
-/// Patches accumulate, and each write compiles all of them. Beyond one in this many clusters, a
-/// full compilation costs less.
-const CLUSTERS_PER_PATCHED_CLUSTER: usize = 8;
-/// A patch is bound to the earlier elimination order. Around larger messages, that could get a
-/// model refused that a new order solves.
-const MAX_PATCHED_CELL_COUNT: usize = 4096;
+/// Expanded sections share this many cache slots, so that they displace no other stage.
+const SECTION_SLOT_COUNT: u32 = 64;
 
-pub struct LocalStage<W> {
-    /// Identifies the residual. Equal rows have different residuals if they patch different bases.
-    pub version: Version,
-    pub forest: Arc<Forest<W>>,
-    /// The factors of the fragment that `forest` lacks.
-    pub added_factors: Option<Arc<ReservedModel<W>>>,
-}
-
-/// The last full compilation of a fragment.
-pub struct BaseStage<W> {
+struct LocalStage<W> {
+    /// Identifies the residual. Equal rows have different residuals if their sections differ.
     version: Version,
     forest: Arc<Forest<W>>,
-    factor_indexes: FactorIndexes,
-    shared_codes: Vec<KeyCode>,
-    digest: FragmentDigest,
-    /// That of the last patch, so that the next one does not read the same new parts again.
-    latest_digest: FragmentDigest,
+    sections: Option<SectionedFragment<W>>,
 }
 
-pub struct LocalCompiler<'a> {
-    pub reader: FragmentReader<'a>,
-    /// The codes of the variables that other ranks hold too, in ascending order.
-    pub shared_codes: Vec<KeyCode>,
-    pub attempt: Attempt,
+/// The local stage after one query's upward pass.
+pub struct LocalPass<W> {
+    stage: Arc<LocalStage<W>>,
+    pub merged: Merged<W>,
+    /// The sections that eliminate a query variable.
+    target_sections: Vec<u32>,
+    /// The indexes, in [`RankContext::iterate_names`], of the names that a section eliminates.
+    pub section_name_indexes: Vec<usize>,
 }
 
-impl LocalCompiler<'_> {
-    /// Patches `base`, or replaces it with a full compilation. `version` identifies the input.
-    pub fn build_stage<W: Weight>(
-        self,
-        version: Version,
-        base: &mut Option<BaseStage<W>>,
-    ) -> Result<LocalStage<W>> {
-        if let Some(base) = base
-            && let Some(stage) = self.patch_stage(version, base)?
-        {
-            return Ok(stage);
+impl<W: Weight> LocalPass<W> {
+    pub fn run_upward(context: &RankContext) -> Result<Self> {
+        let fragment = context.get_fragment()?;
+        match Self::try_upward(context, fragment) {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                context.input.cache.sections.remove_files(fragment.home, fragment.table)?;
+                context.input.cache.clear_slot(context.get_slot(Role::LocalStage));
+                Self::try_upward(context, fragment)
+            }
+            outcome => outcome,
         }
-        // Frees the memory of the earlier forest for the new one.
-        *base = None;
-        let forest = base.insert(self.compile_base(version)?).forest.clone();
-        Ok(LocalStage { version, forest, added_factors: None })
     }
 
-    fn compile_base<W: Weight>(self, version: Version) -> Result<BaseStage<W>> {
-        let Self { reader, shared_codes, attempt } = self;
-        let mut loader = Loader::new(reader.memory);
-        let digest = reader.read_all_rows(|row| loader.add_row(row))?;
-        let (model, factor_indexes) = loader.build_model(attempt.precision)?;
-        let is_eliminable = model
-            .variables
-            .list
-            .iter()
-            .map(|variable| !has_code(&shared_codes, variable))
-            .collect();
+    fn try_upward(context: &RankContext, fragment: ModelFragment<'_>) -> Result<Self> {
+        let shared_codes = context.list_shared_codes();
+        let version = Version::from_content(&(
+            fragment.snapshot.compute_version().0,
+            fragment.column_indexes,
+            &shared_codes,
+            context.get_compiled_evidence(),
+        ));
+        let stage = context.input.cache.get_or_build(
+            context.get_slot(Role::LocalStage),
+            version,
+            || compile_stage::<W>(context, fragment, &shared_codes, version).map(Arc::new),
+        )?;
+        let (mut inputs, mut target_sections, mut section_name_indexes) =
+            (Vec::new(), Vec::new(), Vec::new());
+        if let Some(sections) = &stage.sections {
+            inputs.extend(sections.summaries.iter().cloned().map(StageInput::from_unchanged));
+            let mut names = Vec::new();
+            for (index, name) in context.iterate_names().enumerate() {
+                names.extend(sections.find_section(name)?.map(|section| (section, (index, name))));
+            }
+            let names_by_section = names.into_iter().into_group_map();
+            let touched_sections: BTreeSet<u32> = match context.input.query.variables {
+                Some(_) => names_by_section.keys().copied().collect(),
+                None => (0..inputs.len() as u32).collect(),
+            };
+            for section in touched_sections {
+                let propagation = propagate_section(context, sections, section)?;
+                inputs[section as usize] = propagation.export_residual()?;
+                target_sections.extend(propagation.has_targets().then_some(section));
+                for (index, name) in names_by_section.get(&section).into_iter().flatten() {
+                    section_name_indexes
+                        .extend(propagation.forest.find_eliminated(name).map(|_| index));
+                }
+            }
+        }
+        let merged = Merged::run_upward(stage.forest.clone(), inputs, context)?;
+        Ok(Self { stage, merged, target_sections, section_name_indexes })
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.stage.version
+    }
+
+    pub fn has_targets(&self) -> bool {
+        !self.target_sections.is_empty() || self.merged.propagation.has_targets()
+    }
+
+    pub fn run_downward(
+        &self,
+        context: &RankContext,
+        outside_messages: &IndexedTables<W>,
+        rows: &mut ResultRows,
+    ) -> Result<()> {
+        let messages = self.merged.run_downward(outside_messages, rows)?;
+        let Some(sections) = &self.stage.sections else { return Ok(()) };
+        // The upward pass keeps no section, so a query of any number of variables fits in memory.
+        for &section in &self.target_sections {
+            propagate_section(context, sections, section)?
+                .run_downward(&messages[section as usize], rows)?;
+        }
+        Ok(())
+    }
+}
+
+fn propagate_section<W: Weight>(
+    context: &RankContext,
+    sections: &SectionedFragment<W>,
+    section: u32,
+) -> Result<Propagation<W>> {
+    let cache = &context.input.cache;
+    let slot = context.get_slot(Role::Section { slot_index: section % SECTION_SLOT_COUNT });
+    let forest = cache.get_or_build(slot, sections.identify_section(section), || {
+        sections.expand_section(section, &cache.memory).map(Arc::new)
+    })?;
+    Propagation::run_upward(forest, Vec::new(), Vec::new(), context)
+}
+
+/// `input_version` identifies the rows of `fragment`, `shared_codes` and the compiled evidence.
+fn compile_stage<W: Weight>(
+    context: &RankContext,
+    fragment: ModelFragment<'_>,
+    shared_codes: &[KeyCode],
+    input_version: Version,
+) -> Result<LocalStage<W>> {
+    let (cache, attempt, evidence) =
+        (&context.input.cache, context.attempt, context.get_compiled_evidence());
+    let compile_model = |model: Model<W>, sections: Option<SectionedFragment<W>>| {
         let options = PlanOptions {
-            is_eliminable,
-            is_final: false,
+            is_eliminable: model
+                .variables
+                .test_codes(|code| shared_codes.binary_search(&code).is_err()),
+            kind: StageKind::Intermediate,
             is_conservative: attempt.is_conservative,
         };
-        let forest = Arc::new(Forest::compile(model, &options, reader.memory)?);
-        Ok(BaseStage {
-            version,
+        let forest = Arc::new(Forest::compile(model, &options, &cache.memory)?);
+        let section_version = sections.as_ref().map(SectionedFragment::compute_version);
+        Ok(LocalStage {
+            version: Version::from_content(&(input_version, section_version)),
             forest,
-            factor_indexes,
-            shared_codes,
-            latest_digest: digest.clone(),
-            digest,
+            sections,
         })
+    };
+    let compile_all_rows = || {
+        let mut loader = Loader::new(&cache.memory);
+        fragment.visit_runs(|run| loader.add_run(run, &[]))?;
+        compile_model(loader.build_model(attempt.precision, evidence)?, None)
+    };
+    if !cache.sections.needs_sections(fragment.snapshot.count_live_rows()) {
+        return compile_all_rows();
     }
-
-    fn patch_stage<W: Weight>(
-        &self,
-        version: Version,
-        base: &mut BaseStage<W>,
-    ) -> Result<Option<LocalStage<W>>> {
-        let (forest, memory) = (&base.forest, self.reader.memory);
-        if forest.count_clusters() < MIN_PATCHED_CLUSTER_COUNT {
-            return Ok(None);
+    match cache.sections.load_fragment(fragment, shared_codes, attempt, evidence) {
+        Ok(sections) => compile_model(
+            Model::concatenate(sections.summaries.iter(), Clone::clone)?,
+            Some(sections),
+        ),
+        Err(disk_error)
+            if [SqlState::DISK_FULL, SqlState::IO_ERROR].contains(&disk_error.state) =>
+        {
+            compile_all_rows().map_err(|error| {
+                if error.state == SqlState::OUT_OF_MEMORY { disk_error } else { error }
+            })
         }
-        let max_cluster_count = forest.count_clusters() / CLUSTERS_PER_PATCHED_CLUSTER;
-        base.latest_digest = self.reader.update_digest(&base.latest_digest)?;
-        let changed_ids = base.latest_digest.list_changed_factors(&base.digest);
-        if changed_ids.len() > max_cluster_count {
-            return Ok(None);
-        }
-        let mut loader = Loader::new(memory);
-        self.reader.read_factors(&base.latest_digest, &changed_ids, |row| loader.add_row(row))?;
-        let (added, _) = loader.build_model(self.attempt.precision)?;
-
-        let added_variables = added
-            .variables
-            .list
-            .iter()
-            .filter_map(|variable| forest.variables.find_index(&variable.name));
-        let eliminations = added_variables
-            .chain(self.list_newly_shared_variables(base))
-            .filter_map(|variable| forest.find_eliminating_cluster(variable));
-        let outdated_factors =
-            changed_ids.iter().filter_map(|id| Some(*base.factor_indexes.get(id)? as u32));
-        let removed = forest.collect_ancestors(outdated_factors.chain(eliminations));
-        let is_wide = |&index: &u32| {
-            forest.count_message_cells(index) > MAX_PATCHED_CELL_COUNT
-                || forest
-                    .get_cluster(index)
-                    .inputs
-                    .iter()
-                    .any(|&input| forest.get_cluster(input).is_transient)
-        };
-        if removed.len() > max_cluster_count || removed.iter().any(is_wide) {
-            return Ok(None);
-        }
-        Ok(Some(LocalStage {
-            version: Version::from_content(&(base.version, version)),
-            forest: Arc::new(forest.remove_clusters(&removed, memory)?),
-            added_factors: Some(ReservedModel::new(Arc::new(added), memory)?),
-        }))
+        Err(error) => Err(error),
     }
-
-    fn list_newly_shared_variables<W>(&self, base: &BaseStage<W>) -> Vec<u32> {
-        let mut new_codes = self.shared_codes.clone();
-        new_codes.retain(|code| base.shared_codes.binary_search(code).is_err());
-        if new_codes.is_empty() {
-            return Vec::new();
-        }
-        let variables = base.forest.variables.list.iter();
-        variables
-            .positions(|variable| has_code(&new_codes, variable))
-            .map(|index| index as u32)
-            .collect()
-    }
-}
-
-fn has_code(sorted_codes: &[KeyCode], variable: &Variable) -> bool {
-    sorted_codes.binary_search(&compute_text_code(&variable.name)).is_ok()
 }

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
+use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::{Error, NodeId, Result, SqlState};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
-use crate::table::{Axis, Table};
+use crate::table::{Axes, Axis, Table};
 use crate::weight::Weight;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Variable {
     pub name: Arc<str>,
     /// In ascending order. Every other state has probability zero.
-    pub states: Vec<i32>,
+    pub states: SmallVec<[i32; 4]>,
     /// The lowest rank of the tree whose subtree has all holders. `None` in the local stage.
     pub meeting_rank: Option<NodeId>,
 }
@@ -36,6 +38,19 @@ impl<W> Default for Model<W> {
 }
 
 impl<W: Weight> Model<W> {
+    /// Returns the factors of all `models`, in order.
+    pub fn concatenate<'a>(
+        models: impl Iterator<Item = &'a Arc<Self>> + Clone,
+        import_variable: impl Fn(&Variable) -> Variable,
+    ) -> Result<Self> {
+        let variables: Variables =
+            models.clone().flat_map(|model| &model.variables.list).map(import_variable).collect();
+        let factors = models.flat_map(|model| {
+            model.factors.iter().map(|factor| variables.import_table(factor, &model.variables))
+        });
+        Ok(Self { factors: factors.collect::<Result<_>>()?, variables })
+    }
+
     pub fn estimate_bytes(&self) -> usize {
         /// A variable's record, its index entry and the headers of its allocations.
         const VARIABLE_BYTES: usize = 160;
@@ -101,6 +116,11 @@ impl Variables {
         &self.list[index as usize]
     }
 
+    /// Applies `predicate` to the code of each variable.
+    pub fn test_codes(&self, predicate: impl Fn(KeyCode) -> bool) -> Vec<bool> {
+        self.list.iter().map(|variable| predicate(compute_text_code(&variable.name))).collect()
+    }
+
     pub fn get_axis(&self, variable: u32) -> Axis {
         Axis { variable, state_count: self.get_variable(variable).states.len() as u32 }
     }
@@ -118,7 +138,7 @@ impl Variables {
             })?;
             Ok(self.get_axis(index))
         };
-        let axes: Vec<Axis> = table.axes.iter().map(import_axis).collect::<Result<_>>()?;
+        let axes: Axes = table.axes.iter().map(import_axis).collect::<Result<_>>()?;
         let get_states = |position: usize| {
             (
                 &source.get_variable(table.axes[position].variable).states,
@@ -142,6 +162,6 @@ impl Variables {
                 weights.push(weight.clone());
             }
         });
-        Ok(Arc::new(Table::from_entries(axes, joint_states, weights)))
+        Ok(Arc::new(Table::from_entries(axes, &joint_states, weights)))
     }
 }

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use foldhash::HashSet;
-use itertools::Itertools;
+use foldhash::HashMap;
 
 use crate::model::Model;
+use crate::table::Indexes;
 
 /// Counting fill edges is quadratic in the degree. Above this one, only the degree is compared.
 const MAX_SCORED_DEGREE: usize = 48;
@@ -35,8 +35,12 @@ pub fn order_variables<W>(
     let mut graph = Graph::from_model(model);
     let mut scores: Vec<Option<Score>> = vec![None; is_eliminable.len()];
     let mut queue = BinaryHeap::new();
-    let mut order = Vec::new();
-    let mut changed: Vec<u32> = (0..is_eliminable.len() as u32).collect();
+    let mut is_eliminable = is_eliminable.to_vec();
+    let mut order = match heuristic {
+        Heuristic::Sweep => Vec::new(),
+        _ => graph.eliminate_safe_variables(&mut is_eliminable),
+    };
+    let mut changed: Indexes = (0..is_eliminable.len() as u32).collect();
     loop {
         for variable in changed.drain(..).filter(|&variable| is_eliminable[variable as usize]) {
             let score = graph.compute_score(variable, heuristic);
@@ -51,9 +55,49 @@ pub fn order_variables<W>(
     }
 }
 
+/// A set that needs no allocation or hashing while it is small.
+#[derive(Default)]
+struct NeighborSet {
+    list: Indexes,
+    /// The position of each member in `list`, once that has been too long to search.
+    positions: Option<HashMap<u32, usize>>,
+}
+
+impl NeighborSet {
+    fn find_position(&self, variable: u32) -> Option<usize> {
+        match &self.positions {
+            Some(positions) => positions.get(&variable).copied(),
+            None => self.list.iter().position(|&other| other == variable),
+        }
+    }
+
+    /// Returns whether `variable` is new.
+    fn insert(&mut self, variable: u32) -> bool {
+        if self.find_position(variable).is_some() {
+            return false;
+        }
+        self.list.push(variable);
+        if let Some(positions) = &mut self.positions {
+            positions.insert(variable, self.list.len() - 1);
+        } else if self.list.len() > MAX_SCORED_DEGREE {
+            self.positions = Some(self.list.iter().copied().zip(0..).collect());
+        }
+        true
+    }
+
+    fn remove(&mut self, variable: u32) {
+        let Some(position) = self.find_position(variable) else { return };
+        self.list.swap_remove(position);
+        if let Some(positions) = &mut self.positions {
+            positions.remove(&variable);
+            positions.extend(self.list.get(position).map(|&moved| (moved, position)));
+        }
+    }
+}
+
 #[derive(Default)]
 struct Vertex {
-    neighbors: HashSet<u32>,
+    neighbors: NeighborSet,
     state_count: u64,
     /// The longest chain of eliminations that this variable's elimination depends on.
     height: u32,
@@ -74,7 +118,7 @@ impl Graph {
                 .collect(),
         };
         for factor in &model.factors {
-            graph.add_clique(&factor.axes.iter().map(|axis| axis.variable).collect_vec());
+            graph.add_clique(&factor.axes.iter().map(|axis| axis.variable).collect::<Indexes>());
         }
         graph
     }
@@ -90,14 +134,35 @@ impl Graph {
         has_new_edge
     }
 
+    /// Takes one height in each round, which needs no priority queue. Unmarks the returned variables.
+    fn eliminate_safe_variables(&mut self, is_eliminable: &mut [bool]) -> Vec<u32> {
+        let (mut order, mut height) = (Vec::new(), 0);
+        let mut candidates: Vec<u32> = (0..is_eliminable.len() as u32).collect();
+        while !candidates.is_empty() {
+            for variable in std::mem::take(&mut candidates) {
+                if is_eliminable[variable as usize]
+                    && self.vertices[variable as usize].height == height
+                    && self.compute_score(variable, Heuristic::Safe).is_some()
+                {
+                    is_eliminable[variable as usize] = false;
+                    order.push(variable);
+                    candidates
+                        .extend_from_slice(&self.eliminate_vertex(variable, order.len() as u32));
+                }
+            }
+            height += 1;
+        }
+        order
+    }
+
     /// Returns the former neighbors.
-    fn eliminate_vertex(&mut self, variable: u32, step: u32) -> Vec<u32> {
+    fn eliminate_vertex(&mut self, variable: u32, step: u32) -> Indexes {
         let vertex = std::mem::take(&mut self.vertices[variable as usize]);
-        let neighbors: Vec<u32> = vertex.neighbors.into_iter().collect();
+        let neighbors = vertex.neighbors.list;
         let has_new_edge = self.add_clique(&neighbors);
         for &neighbor in &neighbors {
             let neighbor = &mut self.vertices[neighbor as usize];
-            neighbor.neighbors.remove(&variable);
+            neighbor.neighbors.remove(variable);
             neighbor.height = neighbor.height.max(vertex.height + 1);
             neighbor.border_step = neighbor.border_step.or(has_new_edge.then_some(step));
         }
@@ -106,10 +171,10 @@ impl Graph {
 
     fn compute_score(&self, variable: u32, heuristic: Heuristic) -> Option<Score> {
         let vertex = &self.vertices[variable as usize];
-        if vertex.neighbors.len() > MAX_SCORED_DEGREE {
+        if vertex.neighbors.list.len() > MAX_SCORED_DEGREE {
             return (heuristic != Heuristic::Safe).then_some((
                 u32::MAX,
-                vertex.neighbors.len() as u64,
+                vertex.neighbors.list.len() as u64,
                 0,
             ));
         }
@@ -130,13 +195,14 @@ impl Graph {
     /// Returns the edges that eliminating `vertex` adds, and the joint states that it enumerates.
     fn measure_cluster(&self, vertex: &Vertex) -> (u32, u64) {
         let (mut fill_count, mut cell_count) = (0, vertex.state_count);
-        let mut neighbors = vertex.neighbors.iter();
+        let mut neighbors = vertex.neighbors.list.iter();
         while let Some(&neighbor) = neighbors.next() {
             let neighbor = &self.vertices[neighbor as usize];
             cell_count = cell_count.saturating_mul(neighbor.state_count);
-            fill_count +=
-                neighbors.clone().filter(|other| !neighbor.neighbors.contains(other)).count()
-                    as u32;
+            fill_count += neighbors
+                .clone()
+                .filter(|&&other| neighbor.neighbors.find_position(other).is_none())
+                .count() as u32;
         }
         (fill_count, cell_count)
     }

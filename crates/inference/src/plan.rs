@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use crate::model::{Model, Variables};
 use crate::ordering::{Heuristic, order_variables};
-use crate::table::Table;
+use crate::table::{Indexes, Table};
 use crate::weight::Weight;
 
 pub const MAX_TABLE_ENTRIES: f64 = (1 << 23) as f64;
@@ -18,6 +18,8 @@ pub const MAX_STORED_ENTRIES: f64 = (1 << 25) as f64;
 const MAX_MULTIPLICATIONS: f64 = (1u64 << 31) as f64;
 /// A plan with fewer multiplications is not worth a second heuristic.
 const CHEAP_MULTIPLICATIONS: f64 = (1 << 25) as f64;
+/// A section that shrinks less than this is left to the next stage, which sees the whole width.
+const MIN_SUMMARY_REDUCTION: f64 = 4.0;
 
 /// Bounds the work of recomputing a cluster when one input changes.
 const MAX_CLUSTER_INPUTS: usize = 8;
@@ -35,10 +37,10 @@ const VARIABLE_BYTES: f64 = 8.0;
 #[derive(Default)]
 pub struct Cluster {
     /// Indexes of earlier clusters.
-    pub inputs: Vec<u32>,
+    pub inputs: Indexes,
     pub eliminated: Option<u32>,
     /// The variables of the cluster's message, in ascending order.
-    pub scope: Vec<u32>,
+    pub scope: Indexes,
     pub parent: Option<u32>,
     /// Whether the message is recomputed on demand instead of stored.
     pub is_transient: bool,
@@ -49,10 +51,18 @@ pub struct Cluster {
     is_smaller_than_inputs: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StageKind {
+    /// Makes only safe eliminations, unless the others are cheap and leave a small residual.
+    Section,
+    Intermediate,
+    /// No stage follows, so every variable must be eliminated.
+    Final,
+}
+
 pub struct PlanOptions {
     pub is_eliminable: Vec<bool>,
-    /// Whether no stage follows, so that every variable must be eliminated.
-    pub is_final: bool,
+    pub kind: StageKind,
     /// Whether a stage that is not final makes only safe eliminations.
     pub is_conservative: bool,
 }
@@ -66,13 +76,17 @@ pub fn create_width_error(amount: f64, resource: &str, limit: f64) -> Error {
 
 /// The first clusters are the factors of `model`.
 pub fn plan_clusters<W: Weight>(model: &Model<W>, options: &PlanOptions) -> Result<Vec<Cluster>> {
-    let is_restricted = options.is_conservative && !options.is_final;
+    let is_restricted = options.is_conservative && options.kind != StageKind::Final;
     let mut best = Planner::plan_with(
         model,
         options,
         if is_restricted { Heuristic::Safe } else { Heuristic::MinFill },
     );
-    if !is_restricted
+    if options.kind == StageKind::Section {
+        if !is_restricted && !best.is_cheap_summary() {
+            best = Planner::plan_with(model, options, Heuristic::Safe);
+        }
+    } else if !is_restricted
         && (best.has_skipped_variable || best.multiplication_count > CHEAP_MULTIPLICATIONS)
     {
         let sweep = Planner::plan_with(model, options, Heuristic::Sweep);
@@ -88,7 +102,7 @@ struct Planner<'a> {
     variables: &'a Variables,
     clusters: Vec<Cluster>,
     /// For each variable, the clusters whose scope has it, including those that have a parent.
-    buckets: Vec<Vec<u32>>,
+    buckets: Vec<Indexes>,
     multiplication_count: f64,
     has_skipped_variable: bool,
 }
@@ -100,8 +114,9 @@ impl<'a> Planner<'a> {
         heuristic: Heuristic,
     ) -> Self {
         let order = order_variables(model, &options.is_eliminable, heuristic);
-        let mut planner = Self::eliminate_in_order(model, &order, options.is_final);
-        if !options.is_final {
+        let is_final = options.kind == StageKind::Final;
+        let mut planner = Self::eliminate_in_order(model, &order, is_final);
+        if !is_final {
             let useful_order = planner.select_useful_eliminations();
             if useful_order.len() < order.len() {
                 planner = Self {
@@ -110,8 +125,10 @@ impl<'a> Planner<'a> {
                 };
             }
         }
-        if let Some(order) = planner.split_long_paths() {
-            let shallow = Self::eliminate_in_order(model, &order, options.is_final);
+        if options.kind != StageKind::Section
+            && let Some(order) = planner.split_long_paths()
+        {
+            let shallow = Self::eliminate_in_order(model, &order, is_final);
             if !shallow.has_skipped_variable
                 && shallow.multiplication_count
                     <= CHEAP_MULTIPLICATIONS.max(2.0 * planner.multiplication_count)
@@ -133,20 +150,19 @@ impl<'a> Planner<'a> {
         let mut planner = Self {
             variables: &model.variables,
             clusters: Vec::with_capacity(model.factors.len() + order.len()),
-            buckets: vec![Vec::new(); model.variables.list.len()],
+            buckets: vec![Indexes::new(); model.variables.list.len()],
             multiplication_count: 0.0,
             has_skipped_variable: false,
         };
         model.factors.iter().for_each(|factor| planner.add_factor(factor));
         for &variable in order {
             let mut inputs = std::mem::take(&mut planner.buckets[variable as usize]);
-            inputs.retain(|&index| planner.get_cluster(index).parent.is_none());
-            let is_too_large = planner
-                .count_entries(&planner.describe_product(inputs.clone(), Some(variable)))
-                > MAX_TABLE_ENTRIES;
+            inputs.retain(|&mut index| planner.get_cluster(index).parent.is_none());
+            let product = planner.describe_product(inputs, Some(variable));
+            let is_too_large = planner.count_entries(&product) > MAX_TABLE_ENTRIES;
             planner.has_skipped_variable |= is_too_large;
             if is_final || !is_too_large {
-                planner.add_product_tree(inputs, Some(variable));
+                planner.add_product_tree(product);
             }
             if is_final && is_too_large {
                 break;
@@ -171,11 +187,10 @@ impl<'a> Planner<'a> {
     }
 
     fn add_factor<W: Weight>(&mut self, factor: &Table<W>) {
-        let scope: Vec<u32> =
-            factor.axes.iter().map(|axis| axis.variable).sorted_unstable().collect();
+        let mut scope: Indexes = factor.axes.iter().map(|axis| axis.variable).collect();
+        scope.sort_unstable();
         let entry_count = factor.weights.len() as f64;
-        let fits_double = |weight: &W| u64::try_from(weight.to_wide().mantissa).is_ok();
-        let weight_bytes = if factor.weights.iter().take(2).all(fits_double) {
+        let weight_bytes = if factor.weights.iter().take(2).all(W::is_short) {
             STORED_WEIGHT_BYTES
         } else {
             COMPUTED_WEIGHT_BYTES
@@ -190,16 +205,16 @@ impl<'a> Planner<'a> {
     }
 
     /// Estimates the density as if the entries of the inputs were placed independently.
-    fn describe_product(&self, inputs: Vec<u32>, eliminated: Option<u32>) -> Cluster {
+    fn describe_product(&self, inputs: Indexes, eliminated: Option<u32>) -> Cluster {
         let input_clusters = inputs.iter().map(|&index| self.get_cluster(index));
-        let mut scope: Vec<u32> = input_clusters
-            .clone()
-            .flat_map(|input| &input.scope)
-            .copied()
-            .filter(|&variable| Some(variable) != eliminated)
-            .collect();
-        scope.sort_unstable();
-        scope.dedup();
+        let mut scope = Indexes::new();
+        for input in input_clusters.clone() {
+            for &variable in input.scope.iter().filter(|&&variable| Some(variable) != eliminated) {
+                if let Err(index) = scope.binary_search(&variable) {
+                    scope.insert(index, variable);
+                }
+            }
+        }
         let product_density: f64 = input_clusters.clone().map(|input| input.density).product();
         let density = (product_density * self.count_cells(eliminated.as_slice())).min(1.0);
         let input_bytes = input_clusters.map(|input| input.min_wire_bytes).sum::<f64>()
@@ -236,7 +251,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Multiplies small inputs in groups first, and the largest input only once.
-    fn add_product_tree(&mut self, mut inputs: Vec<u32>, eliminated: Option<u32>) {
+    fn add_product_tree(&mut self, product: Cluster) {
+        let term_count =
+            self.count_cells(&product.scope) * self.count_cells(product.eliminated.as_slice());
+        if product.inputs.len() <= MAX_CLUSTER_INPUTS && term_count < LARGE_MESSAGE_ENTRIES {
+            self.add_cluster(product);
+            return;
+        }
+        let Cluster { mut inputs, eliminated, .. } = product;
         let get_sort_key =
             |index: u32| (self.get_cluster(index).scope.len(), &self.get_cluster(index).scope);
         inputs.sort_by(|&left, &right| get_sort_key(left).cmp(&get_sort_key(right)));
@@ -247,7 +269,7 @@ impl<'a> Planner<'a> {
         while inputs.len() >= if is_large { 2 } else { MAX_CLUSTER_INPUTS } {
             let add_group = |group: &[u32]| match *group {
                 [single] => single,
-                _ => self.add_cluster(self.describe_product(group.to_vec(), None)),
+                _ => self.add_cluster(self.describe_product(group.into(), None)),
             };
             inputs = inputs.chunks(MAX_CLUSTER_INPUTS).map(add_group).collect();
         }
@@ -324,7 +346,7 @@ impl<'a> Planner<'a> {
         groups
             .into_iter()
             .filter(|group| group.len() > 1)
-            .for_each(|group| self.add_product_tree(group, None));
+            .for_each(|group| self.add_product_tree(self.describe_product(group.into(), None)));
     }
 
     /// Stores only one in `interval` of each chain of large messages.
@@ -346,9 +368,18 @@ impl<'a> Planner<'a> {
 
     /// Orders plans by feasibility, then by the size of the residual, then by work.
     fn compute_cost(&self) -> (bool, f64, f64) {
-        let residual_bytes =
-            self.iterate_open_roots().map(|root| self.get_cluster(root).min_wire_bytes).sum();
-        (self.check_limits().is_err(), residual_bytes, self.multiplication_count)
+        (self.check_limits().is_err(), self.count_residual_bytes(), self.multiplication_count)
+    }
+
+    fn count_residual_bytes(&self) -> f64 {
+        self.iterate_open_roots().map(|root| self.get_cluster(root).min_wire_bytes).sum()
+    }
+
+    fn is_cheap_summary(&self) -> bool {
+        let factors = self.clusters.iter().take_while(|cluster| cluster.inputs.is_empty());
+        let input_bytes: f64 = factors.map(|factor| factor.min_wire_bytes).sum();
+        self.multiplication_count <= CHEAP_MULTIPLICATIONS
+            && MIN_SUMMARY_REDUCTION * self.count_residual_bytes() <= input_bytes
     }
 
     fn iterate_messages(&self) -> impl Iterator<Item = &Cluster> {

@@ -2,19 +2,30 @@
 
 use std::sync::Arc;
 
-use cutwise_runtime::{MemoryBudget, Reservation, yield_if_preempted};
+use cutwise_runtime::{MemoryBudget, Reservation, check_cancellation};
 use cutwise_types::{Error, Result, SqlState, Value};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
 use crate::contract::contract_tables;
 use crate::forest::{Forest, Overlay};
+use crate::merge::StageInput;
 use crate::model::IndexedTables;
-use crate::table::Table;
-use crate::weight::{Weight, WideWeight, round_probability};
+use crate::stage::RankContext;
+use crate::table::{Axes, Table};
+use crate::weight::{Weight, round_probability};
 
 /// Rows of variable, state and probability. The probability is NULL if its rounding is undecided.
-pub type ResultRows = Vec<[Value; 3]>;
+pub struct ResultRows {
+    pub list: Vec<[Value; 3]>,
+    reservation: Reservation,
+}
+
+impl ResultRows {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        Self { list: Vec::new(), reservation: memory.create_reservation() }
+    }
+}
 
 /// A forest under one query's evidence.
 ///
@@ -37,12 +48,11 @@ impl<W: Weight> Propagation<W> {
     /// need the outside messages of `requested_factors`.
     pub fn run_upward(
         forest: Arc<Forest<W>>,
-        query: &cutwise_algebra::Marginals,
         changed_factors: IndexedTables<W>,
         requested_factors: Vec<u32>,
-        precision: usize,
-        memory: &MemoryBudget,
+        context: &RankContext,
     ) -> Result<Self> {
+        let query = &context.input.query;
         let targets: HashSet<u32> = match &query.variables {
             Some(names) => {
                 names.iter().filter_map(|name| Some(forest.find_eliminated(name)?.1)).collect()
@@ -57,8 +67,8 @@ impl<W: Weight> Propagation<W> {
                 messages: changed_factors.into_iter().collect(),
                 indicators: HashMap::default(),
             },
-            one: W::from_wide(WideWeight::from_double(1.0, precision)),
-            reservation: memory.create_reservation(),
+            one: W::from_double(1.0, context.attempt.precision),
+            reservation: context.input.cache.query_memory.create_reservation(),
             targets,
             forest,
         };
@@ -76,12 +86,9 @@ impl<W: Weight> Propagation<W> {
                 .states
                 .binary_search(state)
                 .map_err(|_| create_evidence_error(evidence))?;
-            let axes = vec![forest.variables.get_axis(variable)];
-            let indicator = Arc::new(Table::from_entries(
-                axes,
-                vec![state_index as u32],
-                vec![self.one.clone()],
-            ));
+            let axes = Axes::from_slice(&[forest.variables.get_axis(variable)]);
+            let indicator =
+                Arc::new(Table::from_entries(axes, &[state_index as u32], [self.one.clone()]));
             if *overlay.indicators.entry(cluster).or_insert(indicator.clone()) != indicator {
                 return Err(create_evidence_error(evidence));
             }
@@ -100,7 +107,7 @@ impl<W: Weight> Propagation<W> {
             }
             self.reservation.grow(message.estimate_bytes())?;
             overlay.messages.insert(index, message);
-            yield_if_preempted();
+            check_cancellation()?;
         }
         Ok(())
     }
@@ -114,8 +121,7 @@ impl<W: Weight> Propagation<W> {
         !self.targets.is_empty()
     }
 
-    /// The factors of the residual that the evidence changes, in the residual's numbering.
-    pub fn list_changed_factors(&self) -> Result<IndexedTables<W>> {
+    pub fn export_residual(&self) -> Result<StageInput<W>> {
         let export_factor = |factor: u32| {
             let message = &self.overlay.messages[&self.forest.residual_clusters[factor as usize]];
             Ok((
@@ -123,12 +129,12 @@ impl<W: Weight> Propagation<W> {
                 self.forest.residual.variables.import_table(message, &self.forest.variables)?,
             ))
         };
-        self.find_residual_factors(self.overlay.messages.keys()).map(export_factor).collect()
-    }
-
-    /// The factors of the residual whose outside messages the downward pass needs.
-    pub fn list_requested_factors(&self) -> Vec<u32> {
-        self.find_residual_factors(self.requested.iter()).collect()
+        let changed_factors = self.find_residual_factors(self.overlay.messages.keys());
+        Ok(StageInput {
+            residual: self.forest.residual.clone(),
+            changed_factors: changed_factors.map(export_factor).collect::<Result<_>>()?,
+            requested_factors: self.find_residual_factors(self.requested.iter()).collect(),
+        })
     }
 
     fn find_residual_factors<'a>(
@@ -141,7 +147,7 @@ impl<W: Weight> Propagation<W> {
     }
 
     /// Takes the outside messages of the residual, appends the marginals of the targets to `rows`,
-    /// and returns the outside messages of the requested input factors.
+    /// and returns the outside messages of the requested input factors, in descending order.
     pub fn run_downward(
         &self,
         residual_messages: &IndexedTables<W>,
@@ -157,7 +163,7 @@ impl<W: Weight> Propagation<W> {
         for &index in self.requested.iter().sorted_unstable().rev() {
             let (cluster, outside) = (forest.get_cluster(index), outside_messages.remove(&index));
             overlay.messages.remove(&index);
-            yield_if_preempted();
+            check_cancellation()?;
             if self.targets.contains(&index) || self.iterate_requested_inputs(index).count() > 1 {
                 self.restore_transient_inputs(index, &mut overlay)?;
             }
@@ -173,7 +179,10 @@ impl<W: Weight> Propagation<W> {
             {
                 let mut operands = forest.list_operands(index, None, &overlay)?;
                 operands.extend(outside);
-                self.append_marginal(&contract_tables(&operands, |other| other == variable)?, rows);
+                self.append_marginal(
+                    &contract_tables(&operands, |other| other == variable)?,
+                    rows,
+                )?;
             }
         }
         Ok(input_messages)
@@ -227,21 +236,25 @@ impl<W: Weight> Propagation<W> {
         contract_tables(&operands, |variable| cluster.scope.contains(&variable)).map(Some)
     }
 
-    fn append_marginal(&self, belief: &Table<W>, rows: &mut ResultRows) {
+    fn append_marginal(&self, belief: &Table<W>, rows: &mut ResultRows) -> Result<()> {
         let variable = self.forest.variables.get_variable(belief.axes[0].variable);
+        // Each row is copied once, into a batch.
+        let row_bytes = 2 * size_of::<[Value; 3]>() + variable.name.len();
+        rows.reservation.grow(row_bytes * belief.weights.len())?;
         let total =
             belief.weights.iter().fold(W::default(), |total, weight| total.add(weight)).to_wide();
         belief.visit_entries(|states, weight| {
-            rows.push([
+            rows.list.push([
                 Value::Text(variable.name.clone()),
                 Value::Integer(variable.states[states[0] as usize].into()),
                 round_probability(&weight.to_wide(), &total).map_or(Value::Null, Value::Float),
             ]);
         });
+        Ok(())
     }
 }
 
-fn create_evidence_error(evidence: &[(String, i32)]) -> Error {
+pub fn create_evidence_error(evidence: &[(String, i32)]) -> Error {
     const MAX_LISTED_COUNT: usize = 16;
     let observations =
         evidence.iter().take(MAX_LISTED_COUNT).map(|(name, state)| format!("\"{name}\": {state}"));

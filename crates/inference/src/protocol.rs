@@ -1,6 +1,6 @@
 //! The messages that one rank exchanges along the model tree in one attempt.
 //!
-//! Every rank sends one [`Upward`] message. Only the ranks between the root and a query variable
+//! Every rank sends one [`Upward`] message, or a refusal. Only the ranks between the root and a query variable
 //! receive outside messages, and those that eliminate a query variable report to the coordinator.
 
 use std::convert::Infallible;
@@ -8,14 +8,16 @@ use std::sync::Arc;
 
 use cutwise_collective::Communicator;
 use cutwise_encoding::encode_batch;
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{run_compute, run_compute_unless};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::local_stage::LocalPass;
+use crate::merge::{Merged, StageInput};
 use crate::model::ReservedModel;
-use crate::propagate::Propagation;
-use crate::stage::{Merged, RankContext, Role, StageInput};
+use crate::propagate::ResultRows;
+use crate::stage::{RankContext, Role};
 use crate::weight::Weight;
 use crate::wire::{
     ResidualUpdate, Version, WireTables, check_factor_indexes, decode_tables, encode_tables,
@@ -27,12 +29,12 @@ struct Upward {
     update: ResidualUpdate,
     changed_factors: WireTables,
     requested_factors: Vec<u32>,
-    findings: Findings,
+    locations: VariableLocations,
 }
 
 /// Where a subtree found the variables that the query names.
 #[derive(Default, Serialize, Deserialize)]
-struct Findings {
+struct VariableLocations {
     /// Indexes into the query variables followed by the observed variables.
     name_indexes: Vec<usize>,
     /// The ranks that eliminate a query variable.
@@ -51,8 +53,9 @@ enum Downward {
 
 /// A rank's stages after their upward passes.
 struct Stages<W> {
-    local: Propagation<W>,
+    local: LocalPass<W>,
     merged: Merged<W>,
+    residual_version: Version,
     /// For each input of the merge stage but the first, the child that waits for outside messages.
     waiting_children: Vec<Option<NodeId>>,
 }
@@ -78,29 +81,37 @@ impl Participant<'_> {
     }
 
     async fn serve_as_root<W: Weight>(&self) -> Result<()> {
-        let (stages, findings) = match self.run_upward::<W>().await {
+        let (stages, locations) = match self.run_upward::<W>().await {
             Err(error) if error.state == SqlState::LIMIT_EXCEEDED => {
                 self.result_channel.send(self.coordinator, &Announcement::Err(error));
                 return Ok(());
             }
             outcome => outcome?,
         };
-        let found: foldhash::HashSet<usize> = findings.name_indexes.into_iter().collect();
+        let found: foldhash::HashSet<usize> = locations.name_indexes.into_iter().collect();
         if let Some((_, name)) =
-            self.iterate_names().enumerate().find(|(index, _)| !found.contains(index))
+            self.context.iterate_names().enumerate().find(|(index, _)| !found.contains(index))
         {
             return Err(Error::invalid_parameter(format!(
                 "unknown variable \"{name}\": no factor of the model has it"
             )));
         }
-        self.result_channel.send(self.coordinator, &Announcement::Ok(findings.reporters));
+        self.result_channel.send(self.coordinator, &Announcement::Ok(locations.reporters));
         self.run_downward(&stages, Vec::new()).await
     }
 
     async fn serve_parent<W: Weight>(&self, parent: NodeId) -> Result<Infallible> {
-        let (stages, findings) = self.run_upward::<W>().await?;
-        let Merged { propagation, residual_version: version, .. } = &stages.merged;
-        let (cache, residual) = (&self.context.input.cache, &propagation.forest.residual);
+        let (stages, locations) = match self.run_upward::<W>().await {
+            Err(error) if error.state == SqlState::LIMIT_EXCEEDED => {
+                self.tree_channel.send(parent, &Result::<Upward>::Err(error));
+                return std::future::pending().await;
+            }
+            outcome => outcome?,
+        };
+        let StageInput { ref residual, changed_factors, requested_factors } =
+            stages.merged.propagation.export_residual()?;
+        let (cache, version) = (&self.context.input.cache, &stages.residual_version);
+        let needs_outside_messages = !requested_factors.is_empty();
         let slot = self.context.get_slot(Role::SentResidual { parent });
         let previous = cache.get_latest::<ReservedModel<W>>(slot);
         cache
@@ -112,12 +123,12 @@ impl Participant<'_> {
                 residual,
                 previous.as_ref().map(|(version, sent)| (*version, &*sent.model)),
             ),
-            changed_factors: encode_tables(&propagation.list_changed_factors()?),
-            requested_factors: propagation.list_requested_factors(),
-            findings,
+            changed_factors: encode_tables(&changed_factors),
+            requested_factors,
+            locations,
         };
-        self.tree_channel.send(parent, &upward);
-        if upward.requested_factors.is_empty() {
+        self.tree_channel.send(parent, &Result::<Upward>::Ok(upward));
+        if !needs_outside_messages {
             self.run_downward(&stages, Vec::new()).await?;
         }
         loop {
@@ -130,49 +141,53 @@ impl Participant<'_> {
         }
     }
 
-    fn iterate_names(&self) -> impl Iterator<Item = &String> {
-        let query = &self.context.input.query;
-        query.variables.iter().flatten().chain(query.evidence.iter().map(|(name, _)| name))
-    }
-
-    async fn run_upward<W: Weight>(&self) -> Result<(Arc<Stages<W>>, Findings)> {
+    async fn run_upward<W: Weight>(&self) -> Result<(Arc<Stages<W>>, VariableLocations)> {
         let context = self.context.clone();
-        let (local, mut inputs) = run_compute(move || context.run_local_stage::<W>()).await?;
-        let (mut children, mut findings) = (vec![None; inputs.len() - 1], Findings::default());
+        let (local, local_input) = run_compute(move || {
+            let local = LocalPass::<W>::run_upward(&context)?;
+            let input = local.merged.propagation.export_residual()?;
+            Ok((local, input))
+        })
+        .await?;
+        let (mut inputs, mut versions) = (vec![local_input], vec![local.get_version()]);
+        let (mut waiting_children, mut locations) = (Vec::new(), VariableLocations::default());
         for child in self.context.input.model_tree.list_children(self.context.rank) {
-            let input = self.receive_input(child, &mut findings).await?;
-            children.push(Some(child).filter(|_| !input.requested_factors.is_empty()));
+            let (input, version) = self.receive_input(child, &mut locations).await?;
+            waiting_children.push(Some(child).filter(|_| !input.requested_factors.is_empty()));
             inputs.push(input);
+            versions.push(version);
         }
         let context = self.context.clone();
-        let merged = match context.is_merge_trivial(&inputs) {
-            true => context.run_merge_stage(inputs)?,
-            false => run_compute(move || context.run_merge_stage(inputs)).await?,
-        };
-        for propagation in [&local, &merged.propagation] {
-            findings.name_indexes.extend(
-                self.iterate_names()
-                    .positions(|name| propagation.forest.find_eliminated(name).is_some()),
-            );
-            findings.reporters.extend(propagation.has_targets().then_some(self.context.rank));
+        let is_trivial = context.is_merge_trivial(&inputs, &versions);
+        let (merged, residual_version) =
+            run_compute_unless(is_trivial, move || context.run_merge_stage(inputs, &versions))
+                .await?;
+        locations.name_indexes.extend(&local.section_name_indexes);
+        for forest in [&local.merged.propagation.forest, &merged.propagation.forest] {
+            let names = self.context.iterate_names();
+            locations
+                .name_indexes
+                .extend(names.positions(|name| forest.find_eliminated(name).is_some()));
         }
-        Ok((Arc::new(Stages { local, merged, waiting_children: children }), findings))
+        let has_targets = local.has_targets() || merged.propagation.has_targets();
+        locations.reporters.extend(has_targets.then_some(self.context.rank));
+        Ok((Arc::new(Stages { local, merged, residual_version, waiting_children }), locations))
     }
 
     async fn receive_input<W: Weight>(
         &self,
         child: NodeId,
-        findings: &mut Findings,
-    ) -> Result<StageInput<W>> {
+        locations: &mut VariableLocations,
+    ) -> Result<(StageInput<W>, Version)> {
         let Upward {
             version,
             mut update,
             changed_factors,
             requested_factors,
-            findings: child_findings,
-        } = self.tree_channel.receive(child).await?;
-        findings.name_indexes.extend(child_findings.name_indexes);
-        findings.reporters.extend(child_findings.reporters.iter());
+            locations: child_locations,
+        } = self.tree_channel.receive::<Result<Upward>>(child).await??;
+        locations.name_indexes.extend(child_locations.name_indexes);
+        locations.reporters.extend(child_locations.reporters.iter());
 
         let (cache, precision) = (&self.context.input.cache, self.context.attempt.precision);
         let slot = self.context.get_slot(Role::ReceivedResidual { child });
@@ -193,12 +208,8 @@ impl Participant<'_> {
             .model
             .clone();
         check_factor_indexes(&requested_factors, &residual)?;
-        Ok(StageInput {
-            version,
-            changed_factors: decode_tables(changed_factors, &residual, precision)?,
-            residual,
-            requested_factors,
-        })
+        let changed_factors = decode_tables(changed_factors, &residual, precision)?;
+        Ok((StageInput { residual, changed_factors, requested_factors }, version))
     }
 
     async fn run_downward<W: Weight>(
@@ -206,17 +217,22 @@ impl Participant<'_> {
         stages: &Arc<Stages<W>>,
         messages: WireTables,
     ) -> Result<()> {
-        if !stages.local.has_requests() && !stages.merged.propagation.has_requests() {
+        if !stages.local.has_targets() && !stages.merged.propagation.has_requests() {
             return Ok(());
         }
-        let (shared_stages, precision) = (stages.clone(), self.context.attempt.precision);
+        let (shared_stages, context) = (stages.clone(), self.context.clone());
         let (child_messages, report) = run_compute(move || {
             let Stages { local, merged, .. } = &*shared_stages;
-            let mut rows = Vec::new();
-            let messages = decode_tables(messages, &merged.propagation.forest.residual, precision)?;
+            let mut rows = ResultRows::new(&context.input.cache.query_memory);
+            let messages = decode_tables(
+                messages,
+                &merged.propagation.forest.residual,
+                context.attempt.precision,
+            )?;
             let input_messages = merged.run_downward(&messages, &mut rows)?;
-            local.run_downward(&input_messages[0], &mut rows)?;
-            let report = (!rows.is_empty()).then(|| encode_batch(&Batch::from_rows(3, &rows)));
+            local.run_downward(&context, &input_messages[0], &mut rows)?;
+            let report =
+                (!rows.list.is_empty()).then(|| encode_batch(&Batch::from_rows(3, &rows.list)));
             Ok((input_messages[1..].iter().map(encode_tables).collect_vec(), report))
         })
         .await?;

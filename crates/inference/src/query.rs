@@ -9,10 +9,12 @@ use cutwise_holders::HolderMap;
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Error, NodeId, Result, SqlState};
+use cutwise_types::{Batch, Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::InferenceCache;
+use crate::model::create_zero_model_error;
+use crate::propagate::create_evidence_error;
 use crate::protocol::{Announcement, Participant};
 use crate::stage::RankContext;
 use crate::weight::{FastWeight, WideWeight};
@@ -33,12 +35,31 @@ pub struct RankInput {
     pub cache: Arc<InferenceCache>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     /// The mantissa bits of a weight.
     pub precision: usize,
     /// Set after a refusal, in case eliminations below the root made the model wider.
     pub is_conservative: bool,
+    /// Set after further refusals. The evidence then narrows the model before it is compiled, so
+    /// other evidence cannot reuse the stages.
+    pub is_conditioned: bool,
+}
+
+impl Attempt {
+    pub const FIRST: Self =
+        Self { precision: FastWeight::PRECISION, is_conservative: false, is_conditioned: false };
+
+    fn choose_after_refusal(self, has_evidence: bool) -> Option<Self> {
+        if !self.is_conservative {
+            return Some(Self { is_conservative: true, ..self });
+        }
+        (has_evidence && !self.is_conditioned).then_some(Self {
+            is_conservative: false,
+            is_conditioned: true,
+            ..self
+        })
+    }
 }
 
 enum Outcome {
@@ -55,7 +76,7 @@ pub async fn compute_marginals(
     control_tree: &Tree,
     input: RankInput,
 ) -> Result<Batch> {
-    let mut attempt = Attempt { precision: FastWeight::PRECISION, is_conservative: false };
+    let mut attempt = Attempt::FIRST;
     let mut attempt_index = 0;
     loop {
         match run_attempt(&communicator.open_channel(attempt_index), control_tree, &input, attempt)
@@ -90,7 +111,7 @@ async fn run_attempt(
             let next_attempt: Option<Attempt> = communicator.broadcast(control_tree, None).await?;
             return Ok(next_attempt.map_or(Outcome::Answer(Batch::empty(3)), Outcome::Retry));
         }
-        let outcome = collect_reports(result_channel, input.model_tree.root, attempt).await?;
+        let outcome = collect_reports(result_channel, input, attempt).await?;
         let next_attempt =
             if let Outcome::Retry(next_attempt) = outcome { Some(next_attempt) } else { None };
         communicator.broadcast(control_tree, Some(next_attempt)).await?;
@@ -98,20 +119,25 @@ async fn run_attempt(
     };
     tokio::select! {
         biased;
-        Err(error) = serve_attempt => Err(error),
+        Err(error) = serve_attempt => Err(match attempt.is_conditioned && error == create_zero_model_error() {
+            true => create_evidence_error(&input.query.evidence),
+            false => error,
+        }),
         outcome = wait_for_outcome => outcome,
     }
 }
 
 async fn collect_reports(
     result_channel: &Communicator,
-    root: NodeId,
+    input: &RankInput,
     attempt: Attempt,
 ) -> Result<Outcome> {
-    let reporters = match result_channel.receive::<Announcement>(root).await? {
+    let reporters = match result_channel.receive::<Announcement>(input.model_tree.root).await? {
         Ok(reporters) => reporters,
-        Err(refusal) if attempt.is_conservative => return Err(refusal),
-        Err(_) => return Ok(Outcome::Retry(Attempt { is_conservative: true, ..attempt })),
+        Err(refusal) => {
+            let next_attempt = attempt.choose_after_refusal(!input.query.evidence.is_empty());
+            return next_attempt.map(Outcome::Retry).ok_or(refusal);
+        }
     };
     let mut reports = Vec::new();
     for reporter in reporters.iter() {

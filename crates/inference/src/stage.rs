@@ -9,16 +9,14 @@ use cutwise_holders::{Holders, KeyCode, compute_text_code};
 use cutwise_topology::Tree;
 use cutwise_types::{Error, NodeId, Result};
 use itertools::Itertools;
-use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::digest::FragmentReader;
 use crate::forest::Forest;
-use crate::local_stage::{BaseStage, LocalCompiler};
-use crate::model::{IndexedTables, Model, Variable, Variables};
-use crate::plan::{PlanOptions, create_width_error};
-use crate::propagate::{Propagation, ResultRows};
+use crate::merge::{Merged, StageInput};
+use crate::model::{Model, Variable};
+use crate::plan::{PlanOptions, StageKind, create_width_error};
 use crate::query::{Attempt, RankInput};
+use crate::runs::ModelFragment;
 use crate::weight::Weight;
 use crate::wire::{ResidualUpdate, Version};
 
@@ -28,7 +26,9 @@ const MAX_RESIDUAL_ENTRIES: f64 = (1 << 20) as f64;
 /// What a cache slot holds.
 #[derive(Serialize)]
 pub enum Role {
-    BaseStage,
+    Section {
+        slot_index: u32,
+    },
     LocalStage,
     MergeStage {
         root: NodeId,
@@ -40,14 +40,6 @@ pub enum Role {
     ReceivedResidual {
         child: NodeId,
     },
-}
-
-/// An earlier stage's residual, and what one query changes in it and needs from it.
-pub struct StageInput<W> {
-    pub version: Version,
-    pub residual: Arc<Model<W>>,
-    pub changed_factors: IndexedTables<W>,
-    pub requested_factors: Vec<u32>,
 }
 
 pub struct RankContext {
@@ -63,14 +55,6 @@ struct MergeStage<W> {
     residual_version: Version,
 }
 
-/// The merge stage after its upward pass.
-pub struct Merged<W> {
-    pub propagation: Propagation<W>,
-    pub residual_version: Version,
-    /// The input residuals, whose concatenated factors are the forest's input.
-    sources: Vec<Arc<Model<W>>>,
-}
-
 impl RankContext {
     pub fn new(input: RankInput, rank: NodeId, attempt: Attempt) -> Self {
         let shared_keys = input.holders.iter();
@@ -84,8 +68,8 @@ impl RankContext {
         Version::from_content(&(self.input.query.factors.table, self.rank, self.attempt, role))
     }
 
-    pub fn run_local_stage<W: Weight>(&self) -> Result<(Propagation<W>, Vec<StageInput<W>>)> {
-        let RankInput { query, snapshot, cache, .. } = &self.input;
+    pub fn get_fragment(&self) -> Result<ModelFragment<'_>> {
+        let RankInput { query, snapshot, .. } = &self.input;
         let stored_indexes = query.factors.columns.iter().filter_map(|(column, _)| match column {
             ScanColumn::Stored(index) => Some(*index),
             _ => None,
@@ -93,51 +77,32 @@ impl RankContext {
         let column_indexes = stored_indexes
             .collect_array()
             .ok_or_else(|| Error::internal("marginals must scan four stored columns"))?;
-        let compiler = LocalCompiler {
-            reader: FragmentReader { snapshot, column_indexes, memory: &cache.memory },
-            shared_codes: self.meeting_ranks.keys().copied().collect(),
-            attempt: self.attempt,
-        };
-        let version = Version::from_content(&(
-            snapshot.compute_version().0,
-            column_indexes,
-            &compiler.shared_codes,
-        ));
-        // Looked up for every query, so that it is not evicted long before the stage that shares its memory.
-        let base = cache.get_or_build(
-            self.get_slot(Role::BaseStage),
-            Version::from_content(&column_indexes),
-            || Ok(Arc::<Mutex<Option<BaseStage<W>>>>::default()),
-        )?;
-        let stage = cache.get_or_build(self.get_slot(Role::LocalStage), version, || {
-            compiler.build_stage(version, &mut base.lock()).map(Arc::new)
-        })?;
-        let propagation = Propagation::run_upward(
-            stage.forest.clone(),
-            query,
-            Vec::new(),
-            Vec::new(),
-            self.attempt.precision,
-            &cache.query_memory,
-        )?;
-        let mut outputs = vec![StageInput {
-            version: stage.version,
-            residual: propagation.forest.residual.clone(),
-            changed_factors: propagation.list_changed_factors()?,
-            requested_factors: propagation.list_requested_factors(),
-        }];
-        outputs.extend(stage.added_factors.as_ref().map(|added| StageInput {
-            version: stage.version,
-            residual: added.model.clone(),
-            changed_factors: Vec::new(),
-            requested_factors: Vec::new(),
-        }));
-        Ok((propagation, outputs))
+        Ok(ModelFragment { home: self.rank, table: query.factors.table, column_indexes, snapshot })
+    }
+
+    /// Returns the codes of the variables that other ranks hold too, in ascending order.
+    pub fn list_shared_codes(&self) -> Vec<KeyCode> {
+        self.meeting_ranks.keys().copied().collect()
+    }
+
+    /// Returns the evidence that is applied to the rows, before any stage is compiled.
+    pub fn get_compiled_evidence(&self) -> &[(String, i32)] {
+        if self.attempt.is_conditioned { &self.input.query.evidence } else { &[] }
+    }
+
+    /// Returns the query variables, followed by the observed variables.
+    pub fn iterate_names(&self) -> impl Iterator<Item = &String> {
+        let query = &self.input.query;
+        query.variables.iter().flatten().chain(query.evidence.iter().map(|(name, _)| name))
     }
 
     /// Whether [`Self::run_merge_stage`] would compute no message.
-    pub fn is_merge_trivial<W: Weight>(&self, inputs: &[StageInput<W>]) -> bool {
-        let (slot, version) = self.identify_merge_stage(inputs);
+    pub fn is_merge_trivial<W: Weight>(
+        &self,
+        inputs: &[StageInput<W>],
+        input_versions: &[Version],
+    ) -> bool {
+        let (slot, version) = self.identify_merge_stage(input_versions);
         let Some(stage) = self.input.cache.get_version::<MergeStage<W>>(slot, version) else {
             return false;
         };
@@ -151,37 +116,21 @@ impl RankContext {
                 .all(|(name, _)| stage.forest.find_eliminated(name).is_none())
     }
 
-    pub fn run_merge_stage<W: Weight>(&self, inputs: Vec<StageInput<W>>) -> Result<Merged<W>> {
-        let (slot, version) = self.identify_merge_stage(&inputs);
+    /// `input_versions` identify the residuals of `inputs`. Also returns that of the output.
+    pub fn run_merge_stage<W: Weight>(
+        &self,
+        inputs: Vec<StageInput<W>>,
+        input_versions: &[Version],
+    ) -> Result<(Merged<W>, Version)> {
+        let (slot, version) = self.identify_merge_stage(input_versions);
         let stage = self
             .input
             .cache
             .get_or_build(slot, version, || self.compile_merge_stage(&inputs).map(Arc::new))?;
-        let (mut changed_factors, mut requested_factors, mut offset) = (Vec::new(), Vec::new(), 0);
-        for input in &inputs {
-            for (factor, table) in &input.changed_factors {
-                changed_factors.push((
-                    offset + factor,
-                    stage.forest.variables.import_table(table, &input.residual.variables)?,
-                ));
-            }
-            requested_factors.extend(input.requested_factors.iter().map(|factor| offset + factor));
-            offset += input.residual.factors.len() as u32;
-        }
-        let propagation = Propagation::run_upward(
-            stage.forest.clone(),
-            &self.input.query,
-            changed_factors,
-            requested_factors,
-            self.attempt.precision,
-            &self.input.cache.query_memory,
-        )?;
-        let sources = inputs.into_iter().map(|input| input.residual).collect();
-        Ok(Merged { propagation, residual_version: stage.residual_version, sources })
+        Ok((Merged::run_upward(stage.forest.clone(), inputs, self)?, stage.residual_version))
     }
 
-    fn identify_merge_stage<W>(&self, inputs: &[StageInput<W>]) -> (Version, Version) {
-        let input_versions = inputs.iter().map(|input| input.version).collect_vec();
+    fn identify_merge_stage(&self, input_versions: &[Version]) -> (Version, Version) {
         let slot = self.get_slot(Role::MergeStage { root: self.input.model_tree.root });
         (slot, Version::from_content(&(input_versions, &self.meeting_ranks)))
     }
@@ -194,31 +143,18 @@ impl RankContext {
                 .or(Some(self.rank));
             Variable { meeting_rank, ..variable.clone() }
         };
-        let variables: Variables = inputs
-            .iter()
-            .flat_map(|input| &input.residual.variables.list)
-            .map(assign_meeting_rank)
-            .collect();
-        let mut factors = Vec::new();
-        for StageInput { residual, .. } in inputs {
-            for factor in &residual.factors {
-                factors.push(variables.import_table(factor, &residual.variables)?);
-            }
-        }
+        let model =
+            Model::concatenate(inputs.iter().map(|input| &input.residual), assign_meeting_rank)?;
         let tree = &self.input.model_tree;
         let have_holders_met = |variable: &Variable| {
             successors(variable.meeting_rank, |&rank| tree.get_parent(rank)).contains(&self.rank)
         };
         let options = PlanOptions {
-            is_eliminable: variables.list.iter().map(have_holders_met).collect(),
-            is_final: tree.root == self.rank,
+            is_eliminable: model.variables.list.iter().map(have_holders_met).collect(),
+            kind: if tree.root == self.rank { StageKind::Final } else { StageKind::Intermediate },
             is_conservative: self.attempt.is_conservative,
         };
-        let forest = Arc::new(Forest::compile(
-            Model { variables, factors },
-            &options,
-            &self.input.cache.memory,
-        )?);
+        let forest = Arc::new(Forest::compile(model, &options, &self.input.cache.memory)?);
         let entry_count =
             forest.residual.factors.iter().map(|factor| factor.weights.len() as f64).sum();
         if entry_count > MAX_RESIDUAL_ENTRIES {
@@ -236,31 +172,6 @@ impl RankContext {
     /// Returns the meeting rank of a local variable, or `None` if it is private.
     fn find_shared_variable(&self, variable: &Variable) -> Option<NodeId> {
         self.meeting_ranks.get(&compute_text_code(&variable.name)).copied()
-    }
-}
-
-impl<W: Weight> Merged<W> {
-    /// Returns the outside messages for each input residual, in that residual's numbering.
-    pub fn run_downward(
-        &self,
-        outside_messages: &IndexedTables<W>,
-        rows: &mut ResultRows,
-    ) -> Result<Vec<IndexedTables<W>>> {
-        let messages = self.propagation.run_downward(outside_messages, rows)?;
-        let mut factors = 0..0;
-        let select_messages = |source: &Arc<Model<W>>| {
-            factors = factors.end..factors.end + source.factors.len() as u32;
-            let own_messages = messages.iter().filter(|(factor, _)| factors.contains(factor));
-            own_messages
-                .map(|(factor, table)| {
-                    Ok((
-                        factor - factors.start,
-                        source.variables.import_table(table, &self.propagation.forest.variables)?,
-                    ))
-                })
-                .collect()
-        };
-        self.sources.iter().map(select_messages).collect()
     }
 }
 

@@ -1,5 +1,7 @@
 //! A function from the joint states of some variables to weights.
 
+use smallvec::SmallVec;
+
 use crate::weight::Weight;
 
 /// A table is dense if it has at most this many cells for each nonzero weight.
@@ -15,9 +17,13 @@ pub struct Axis {
     pub state_count: u32,
 }
 
+// Most tables and clusters are so small that allocations would cost more than their arithmetic.
+pub type Axes = SmallVec<[Axis; 4]>;
+pub type Indexes = SmallVec<[u32; 5]>;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table<W> {
-    pub axes: Vec<Axis>,
+    pub axes: Axes,
     /// For a sparse table, the distinct joint state of each weight, concatenated. A dense table has
     /// a weight for every joint state, with the last axis varying fastest.
     pub sparse_states: Option<Vec<u32>>,
@@ -31,13 +37,17 @@ pub fn count_cells(axes: &[Axis]) -> usize {
 
 impl<W: Weight> Table<W> {
     /// Builds a table from its sparse form, and makes it dense if that wastes little.
-    pub fn from_entries(axes: Vec<Axis>, states: Vec<u32>, weights: Vec<W>) -> Self {
-        let cell_count = count_cells(&axes);
+    pub fn from_entries(
+        axes: Axes,
+        states: &[u32],
+        weights: impl IntoIterator<Item = W, IntoIter: ExactSizeIterator>,
+    ) -> Self {
+        let (cell_count, weights) = (count_cells(&axes), weights.into_iter());
         if cell_count > SMALL_CELL_COUNT.max(MAX_CELLS_PER_ENTRY * weights.len()) {
-            return Self { axes, sparse_states: Some(states), weights };
+            return Self { axes, sparse_states: Some(states.to_vec()), weights: weights.collect() };
         }
         let mut cells = vec![W::default(); cell_count];
-        for (entry, weight) in weights.into_iter().enumerate() {
+        for (entry, weight) in weights.enumerate() {
             let digits = axes.iter().zip(&states[entry * axes.len()..]);
             cells[digits.fold(0, |cell, (axis, &state)| {
                 cell * axis.state_count as usize + state as usize

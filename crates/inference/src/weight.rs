@@ -12,6 +12,10 @@ use dashu_int::{IBig, UBig};
 
 pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
     fn from_wide(weight: WideWeight) -> Self;
+    /// `value` is finite and not negative.
+    fn from_double(value: f64, precision: usize) -> Self;
+    /// Whether the mantissa has at most 64 significant bits.
+    fn is_short(&self) -> bool;
     fn to_wide(&self) -> WideWeight;
     /// A weight is zero only if its exact value is. The default is zero.
     fn is_zero(&self) -> bool;
@@ -29,21 +33,34 @@ pub struct FastWeight {
 
 impl FastWeight {
     pub const PRECISION: usize = 128;
-}
 
-impl Weight for FastWeight {
-    fn from_wide(weight: WideWeight) -> Self {
-        let weight = WideWeight { precision: Self::PRECISION, ..weight }.truncate();
-        let mantissa = u128::try_from(&weight.mantissa).expect("the mantissa has at most 128 bits");
+    fn new(mantissa: u128, exponent: i64, truncation_count: u64) -> Self {
         if mantissa == 0 {
             return Self::default();
         }
         let shift = mantissa.leading_zeros();
         Self {
             mantissa: mantissa << shift,
-            exponent: weight.exponent - i64::from(shift),
-            truncation_count: weight.truncation_count,
+            exponent: exponent - i64::from(shift),
+            truncation_count,
         }
+    }
+}
+
+impl Weight for FastWeight {
+    fn from_wide(weight: WideWeight) -> Self {
+        let weight = WideWeight { precision: Self::PRECISION, ..weight }.truncate();
+        let mantissa = u128::try_from(&weight.mantissa).expect("the mantissa has at most 128 bits");
+        Self::new(mantissa, weight.exponent, weight.truncation_count)
+    }
+
+    fn from_double(value: f64, _: usize) -> Self {
+        let (mantissa, exponent) = decompose_float(value);
+        Self::new(mantissa.unsigned_abs().into(), exponent.into(), 0)
+    }
+
+    fn is_short(&self) -> bool {
+        self.mantissa as u64 == 0
     }
 
     fn to_wide(&self) -> WideWeight {
@@ -115,17 +132,6 @@ pub struct WideWeight {
 }
 
 impl WideWeight {
-    /// `value` is finite and not negative.
-    pub fn from_double(value: f64, precision: usize) -> Self {
-        let (mantissa, exponent) = decompose_float(value);
-        Self {
-            mantissa: mantissa.unsigned_abs().into(),
-            exponent: exponent.into(),
-            truncation_count: 0,
-            precision,
-        }
-    }
-
     /// The exponent of the least power of two above the value.
     pub fn get_top_exponent(&self) -> i64 {
         self.exponent + self.mantissa.bit_len() as i64
@@ -145,6 +151,21 @@ impl WideWeight {
 impl Weight for WideWeight {
     fn from_wide(weight: Self) -> Self {
         weight.truncate()
+    }
+
+    fn from_double(value: f64, precision: usize) -> Self {
+        let (mantissa, exponent) = decompose_float(value);
+        Self {
+            mantissa: mantissa.unsigned_abs().into(),
+            exponent: exponent.into(),
+            truncation_count: 0,
+            precision,
+        }
+        .truncate()
+    }
+
+    fn is_short(&self) -> bool {
+        self.mantissa.bit_len() <= 64
     }
 
     fn to_wide(&self) -> Self {

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::model::{IndexedTables, Model, Variable, Variables};
-use crate::table::{Axis, Table, count_cells};
+use crate::table::{Axes, Axis, Table, count_cells};
 use crate::weight::{Weight, WideWeight};
 
 /// A 128-bit hash of the content that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version([u8; 16]);
 
 impl Version {
@@ -63,7 +63,7 @@ impl WireTable {
         let decode_axis = |&index: &u32| {
             ((index as usize) < variables.list.len()).then(|| variables.get_axis(index))
         };
-        let axes = self.variables.iter().map(decode_axis).collect::<Option<Vec<Axis>>>();
+        let axes = self.variables.iter().map(decode_axis).collect::<Option<Axes>>();
         let axes = axes
             .filter(|axes| self.has_shape(axes))
             .ok_or_else(|| create_decoding_error("table"))?;
@@ -227,13 +227,13 @@ fn encode_variable(variable: &Variable) -> [Value; 3] {
 }
 
 fn decode_variable(row: &[Value]) -> Option<Variable> {
-    let [Value::Text(name), Value::Array(states), Value::Integer(rank)] = row else { return None };
+    let [Value::Text(name), Value::Array(states), rank] = row else { return None };
     let states =
         states.iter().map(|state| state.as_integer()?.try_into().ok()).collect::<Option<_>>()?;
     Some(Variable {
         name: name.clone(),
         states,
-        meeting_rank: Some(NodeId((*rank).try_into().ok()?)),
+        meeting_rank: rank.as_integer().map(u16::try_from).transpose().ok()?.map(NodeId),
     })
 }
 

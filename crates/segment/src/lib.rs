@@ -16,5 +16,5 @@ pub use builder::SegmentBuilder;
 pub use column_reader::ColumnReader;
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
-pub use snapshot::{Part, PartRows, SnapshotVersion, TableSnapshot};
+pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};
 pub use zone::Zone;

@@ -10,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Segment;
 
+/// Row ids from this one on belong to an open transaction, and are used again after it.
+pub const FIRST_PROVISIONAL_ROW_ID: u64 = 1 << 62;
+
 /// A 128-bit hash. Equal versions imply equal rows with equal row ids, also across nodes and
 /// restarts. The converse does not hold: a flush or a compaction changes the version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

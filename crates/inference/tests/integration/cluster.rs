@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Marginals, Scan, ScanColumn};
 use cutwise_collective::{Communicator, LocalNetwork};
+use cutwise_disk::MemoryDisk;
 use cutwise_expression::{ColumnId, Field};
 use cutwise_holders::{HolderMap, Holders, Sides, compute_text_code};
-use cutwise_inference::{InferenceCache, RankInput, compute_marginals};
+use cutwise_inference::{InferenceCache, RankInput, SectionStore, compute_marginals};
 use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, TableSnapshot};
 use cutwise_topology::Tree;
@@ -29,10 +30,28 @@ pub struct Cluster {
     /// The most payload bytes that one rank sent to another during the last query.
     pub max_link_bytes: usize,
     holders: Vec<Arc<HolderMap>>,
+    /// As in storage, a committed row id is not used again, even after a snapshot is rolled back.
+    pub next_row_id: u64,
 }
 
 pub fn create_cache() -> Arc<InferenceCache> {
-    InferenceCache::new(MemoryBudget::unlimited())
+    create_limited_cache(MemoryBudget::unlimited())
+}
+
+pub fn create_limited_cache(memory: MemoryBudget) -> Arc<InferenceCache> {
+    InferenceCache::new(
+        memory,
+        Arc::new(MemoryDisk::new()),
+        SectionStore::DEFAULT_SECTION_ROW_COUNT,
+    )
+}
+
+/// Divides even a small fragment into sections.
+pub fn create_sectioned_cache(
+    disk: &Arc<MemoryDisk>,
+    section_row_count: u32,
+) -> Arc<InferenceCache> {
+    InferenceCache::new(MemoryBudget::unlimited(), disk.clone(), section_row_count)
 }
 
 pub fn draw_tree(rank_count: usize, rng: &mut ChaCha8Rng) -> Tree {
@@ -82,6 +101,7 @@ impl Cluster {
             control_tree: draw_tree(fragments.len(), rng),
             max_link_bytes: 0,
             holders: Vec::new(),
+            next_row_id: 0,
         };
         cluster.store_fragments(fragments);
         cluster
@@ -93,6 +113,10 @@ impl Cluster {
         };
         self.snapshots =
             fragments.iter().map(|factors| build_snapshot(&list_rows(factors))).collect();
+        for part in self.snapshots.iter_mut().flat_map(|snapshot| &mut snapshot.parts) {
+            part.first_row_id = self.next_row_id;
+            self.next_row_id = part.next_row_id();
+        }
         self.update_holders(fragments);
     }
 
@@ -100,7 +124,8 @@ impl Cluster {
     pub fn insert_rows(&mut self, rank: usize, rows: &[[Value; 4]]) {
         let snapshot = &mut self.snapshots[rank];
         let rows = PartRows::Memory(Batch::from_rows(4, rows));
-        snapshot.parts.push(Part { first_row_id: snapshot.next_row_id(), rows, deleted: None });
+        snapshot.parts.push(Part { first_row_id: self.next_row_id, rows, deleted: None });
+        self.next_row_id = snapshot.next_row_id();
     }
 
     pub fn delete_factor(&mut self, rank: usize, factor_id: usize) {

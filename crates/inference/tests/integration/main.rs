@@ -8,4 +8,5 @@ mod models;
 mod oracle;
 mod reuse;
 mod scale;
+mod sections;
 mod uai;

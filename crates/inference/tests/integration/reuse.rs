@@ -1,12 +1,16 @@
 //! Cached stages save bytes, and never make an answer stale.
 
-use cutwise_inference::InferenceCache;
+use std::sync::Arc;
+
+use cutwise_disk::MemoryDisk;
 use cutwise_runtime::MemoryBudget;
 use cutwise_types::SqlState;
 use itertools::Itertools;
 use rand::RngExt;
 
-use crate::cluster::{Cluster, create_cache, draw_tree, place_randomly};
+use crate::cluster::{
+    Cluster, create_cache, create_limited_cache, create_sectioned_cache, draw_tree, place_randomly,
+};
 use crate::models::{Factor, create_rng, draw_pairwise, format_name, list_grid_edges};
 use crate::oracle::compute_expected;
 
@@ -58,10 +62,10 @@ fn new_evidence_coordinator_or_weight_sends_only_what_changed() {
     assert!(cluster.max_link_bytes < 2000, "{} bytes", cluster.max_link_bytes);
 }
 
-/// Rank 0 is large enough to be patched. Each step adds, replaces or extends a factor, or compacts
+/// Rank 0 has sections, and restarts at times. Each step adds, replaces or extends a factor, or compacts
 /// or rolls back the fragments, and compares with a cluster that has no cache.
 #[test]
-fn a_patched_stage_answers_as_a_full_compilation_does() {
+fn changed_sections_answer_as_a_full_compilation_does() {
     const VARIABLE_COUNT: usize = 900;
     for seed in 0..4 {
         let rng = &mut create_rng(seed);
@@ -71,7 +75,11 @@ fn a_patched_stage_answers_as_a_full_compilation_does() {
             vec![draw_pairwise(edges, rng), draw_pairwise([(3, 700)], rng), Vec::new()];
         let mut cluster = Cluster::from_fragments(&fragments, rng);
         let mut savepoint = (fragments.clone(), cluster.snapshots.clone());
+        let disk = Arc::new(MemoryDisk::new());
         for step in 0..40 {
+            if step % 9 == 0 {
+                cluster.caches[0] = create_sectioned_cache(&disk, 64);
+            }
             let first = rng.random_range(0..VARIABLE_COUNT);
             let second = rng.random_range(first + 1..VARIABLE_COUNT + 200);
             let weights = (0..6).map(|_| rng.random_range(0.1..2.0)).collect_vec();
@@ -120,7 +128,7 @@ fn compiled_stages_are_charged_to_the_budget_and_give_way_to_other_work() {
     let rng = &mut create_rng(3);
     let mut cluster = Cluster::from_model(&draw_pairwise(list_grid_edges(1000, 2), rng), 1, rng);
     let memory = MemoryBudget::new(LIMIT_BYTES);
-    cluster.caches[0] = InferenceCache::new(memory.clone());
+    cluster.caches[0] = create_limited_cache(memory.clone());
     let expected = cluster.run_query(Some(&["v0"]), &[]).unwrap();
     assert!(cluster.caches[0].get_used_bytes() > 1 << 20);
 

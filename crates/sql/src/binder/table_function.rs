@@ -116,12 +116,7 @@ impl Binder<'_> {
         self.check_privilege(&table.name, Privilege::Select)?;
         let (mut scan, _) = self.build_scan(&table);
         let all_columns = std::mem::take(&mut scan.columns);
-        for (name, expected_type) in [
-            ("factor_id", DataType::BigInt),
-            ("variables", DataType::Text.to_array()),
-            ("states", DataType::Integer.to_array()),
-            ("weight", DataType::Double),
-        ] {
+        for (name, expected_type) in Marginals::list_model_columns() {
             let column = all_columns[find_column_index(&table, name)?].clone();
             if !cutwise_expression::is_identity_cast(&column.1.data_type, &expected_type) {
                 let message = format!(

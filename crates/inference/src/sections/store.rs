@@ -1,0 +1,147 @@
+//! The section files of a node: when they are built, used and removed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_disk::Disk;
+use cutwise_holders::KeyCode;
+use cutwise_runtime::MemoryBudget;
+use cutwise_segment::FIRST_PROVISIONAL_ROW_ID;
+use cutwise_types::{NodeId, Result, TableId};
+use parking_lot::Mutex;
+
+use super::SectionedFragment;
+use super::build::SectionFile;
+use super::file::map_content;
+use super::summaries::SummaryFile;
+use crate::query::Attempt;
+use crate::runs::ModelFragment;
+use crate::weight::Weight;
+
+const FILE_PREFIX: &str = "model-";
+const FILE_SUFFIXES: [&str; 2] = [".sections", ".summaries"];
+/// A fragment of fewer sections is compiled whole.
+const MIN_SECTION_COUNT: u64 = 2;
+/// A file is built again when one row in this many has changed: by a query, and in the background.
+const ROWS_PER_CHANGE_IN_QUERY: u64 = 32;
+const ROWS_PER_CHANGE_IN_BACKGROUND: u64 = 256;
+
+/// Its files are derived data. One that is missing, damaged or outdated costs time only.
+pub struct SectionStore {
+    disk: Arc<dyn Disk>,
+    memory: MemoryBudget,
+    section_row_count: u32,
+    slots: Mutex<BTreeMap<(NodeId, TableId), Arc<Slot>>>,
+}
+
+struct Slot {
+    file: Mutex<Option<Arc<SectionFile>>>,
+    summaries: Mutex<SummaryFile>,
+    /// Queries that can use `file` do not wait for it.
+    build_lock: Mutex<()>,
+}
+
+impl SectionStore {
+    /// A section of this size compiles in a few milliseconds, within the CPU's cache.
+    pub const DEFAULT_SECTION_ROW_COUNT: u32 = 8192;
+
+    pub(crate) fn new(disk: Arc<dyn Disk>, memory: MemoryBudget, section_row_count: u32) -> Self {
+        Self { disk, memory, section_row_count, slots: Mutex::default() }
+    }
+
+    pub fn needs_sections(&self, row_count: u64) -> bool {
+        row_count >= MIN_SECTION_COUNT * u64::from(self.section_row_count)
+    }
+
+    /// Builds the file of `fragment` unless it is recent, so that no query has to.
+    pub fn refresh_file(&self, fragment: ModelFragment<'_>) -> Result<()> {
+        self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND).map(drop)
+    }
+
+    pub(crate) fn load_fragment<W: Weight>(
+        &self,
+        fragment: ModelFragment<'_>,
+        shared_codes: &[KeyCode],
+        attempt: Attempt,
+        evidence: &[(String, i32)],
+    ) -> Result<SectionedFragment<W>> {
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?;
+        let mut sections = SectionedFragment::new(file, attempt, evidence, &self.memory);
+        sections.find_changes(fragment, shared_codes)?;
+        let slot = self.open_slot(fragment.home, fragment.table);
+        let known = slot.summaries.lock().summaries.clone();
+        let changed = sections.load_summaries(&known, &self.memory)?;
+        if attempt == Attempt::FIRST {
+            slot.summaries.lock().replace_summaries(&*self.disk, changed);
+        }
+        Ok(sections)
+    }
+
+    /// Returns the home and the table of each fragment that has a file.
+    pub fn list_fragments(&self) -> Result<Vec<(NodeId, TableId)>> {
+        let parse_name = |name: &String| {
+            let stem = FILE_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))?;
+            let (home, table) = stem.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+            Some((NodeId(home.parse().ok()?), TableId(table.parse().ok()?)))
+        };
+        Ok(self.disk.list_files()?.iter().filter_map(parse_name).collect())
+    }
+
+    pub fn remove_files(&self, home: NodeId, table: TableId) -> Result<()> {
+        let slot = self.open_slot(home, table);
+        let _lock = slot.build_lock.lock();
+        *slot.file.lock() = None;
+        slot.summaries.lock().summaries = Arc::default();
+        list_file_names(home, table).iter().try_for_each(|name| self.disk.remove_file(name))
+    }
+
+    fn open_slot(&self, home: NodeId, table: TableId) -> Arc<Slot> {
+        let read_slot = || {
+            let [file_name, summary_name] = list_file_names(home, table);
+            let file = map_content(&*self.disk, &file_name).and_then(SectionFile::open);
+            Arc::new(Slot {
+                file: Mutex::new(file.ok().map(Arc::new)),
+                summaries: Mutex::new(SummaryFile::open(&*self.disk, summary_name)),
+                build_lock: Mutex::default(),
+            })
+        };
+        self.slots.lock().entry((home, table)).or_insert_with(read_slot).clone()
+    }
+
+    fn get_or_build_file(
+        &self,
+        fragment: ModelFragment<'_>,
+        rows_per_change: u64,
+    ) -> Result<Arc<SectionFile>> {
+        // The row ids of an open transaction are used again, so they stay out of the file.
+        let snapshot = &fragment.snapshot.select_row_range(0..FIRST_PROVISIONAL_ROW_ID);
+        let (slot, row_ids) =
+            (self.open_slot(fragment.home, fragment.table), snapshot.list_live_row_ids());
+        let max_change_count = (row_ids.len() / rows_per_change).max(self.section_row_count.into());
+        let find_recent_file = || {
+            let file = slot.file.lock().clone()?;
+            let is_recent = (&row_ids ^ &file.footer.row_ids).len() <= max_change_count;
+            (is_recent && file.footer.column_indexes == fragment.column_indexes).then_some(file)
+        };
+        if let Some(file) = find_recent_file() {
+            return Ok(file);
+        }
+        let _lock = slot.build_lock.lock();
+        if let Some(file) = find_recent_file() {
+            return Ok(file);
+        }
+        let ([name, _], fragment) = (
+            list_file_names(fragment.home, fragment.table),
+            ModelFragment { snapshot, ..fragment },
+        );
+        match SectionFile::build(fragment, self.section_row_count, &*self.disk, &name, &self.memory)
+        {
+            Ok(file) => Ok(slot.file.lock().insert(Arc::new(file)).clone()),
+            Err(error) => self.disk.remove_file(&name).and(Err(error)),
+        }
+    }
+}
+
+fn list_file_names(home: NodeId, table: TableId) -> [String; 2] {
+    FILE_SUFFIXES.map(|suffix| format!("{FILE_PREFIX}{}-{}{suffix}", home.0, table.0))
+}

@@ -1,0 +1,46 @@
+//! Keeps the summaries of changed sections, so that neither a write nor a restart repeats them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_disk::Disk;
+use cutwise_types::Result;
+
+use super::file::{FileWriter, map_content, read_footer};
+use crate::wire::Version;
+
+/// A restart compiles at most this many sections again.
+const MAX_UNSAVED_COUNT: usize = 8;
+
+/// By the version of the section.
+pub type ChangedSummaries = BTreeMap<Version, Bytes>;
+
+pub struct SummaryFile {
+    name: String,
+    pub summaries: Arc<ChangedSummaries>,
+    unsaved_count: usize,
+}
+
+impl SummaryFile {
+    /// A missing or damaged file is empty.
+    pub fn open(disk: &dyn Disk, name: String) -> Self {
+        let footer = map_content(disk, &name).and_then(|content| read_footer(&content));
+        Self { name, summaries: Arc::new(footer.unwrap_or_default().0), unsaved_count: 0 }
+    }
+
+    pub fn replace_summaries(&mut self, disk: &dyn Disk, summaries: ChangedSummaries) {
+        self.unsaved_count +=
+            summaries.keys().filter(|version| !self.summaries.contains_key(version)).count();
+        self.summaries = Arc::new(summaries);
+        if self.unsaved_count > MAX_UNSAVED_COUNT && self.write_file(disk).is_ok() {
+            self.unsaved_count = 0;
+        }
+    }
+
+    fn write_file(&self, disk: &dyn Disk) -> Result<()> {
+        let mut writer = FileWriter::create(disk, &self.name)?;
+        writer.append_footer(&self.summaries)?;
+        writer.finish_file().map(drop)
+    }
+}

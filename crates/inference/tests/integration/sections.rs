@@ -1,0 +1,169 @@
+//! Large fragments, which are divided into sections on disk.
+
+use std::sync::Arc;
+
+use cutwise_disk::{Disk, MemoryDisk};
+use cutwise_inference::InferenceCache;
+use cutwise_runtime::MemoryBudget;
+use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, PartRows};
+use cutwise_types::{Batch, SqlState};
+use itertools::Itertools;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::cluster::{Cluster, build_snapshot, create_sectioned_cache};
+use crate::models::{
+    Factor, create_rng, draw_pairwise, format_name, list_band_edges, list_grid_edges,
+};
+use crate::oracle::compute_expected;
+
+#[test]
+fn answers_equal_the_oracle_for_any_section_size() {
+    for seed in 0..60 {
+        let rng = &mut create_rng(seed);
+        let mut edges = (1..10).map(|index| (rng.random_range(0..index), index)).collect_vec();
+        edges.extend((0..seed % 4).map(|_| (rng.random_range(0..5), rng.random_range(5..10))));
+        let mut factors = draw_pairwise(edges, rng);
+        factors.push(Factor::draw_binary(&[10], rng));
+        let mut cluster = Cluster::from_model(&factors, rng.random_range(1..4), rng);
+        cluster
+            .caches
+            .fill_with(|| create_sectioned_cache(&Arc::default(), rng.random_range(1..16)));
+        for _ in 0..3 {
+            let [name, observed_name] = [(); 2].map(|()| format_name(rng.random_range(0..11)));
+            let (names, evidence) = ([name.as_str()], [(observed_name.as_str(), 1)]);
+            let names = rng.random_bool(0.7).then_some(&names[..]);
+            let expected = compute_expected(&factors, names, &evidence);
+            assert_eq!(cluster.run_query(names, &evidence).unwrap(), expected, "seed {seed}");
+        }
+    }
+}
+
+/// A compilation of all rows takes over 10 MB.
+#[test]
+fn narrow_models_fit_little_memory_in_any_order_of_ids_and_rows() {
+    const VARIABLE_COUNT: usize = 12_000;
+    let rng = &mut create_rng(1);
+    let chain = list_band_edges(VARIABLE_COUNT, 1).collect_vec();
+    let star = (2..VARIABLE_COUNT).map(|index| (0, index));
+    for (shape, mut edges) in [
+        ("chain with a hub", chain.iter().copied().chain(star).collect_vec()),
+        ("chain", chain),
+        ("ladder", list_grid_edges(VARIABLE_COUNT / 2, 2).collect()),
+        ("binary tree", (1..VARIABLE_COUNT).map(|index| ((index - 1) / 2, index)).collect()),
+        (
+            "random tree",
+            (1..VARIABLE_COUNT).map(|index| (rng.random_range(0..index), index)).collect(),
+        ),
+    ] {
+        edges.shuffle(rng);
+        let factors = draw_pairwise(edges, rng);
+        let mut rows =
+            factors.iter().enumerate().flat_map(|(id, factor)| factor.to_rows(id)).collect_vec();
+        rows.shuffle(rng);
+        let mut cluster = Cluster::from_model(&[], 1, rng);
+        cluster.snapshots[0] = build_snapshot(&rows);
+        let (names, evidence) = (Some(&["v7", "v9000"][..]), [("v8", 1), ("v9001", 0)]);
+        cluster.caches[0] = create_sectioned_cache(&Arc::default(), u32::MAX);
+        let expected = cluster.run_query(names, &evidence).unwrap();
+        cluster.caches[0] =
+            InferenceCache::new(MemoryBudget::new(3 << 20), Arc::new(MemoryDisk::new()), 1024);
+        assert_eq!(cluster.run_query(names, &evidence), Ok(expected), "{shape}");
+    }
+}
+
+fn create_chain_cluster(disk: &Arc<MemoryDisk>) -> Cluster {
+    let rng = &mut create_rng(2);
+    let mut cluster = Cluster::from_model(&draw_pairwise(list_band_edges(200, 1), rng), 1, rng);
+    cluster.caches[0] = create_sectioned_cache(disk, 64);
+    cluster
+}
+
+#[test]
+fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut cluster = create_chain_cluster(&disk);
+    let expected = cluster.run_query(None, &[("v50", 1)]).unwrap();
+    cluster.caches[0] = create_sectioned_cache(&disk, 64);
+    // Reading these rows would fail, because all their values are NULL.
+    let part = &mut cluster.snapshots[0].parts[0];
+    part.rows = PartRows::Memory(Batch::new(Vec::new(), part.row_count()));
+    assert_eq!(cluster.run_query(None, &[("v50", 1)]), Ok(expected));
+}
+
+#[test]
+fn the_rows_of_a_transaction_that_rolled_back_stay_in_no_section() {
+    let mut cluster = create_chain_cluster(&Arc::default());
+    for (weights, expected) in [([1.0, 3.0], 0.25), ([1.0, 1.0], 0.5)] {
+        cluster.next_row_id = FIRST_PROVISIONAL_ROW_ID;
+        cluster.insert_rows(0, &Factor::from_binary(&[900], weights).to_rows(900).collect_vec());
+        assert_eq!(cluster.run_query(Some(&["v900"]), &[]).unwrap()[0].2, expected);
+        cluster.snapshots[0].parts.pop();
+    }
+}
+
+#[test]
+fn a_damaged_section_file_is_built_again() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut cluster = create_chain_cluster(&disk);
+    let expected = cluster.run_query(None, &[("v50", 1)]).unwrap();
+    let name = disk.list_files().unwrap().remove(0);
+    let content = disk.read_file(&name).unwrap().unwrap();
+    for index in (0..content.len()).step_by(331) {
+        let mut damaged = content.to_vec();
+        damaged[index] ^= 4;
+        damaged.truncate(if index % 4 == 0 { index } else { usize::MAX });
+        disk.replace_file(&name, &damaged).unwrap();
+        cluster.caches[0] = create_sectioned_cache(&disk, 64);
+        assert_eq!(cluster.run_query(None, &[("v50", 1)]).unwrap(), expected, "byte {index}");
+    }
+}
+
+#[test]
+fn an_invalid_factor_is_an_error_until_it_is_deleted() {
+    let other_variables = Factor::from_binary(&[150], [1.0, 2.0]).to_rows(3).collect_vec();
+    let duplicate_rows = Factor::from_binary(&[3, 4], [1.0; 4]).to_rows(3).collect_vec();
+    for (rows, has_file) in
+        [other_variables, duplicate_rows].iter().cartesian_product([false, true])
+    {
+        let mut cluster = create_chain_cluster(&Arc::default());
+        if has_file {
+            cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        }
+        cluster.insert_rows(0, rows);
+        let error = cluster.run_query(Some(&["v100"]), &[]).unwrap_err();
+        assert!(error.message.contains("factor_id 3"), "{error}");
+        cluster.delete_factor(0, 3);
+        let rows = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        cluster.caches[0] = create_sectioned_cache(&Arc::default(), u32::MAX);
+        assert_eq!(cluster.run_query(Some(&["v100"]), &[]), Ok(rows));
+    }
+}
+
+#[test]
+fn evidence_narrows_a_model_before_its_width_is_judged() {
+    // Only the factors of v0 depend on their states, and each doubles the odds of its state 1.
+    let build_factor = |(first, second)| {
+        Factor::from_binary(
+            &[first, second],
+            [1.0, 1.0, 1.0, if first == 0 && second > 37 { 2.0 } else { 1.0 }],
+        )
+    };
+    let factors = list_band_edges(40, 40).map(build_factor).collect_vec();
+    let names = (5..40).map(format_name).collect_vec();
+    let mut evidence = names.iter().map(|name| (name.as_str(), 1)).collect_vec();
+    for (rank_count, section_row_count) in [(1, u32::MAX), (4, u32::MAX), (2, 256)] {
+        let mut cluster = Cluster::from_model(&factors, rank_count, &mut create_rng(1));
+        cluster.caches.fill_with(|| create_sectioned_cache(&Arc::default(), section_row_count));
+        assert_eq!(
+            cluster.run_query(Some(&["v0"]), &[]).unwrap_err().state,
+            SqlState::LIMIT_EXCEEDED
+        );
+        evidence[0].1 = 1;
+        let expected = [("v0".into(), 0, 0.2), ("v0".into(), 1, 0.8), ("v9".into(), 1, 1.0)];
+        assert_eq!(cluster.run_query(Some(&["v0", "v9"]), &evidence).unwrap(), expected);
+        evidence[0].1 = 2;
+        let error = cluster.run_query(Some(&["v0"]), &evidence).unwrap_err();
+        assert!(error.message.contains("evidence has probability zero"), "{error}");
+    }
+}
