@@ -10,6 +10,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use crate::Disk;
 
@@ -108,6 +110,19 @@ impl Disk for FileSystemDisk {
         names.sort();
         Ok(names)
     }
+
+    fn get_available_bytes(&self) -> Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory).map_err(io::Error::from);
+        let statistics = statistics.map_err(convert_error("measure", &self.path))?;
+        // Some file systems report no size at all.
+        let block_count = if statistics.f_blocks == 0 { u64::MAX } else { statistics.f_bavail };
+        Ok(block_count.saturating_mul(statistics.f_frsize.max(1)))
+    }
+
+    fn set_reserve(&self, byte_count: u64) -> Result<()> {
+        let path = self.path.join(format!("reserve{TEMPORARY_SUFFIX}"));
+        allocate_file(&path, byte_count).map_err(convert_error("allocate", &path))
+    }
 }
 
 /// Opens and locks the directory, and removes the temporary files of an earlier process.
@@ -142,6 +157,21 @@ fn list_directory(path: &Path) -> io::Result<Vec<String>> {
 
 fn create_private_file(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(FILE_MODE).open(path)
+}
+
+fn allocate_file(path: &Path, byte_count: u64) -> io::Result<()> {
+    let mut file = File::options().append(true).create(true).mode(FILE_MODE).open(path)?;
+    let previous_bytes = file.metadata()?.len();
+    if byte_count <= previous_bytes {
+        return file.set_len(byte_count);
+    }
+    let result = match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, byte_count) {
+        Err(Errno::OPNOTSUPP) => {
+            io::copy(&mut io::repeat(0).take(byte_count - previous_bytes), &mut file).map(drop)
+        }
+        result => result.map_err(io::Error::from),
+    };
+    result.or_else(|error| file.set_len(previous_bytes).and(Err(error)))
 }
 
 /// A starting node reads each of its files, so this also restricts the mode of restored files.

@@ -46,6 +46,13 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Returns the names of all files in ascending order.
     fn list_files(&self) -> Result<Vec<String>>;
+
+    /// Returns the free space outside the reserve.
+    fn get_available_bytes(&self) -> Result<u64>;
+
+    /// Withholds `byte_count` bytes from all writers, other programs included, in place of the
+    /// earlier reserve. After an error the reserve is unchanged.
+    fn set_reserve(&self, byte_count: u64) -> Result<()>;
 }
 
 #[cfg(test)]
@@ -65,6 +72,8 @@ mod tests {
         disk.append_to_file("log", b"y").unwrap();
         assert_eq!(disk.read_file("log").unwrap().unwrap(), "xy");
 
+        disk.set_reserve(1 << 16).unwrap();
+        assert!(disk.get_available_bytes().unwrap() > 1 << 20);
         let content = vec![7; 1 << 20];
         disk.stage_file("data", &content).unwrap();
         assert_eq!(disk.list_files().unwrap(), ["data", "log"]);

@@ -23,6 +23,8 @@ pub struct DiskImage {
 struct State {
     image: DiskImage,
     is_full: bool,
+    capacity: Option<u64>,
+    reserved_bytes: u64,
     fails_syncs: bool,
     failing_read_name: Option<String>,
 }
@@ -72,6 +74,11 @@ impl MemoryDisk {
         self.state.lock().is_full = is_full;
     }
 
+    /// Limits the bytes of all files and the reserve. A replacement needs room for both versions.
+    pub fn set_capacity(&self, capacity: Option<u64>) {
+        self.state.lock().capacity = capacity;
+    }
+
     /// While syncs fail, the file's unsynced bytes never become durable, and a replacement fails.
     pub fn set_sync_failure(&self, fails_syncs: bool) {
         self.state.lock().fails_syncs = fails_syncs;
@@ -91,7 +98,7 @@ impl MemoryDisk {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.state.lock().image.files.values().map(|file| file.content.len()).sum()
+        self.state.lock().count_bytes()
     }
 }
 
@@ -101,8 +108,17 @@ impl State {
         file.ok_or_else(|| Error::new(SqlState::IO_ERROR, format!("{name} does not exist")))
     }
 
-    fn check_space(&self, name: &str) -> Result<()> {
-        if self.is_full {
+    fn count_bytes(&self) -> usize {
+        self.image.files.values().map(|file| file.content.len()).sum()
+    }
+
+    fn get_available_bytes(&self) -> u64 {
+        let capacity = if self.is_full { 0 } else { self.capacity.unwrap_or(u64::MAX) };
+        capacity.saturating_sub(self.count_bytes() as u64 + self.reserved_bytes)
+    }
+
+    fn check_space(&self, name: &str, byte_count: usize) -> Result<()> {
+        if self.get_available_bytes() < byte_count.max(1) as u64 {
             return Err(Error::new(SqlState::DISK_FULL, format!("cannot write {name}: disk full")));
         }
         Ok(())
@@ -131,7 +147,7 @@ impl Disk for MemoryDisk {
 
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let mut state = self.state.lock();
-        state.check_space(name)?;
+        state.check_space(name, content.len())?;
         state.check_sync(name)?;
         let file = MemoryFile {
             content: content.to_vec(),
@@ -144,9 +160,10 @@ impl Disk for MemoryDisk {
 
     fn append_to_file(&self, name: &str, content: &[u8]) -> Result<()> {
         let mut state = self.state.lock();
-        let written_length = if state.is_full { content.len() / 2 } else { content.len() };
+        let result = state.check_space(name, content.len());
+        let written_length = if result.is_err() { content.len() / 2 } else { content.len() };
         state.find_file(name)?.content.extend_from_slice(&content[..written_length]);
-        state.check_space(name)
+        result
     }
 
     fn sync_file(&self, name: &str) -> Result<()> {
@@ -167,6 +184,19 @@ impl Disk for MemoryDisk {
 
     fn list_files(&self) -> Result<Vec<String>> {
         Ok(self.state.lock().image.files.keys().cloned().collect())
+    }
+
+    fn get_available_bytes(&self) -> Result<u64> {
+        Ok(self.state.lock().get_available_bytes())
+    }
+
+    fn set_reserve(&self, byte_count: u64) -> Result<()> {
+        let mut state = self.state.lock();
+        if byte_count > state.reserved_bytes {
+            state.check_space("the reserve", (byte_count - state.reserved_bytes) as usize)?;
+        }
+        state.reserved_bytes = byte_count;
+        Ok(())
     }
 }
 

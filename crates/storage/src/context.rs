@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::fragment::Fragment;
 use crate::protocol::{CandidateReport, Request};
+use crate::space::DiskSpace;
 use crate::{StoreConfiguration, compute_max_lease};
 
 /// The timeout of a call that has a small request and reply and waits for nothing.
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     pub node: NodeId,
     pub mesh: Mesh,
     pub disk: Arc<dyn Disk>,
+    pub space: DiskSpace,
     pub shutdown: CancellationToken,
     pub start_time: Instant,
     /// Notified when a copy needs a new [`StoreConfiguration::quorum_read`].
@@ -56,6 +58,7 @@ impl Context {
             node: mesh.get_node(),
             mesh,
             disk,
+            space: DiskSpace::default(),
             shutdown,
             start_time: Instant::now(),
             quorum_read_request: Notify::new(),

@@ -19,6 +19,7 @@ mod replica;
 mod requests;
 mod seal;
 mod seeder;
+mod space;
 mod status;
 mod store;
 mod survey;

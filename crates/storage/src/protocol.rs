@@ -75,4 +75,5 @@ pub(crate) struct AppendReply {
     /// The time until the fences that the candidate may have forgotten expire.
     pub untracked_lease: Duration,
     pub missing_row_count: u64,
+    pub is_disk_full: bool,
 }

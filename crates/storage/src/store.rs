@@ -28,6 +28,7 @@ use crate::local::state::{CopyState, Role};
 use crate::read_lease::compute_revocation_delay;
 use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
+use crate::space::{check_own_space, manage_space};
 use crate::{
     BulkLoad, CopyStatus, HandoverStatus, Pin, Position, StoreConfiguration, SurvivingCopies,
     WriteGuard, home, replica, survey,
@@ -72,6 +73,7 @@ impl Store {
         store.set_configuration(configuration);
         context.spawn_task(store.clone().serve_requests());
         context.spawn_task(store.clone().watch_links());
+        context.spawn_task(manage_space(store.clone()));
         Ok(store)
     }
 
@@ -99,6 +101,7 @@ impl Store {
         let context = &self.shared.context;
         let copy = self.open_copy(context.node);
         home::wait_until_writable(context, &copy).await?;
+        home::check_space(context, &copy.read_state())?;
         Ok(BulkLoad::new(context.clone(), copy, schema))
     }
 
@@ -206,7 +209,7 @@ impl Store {
 
     /// Describes the own fragment and the replicas on this node.
     pub fn list_copies(&self) -> Vec<CopyStatus> {
-        let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
+        let copies = self.list_local_copies();
         let is_copy = |status: &CopyStatus| {
             // A witness has a log without entries.
             status.home == self.shared.context.node || status.position != Position::default()
@@ -218,13 +221,25 @@ impl Store {
     /// with fewer than two complete copies.
     pub async fn check_former_copies(&self) -> Result<()> {
         let context = &self.shared.context;
-        let copies: Vec<_> = self.shared.copies.lock().values().cloned().collect();
+        let copies = self.list_local_copies();
         for copy in copies {
             if copy.home != context.node {
                 replica::check_former_copy(context, &copy).await?;
             }
         }
         Ok(())
+    }
+
+    /// Fails if this node's disk is full, or a log cannot be written.
+    pub fn check_disk(&self) -> Result<()> {
+        check_own_space(&self.shared.context)?;
+        self.list_local_copies().iter().try_for_each(|copy| copy.read_state().log.check_health())
+    }
+
+    /// Fails with 53100 if this node, or each of its connected candidates, has a full disk.
+    pub fn check_space(&self) -> Result<()> {
+        let context = &self.shared.context;
+        home::check_space(context, &self.open_copy(context.node).read_state())
     }
 
     /// Watches whether every table of the own fragment can be pinned on this node.
@@ -265,6 +280,10 @@ impl Store {
         &self.shared.context
     }
 
+    pub(crate) fn list_local_copies(&self) -> Vec<Arc<LocalCopy>> {
+        self.shared.copies.lock().values().cloned().collect()
+    }
+
     pub(crate) fn find_copy(&self, home: NodeId) -> Result<Arc<LocalCopy>> {
         let context = &self.shared.context;
         let copy = self.shared.copies.lock().get(&home).cloned();
@@ -284,7 +303,7 @@ impl Store {
         let SharedStore { context, write_lock, is_readable, .. } = &*self.shared;
         let fences = Fences::new(context.start_time + context.get_max_lease());
         let copy = Arc::new(LocalCopy::new(home, state, fences));
-        context.spawn_task(run_log_writer(copy.clone(), context.disk.clone()));
+        context.spawn_task(run_log_writer(context.clone(), copy.clone()));
         context.spawn_task(record_seals(context.clone(), copy.clone()));
         context.spawn_task(run_compactor(context.clone(), copy.clone()));
         context.spawn_task(run_fetcher(context.clone(), copy.clone()));

@@ -19,7 +19,7 @@ use crate::fragment::keys::check_primary_key;
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
 use crate::home::reader::read_latest_fragment;
-use crate::home::{check_writable, wait_until_writable};
+use crate::home::{check_space, check_writable, wait_until_writable};
 use crate::local::LocalCopy;
 use crate::local::fences::Fences;
 use crate::local::state::CopyState;
@@ -130,6 +130,9 @@ impl WriteGuard {
                 return Ok(state.get_last_position());
             }
             check_writable(&context, state)?;
+            if entry.inserts_rows() {
+                check_space(&context, state)?;
+            }
             Ok(state.append_pending(Arc::new(entry)))
         })?;
         writes

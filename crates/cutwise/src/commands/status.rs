@@ -1,4 +1,4 @@
-//! `cutwise status`: summarizes the system tables, and fails if a node or a link is down.
+//! `cutwise status`: summarizes the system tables, and fails if a node or a link is unhealthy.
 
 use anyhow::{Result, ensure};
 use tokio_postgres::Client;
@@ -18,8 +18,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     run_async(async {
         let client = arguments.connection.connect().await?;
         let node: String = client.query_one("SELECT current_node()", &[]).await?.try_get(0)?;
-        let bad_node_count =
-            print_health(&client, "nodes", "is_readable", "node, is_reachable").await?;
+        let bad_node_count = print_health(
+            &client,
+            "nodes",
+            "is_readable AND is_disk_writable",
+            "node, is_reachable, is_readable, is_disk_writable, is_sealed, is_lost",
+        )
+        .await?;
         let bad_link_count = print_health(&client, "links", "is_up", "source, target").await?;
         println!("\nFragments stored on {node}:");
         print_results(
@@ -52,19 +57,14 @@ async fn print_recovery_command(client: &Client) -> Result<()> {
 }
 
 /// Prints how many rows of a system table are healthy and lists the others. Returns their number.
-async fn print_health(
-    client: &Client,
-    table: &str,
-    health_column: &str,
-    columns: &str,
-) -> Result<i64> {
+async fn print_health(client: &Client, table: &str, condition: &str, columns: &str) -> Result<i64> {
     let query =
-        format!("SELECT count(*) FILTER (WHERE {health_column}), count(*) FROM cutwise.{table}");
+        format!("SELECT count(*) FILTER (WHERE {condition}), count(*) FROM cutwise.{table}");
     let row = client.query_one(&query, &[]).await?;
     let (healthy_count, total_count): (i64, i64) = (row.try_get(0)?, row.try_get(1)?);
     println!("{healthy_count} of {total_count} {table} are healthy");
     if healthy_count < total_count {
-        let query = format!("SELECT {columns} FROM cutwise.{table} WHERE NOT {health_column}");
+        let query = format!("SELECT {columns} FROM cutwise.{table} WHERE NOT ({condition})");
         print_results(client, &query, OutputFormat::Table).await?;
     }
     Ok(total_count - healthy_count)

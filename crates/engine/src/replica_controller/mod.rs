@@ -8,6 +8,7 @@
 
 mod candidates;
 mod configuration;
+mod disk_state;
 mod handover;
 mod seals;
 
@@ -43,7 +44,7 @@ pub(crate) async fn run_replica_controller(node: Node) {
         revocation: None,
         lifted_position: Mutex::default(),
     };
-    tokio::join!(biased; run_store_configuration(&node), controller.run_steps());
+    tokio::join!(biased; run_store_configuration(&node), controller.run_steps(), disk_state::publish_disk_state(&node));
 }
 
 struct Controller {

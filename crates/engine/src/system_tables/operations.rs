@@ -28,6 +28,10 @@ pub fn list_nodes(node: &Node) -> CatalogRelation {
             catalog.seals.get(node).is_some_and(|seal| seal.position.is_some())
         })
         .add_column("is_lost", |&node| catalog.recovery.lost_nodes.contains(node))
+        .add_column("is_disk_writable", |&other| match other == node.get_id() {
+            true => node.store.check_disk().is_ok(),
+            false => !catalog.recovery.unwritable_nodes.contains(other),
+        })
         .build()
 }
 

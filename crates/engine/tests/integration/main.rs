@@ -4,6 +4,7 @@ mod compatibility;
 mod equal_values;
 mod exchanges;
 mod factoring;
+mod full_disks;
 mod harness;
 mod healing;
 mod membership;

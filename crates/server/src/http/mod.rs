@@ -38,6 +38,14 @@ async fn handle_request(
 }
 
 fn check_readiness(node: &Node) -> Response {
+    if let Err(error) = node.store.check_disk().and_then(|()| node.store.check_space()) {
+        // This path needs no password, so the body names no file.
+        let cause = match error.state {
+            cutwise_types::SqlState::DISK_FULL => "the disk of the node or of its replicas is full",
+            _ => "the disk cannot be written",
+        };
+        return Response::from_status(StatusCode::SERVICE_UNAVAILABLE, cause);
+    }
     let replicas = node.store.get_own_status().replicas;
     let cause = if !*node.store.watch_readable().borrow() {
         "the node has not caught up with its replicas"

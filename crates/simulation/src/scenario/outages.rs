@@ -1,4 +1,4 @@
-//! Schedules in which several nodes around one fragment stay down.
+//! Schedules in which several nodes around one fragment stay down or full.
 
 use std::time::Duration;
 
@@ -19,10 +19,11 @@ impl Scenario {
     pub(super) async fn run_outage_schedule(&mut self) -> Result<(), String> {
         self.check_progress().await?;
         self.wait_for_redundancy().await?;
-        match self.random.random_range(0..3) {
-            0 => self.run_blackout().await?,
-            1 => self.run_loss_of_candidates().await?,
-            _ => self.run_return_to_dead_candidate().await?,
+        match self.random.random_range(0..7) {
+            0..2 => self.run_blackout().await?,
+            2..4 => self.run_loss_of_candidates().await?,
+            4..6 => self.run_return_to_dead_candidate().await?,
+            _ => self.run_faults_on_full_disks().await?,
         }
         self.check_progress().await?;
         self.wait_for_redundancy().await
@@ -117,6 +118,30 @@ impl Scenario {
                 .all(|nodes| can_continue_without(&catalog, nodes));
         self.run_writes_beside_replica_reads(home, &candidate, can_heal).await?;
         self.repair_fault(&faults[1]).await
+    }
+
+    /// Up to two disks have room for their reserve only, while other faults come and go.
+    async fn run_faults_on_full_disks(&mut self) -> Result<(), String> {
+        let nodes = self.topology.list_nodes();
+        let disks =
+            [(); 2].map(|()| self.clients.cluster.get_disk(choose_node(&mut self.random, &nodes)));
+        for disk in &disks {
+            disk.set_capacity(Some(
+                disk.count_bytes() as u64 + self.random.random_range(0..200_000),
+            ));
+        }
+        let mut may_damage_disk = true;
+        for _ in 0..3 {
+            self.start_burst().await;
+            self.sleep_randomly(0..8000).await;
+            let fault = Fault::generate(&mut self.random, &self.topology, may_damage_disk);
+            may_damage_disk &= !matches!(fault, Fault::DiskDamage(..));
+            self.inject_fault(&fault).await;
+            self.sleep_randomly(0..8000).await;
+            self.repair_fault(&fault).await?;
+        }
+        disks.iter().for_each(|disk| disk.set_capacity(None));
+        Ok(())
     }
 
     fn choose_outage(&mut self, nodes: &NodeSet) -> Fault {

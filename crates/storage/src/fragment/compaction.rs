@@ -38,6 +38,21 @@ pub(crate) fn plan_merge(table: &Table) -> Option<Range<usize>> {
     })
 }
 
+/// Returns the index of a segment that has lost an eighth of its rows, and whose live rows take at
+/// most about `max_bytes`.
+pub(crate) fn plan_shrink(table: &Table, max_bytes: u64) -> Option<usize> {
+    table.parts.iter().position(|stored| {
+        let (live_count, stored_count) = (stored.part.count_live_rows(), count_stored_rows(stored));
+        matches!(stored.part.rows, PartRows::Segment(_))
+            && live_count * 8 < stored_count * 7
+            && (count_stored_bytes(&stored.part) * live_count / stored_count) as u64 <= max_bytes
+    })
+}
+
+fn count_stored_rows(stored: &StoredPart) -> usize {
+    stored.part.row_count().saturating_sub(stored.erased_row_count as usize)
+}
+
 /// Adds earlier parts while each is at most as large as the later ones together.
 fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
     let last = &table.parts[last_index].part;
@@ -62,10 +77,9 @@ fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
 }
 
 fn should_rewrite(stored: &StoredPart) -> bool {
-    let stored_row_count = stored.part.row_count().saturating_sub(stored.erased_row_count as usize);
     match &stored.part.rows {
         PartRows::Memory(batch) => should_flush(batch),
-        PartRows::Segment(_) => stored.part.count_live_rows() * 2 < stored_row_count,
+        PartRows::Segment(_) => stored.part.count_live_rows() * 2 < count_stored_rows(stored),
     }
 }
 

@@ -74,6 +74,10 @@ impl Entry {
         matches!(self.change, Change::Configure { .. })
     }
 
+    pub fn inserts_rows(&self) -> bool {
+        self.get_table_changes().iter().any(|change| !change.inserted.is_empty())
+    }
+
     pub fn changes_any_table(&self, tables: &[TableId]) -> bool {
         self.get_table_changes().iter().any(|change| tables.contains(&change.table))
     }

@@ -23,6 +23,7 @@ use crate::local::LocalCopy;
 use crate::local::state::CopyState;
 use crate::protocol::CandidateReport;
 use crate::recovery_hint::format_recovery_hint;
+use crate::space::{check_own_space, create_full_disk_error};
 use state::HomePhase;
 
 /// How long a write waits for the home to reconcile or for a replica to become reachable.
@@ -150,6 +151,16 @@ pub(crate) fn check_writable(context: &Context, state: &CopyState) -> Result<()>
         Err(Error { state: SqlState::OVERLOADED, ..refuse("has saturated the links to") })
     } else {
         Ok(())
+    }
+}
+
+/// Fails if the home, or each of its connected candidates, has no room for new rows.
+pub(crate) fn check_space(context: &Context, state: &CopyState) -> Result<()> {
+    check_own_space(context)?;
+    let peers = state.get_home().peers.iter().filter(|peer| peer.is_connected);
+    match peers.clone().map(|peer| peer.is_disk_full).min() {
+        Some(true) => Err(create_full_disk_error(context, peers.map(|peer| peer.node))),
+        _ => Ok(()),
     }
 }
 

@@ -173,6 +173,14 @@ impl Replicator<'_> {
         let now = Instant::now();
         let peer = state.get_home().find_peer(self.node)?;
         let lacks_entries = session.position != state.get_sendable_position();
+        if peer.is_disk_full
+            && !peer.needs_probe
+            && (!lacks_entries || state.get_home().is_bypassed(peer))
+        {
+            return Some(
+                session.reply_time + if lacks_entries { MAX_LAG_TIME } else { MAX_RETRY_DELAY },
+            );
+        }
         if peer.needs_probe || lacks_entries && self.is_urgent(state, session) {
             return Some(now);
         }
@@ -189,6 +197,7 @@ impl Replicator<'_> {
     fn is_urgent(&self, state: &CopyState, session: &Session) -> bool {
         let is_preferable = |peer: &&Peer| {
             peer.is_connected
+                && !peer.is_disk_full
                 && peer.untracked_expiry.is_none_or(|expiry| expiry <= Instant::now())
                 && self.context.mesh.is_neighbour_up(peer.node)
         };

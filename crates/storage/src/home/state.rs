@@ -55,6 +55,7 @@ pub(crate) struct Peer {
     pub node: NodeId,
     pub acknowledged: Position,
     pub missing_row_count: u64,
+    pub is_disk_full: bool,
     /// Whether the peer has a session.
     pub is_connected: bool,
     /// Why the last session ended.
@@ -77,6 +78,7 @@ impl Peer {
             node,
             acknowledged: Position::default(),
             missing_row_count: 0,
+            is_disk_full: false,
             is_connected: false,
             last_error: None,
             untracked_expiry: None,
@@ -92,6 +94,13 @@ impl HomeState {
 
     pub fn find_peer(&self, node: NodeId) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.node == node)
+    }
+
+    /// While another candidate can confirm, one with a full disk gets only the live row ids. That
+    /// takes no space, and lets deletions free some.
+    pub fn is_bypassed(&self, peer: &Peer) -> bool {
+        peer.is_disk_full
+            && self.peers.iter().any(|other| other.is_connected && !other.is_disk_full)
     }
 
     /// Returns the first time at which one of the candidates that acknowledged `position` has no
@@ -190,6 +199,13 @@ impl CopyState {
         node: NodeId,
         position: Position,
     ) -> (Transfer, Position) {
+        // The first transfer of a session is a probe, and must end at the last synced entry.
+        let home = self.get_home();
+        if home.find_peer(node).is_some_and(|peer| home.is_bypassed(peer) && !peer.needs_probe)
+            && position < self.fragment.position
+        {
+            return (self.create_manifest(), self.fragment.position);
+        }
         self.get_home_mut().update_peer(node, |peer| peer.needs_probe = false);
         self.mark_sent_entries();
         (self.create_transfer(position), self.get_sendable_position())
@@ -204,6 +220,7 @@ impl CopyState {
         home.update_peer(node, |peer| {
             (peer.acknowledged, peer.untracked_expiry) = (position, expiry);
             peer.missing_row_count = reply.missing_row_count;
+            peer.is_disk_full = reply.is_disk_full;
         });
         self.advance_confirmation();
     }

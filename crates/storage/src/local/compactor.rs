@@ -7,15 +7,19 @@ use std::time::Duration;
 use cutwise_runtime::run_compute;
 use cutwise_segment::{PartRows, Segment};
 use cutwise_types::{NodeId, Result, TableId};
+use tokio::time::Instant;
 
 use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
 use super::state::CopyState;
 use crate::context::Context;
-use crate::fragment::compaction::{merge_parts, plan_merge, should_flush};
+use crate::fragment::compaction::{merge_parts, plan_merge, plan_shrink, should_flush};
 use crate::fragment::table::{StoredPart, Table};
+use crate::monitor::Readiness;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// How often segments with few deleted rows are rewritten, unless the disk is full.
+const SHRINK_INTERVAL: Duration = Duration::from_secs(30);
 /// A smaller merge takes less time than a switch to another thread.
 const MAX_INLINE_ROW_COUNT: usize = 2048;
 
@@ -27,11 +31,19 @@ enum Work {
 pub(crate) async fn run_compactor(context: Arc<Context>, copy: Arc<LocalCopy>) {
     // The versions of the tables for which no merge was planned.
     let mut compact_tables = BTreeMap::new();
+    let mut shrink_time = Instant::now() + SHRINK_INTERVAL;
     loop {
-        match copy
-            .wait_until(|state| find_work(&context, copy.home, state, &mut compact_tables).into())
-            .await
-        {
+        let poll_work = |state: &CopyState| {
+            let mut work = find_work(&context, copy.home, state, &mut compact_tables);
+            let remainder = context.space.get_remainder();
+            if work.is_none() && (remainder.is_some() || shrink_time <= Instant::now()) {
+                work = find_shrink(state, remainder.unwrap_or(u64::MAX));
+                shrink_time =
+                    Instant::now() + if work.is_some() { Duration::ZERO } else { SHRINK_INTERVAL };
+            }
+            work.map_or(Readiness::PendingUntil(shrink_time), Readiness::Ready)
+        };
+        match copy.wait_until(poll_work).await {
             Work::Reclaim(table) => copy.update_state(|state| {
                 *state.fragment.get_table_mut(table) = Table::create_tombstone();
                 state.log.request_checkpoint();
@@ -59,7 +71,10 @@ fn find_work(
         if configuration.is_table_dropped(home, id) {
             return Some(Work::Reclaim(id));
         }
-        if compact_tables.get(&id).is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table)) {
+        // A merge frees no space, and needs room for its output.
+        if context.space.is_full()
+            || compact_tables.get(&id).is_some_and(|compact| compact.as_ptr() == Arc::as_ptr(table))
+        {
             return None;
         }
         let run = plan_merge(table);
@@ -67,6 +82,12 @@ fn find_work(
             compact_tables.insert(id, Arc::downgrade(table));
         }
         Some(Work::Merge(id, table.parts[run?].to_vec()))
+    })
+}
+
+fn find_shrink(state: &CopyState, max_bytes: u64) -> Option<Work> {
+    state.fragment.tables.iter().find_map(|(&id, table)| {
+        Some(Work::Merge(id, vec![table.parts[plan_shrink(table, max_bytes)?].clone()]))
     })
 }
 

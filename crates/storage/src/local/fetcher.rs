@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{run_blocking, run_compute};
 use cutwise_segment::{Part, PartRows, SegmentId};
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, Result, TableId};
@@ -22,6 +22,7 @@ use crate::fragment::compaction::count_columns;
 use crate::fragment::image::PartImage;
 use crate::fragment::table::{count_stored_bytes, get_span};
 use crate::protocol::Request;
+use crate::space::create_full_disk_error;
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// Enough to fill a link of 100 Mbit/s with a round trip of 20 ms.
@@ -89,6 +90,9 @@ fn plan_fetch(
 ) -> Option<(RowRequest, Class, Vec<NodeId>)> {
     let incomplete = state.fragment.tables.iter().filter(|(_, table)| !table.missing.is_empty());
     let (&table_id, table) = incomplete.min_by_key(|(_, table)| table.missing.count_ids())?;
+    if context.space.is_full() {
+        return None;
+    }
     // A former candidate would otherwise fetch the rows that it has just discarded.
     if home != context.node
         && !context.get_configuration().get_candidates(home).contains(&context.node)
@@ -155,6 +159,13 @@ pub(crate) async fn download_segment(
         context.call_peer::<SegmentChunk>(source, copy.home, request, Class::Background, timeout)
     };
     let first_chunk = read_chunk(0).await?;
+    let disk = context.disk.clone();
+    let available_bytes = run_blocking(move || disk.get_available_bytes()).await;
+    if context.space.is_full()
+        || available_bytes.is_ok_and(|count| count < first_chunk.segment_bytes as u64)
+    {
+        return Err(create_full_disk_error(context, [context.node]));
+    }
     let mut content = first_chunk.content.to_vec();
     let offsets = (CHUNK_BYTES..first_chunk.segment_bytes).step_by(CHUNK_BYTES);
     let mut chunks = stream::iter(offsets).map(read_chunk).buffered(CHUNK_WINDOW);

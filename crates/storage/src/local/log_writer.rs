@@ -7,11 +7,12 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::{PlantedFault, is_fault_planted, run_blocking};
 use cutwise_segment::SegmentId;
-use cutwise_types::{Error, Position, Result};
+use cutwise_types::{Error, Position, Result, SqlState};
 
 use super::LocalCopy;
 use super::log_format::{Evidence, Record, append_record, encode_checkpoint, get_log_name};
 use super::state::CopyState;
+use crate::context::Context;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 
@@ -104,13 +105,20 @@ impl LogState {
     }
 }
 
-pub(crate) async fn run_log_writer(copy: Arc<LocalCopy>, disk: Arc<dyn Disk>) {
+pub(crate) async fn run_log_writer(context: Arc<Context>, copy: Arc<LocalCopy>) {
     loop {
         copy.wait_until(|state| (!state.log.is_synced() || has_finished_fetching(state)).into())
             .await;
         let batch = Arc::new(copy.update_state(take_batch));
-        let (disk, name, written_batch) = (disk.clone(), get_log_name(copy.home), batch.clone());
+        let (disk, name, written_batch) =
+            (context.disk.clone(), get_log_name(copy.home), batch.clone());
+        let has_reserve = !context.space.is_full();
         let result = run_blocking(move || write_batch(&*disk, &name, &written_batch)).await;
+        if has_reserve && result.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
+            context.space.release_reserve().await;
+            copy.update_state(|state| state.log.request_checkpoint());
+            continue;
+        }
         let has_failed = result.is_err();
         copy.update_state(|state| {
             record_result(&mut state.log, &batch, result);
@@ -199,15 +207,22 @@ fn record_result(log: &mut LogState, batch: &LogBatch, result: Result<usize>) {
     }
 }
 
+/// Lists the segments that the rows in memory or the next records refer to.
+pub(crate) fn list_used_segments(state: &CopyState) -> BTreeSet<SegmentId> {
+    let entries =
+        state.log.unwritten.iter().chain(state.pending.iter().map(|pending| &pending.entry));
+    state
+        .fragment
+        .list_segment_ids()
+        .chain(entries.flat_map(|entry| entry.list_segment_ids()))
+        .collect()
+}
+
 async fn remove_unused_segments(copy: &LocalCopy, mut used_ids: BTreeSet<SegmentId>) {
     let files = copy.segments.lock_files().await;
     let unused_ids = {
         let state = copy.read_state();
-        let pending_entries = state.pending.iter().map(|pending| &pending.entry);
-        used_ids.extend(state.fragment.list_segment_ids());
-        for entry in state.log.unwritten.iter().chain(pending_entries) {
-            used_ids.extend(entry.list_segment_ids());
-        }
+        used_ids.extend(list_used_segments(&state));
         copy.segments.unregister_unused(&used_ids)
     };
     copy.segments.remove_files(unused_ids, files).await;

@@ -53,6 +53,10 @@ fn open_segment(name: &str, content: Option<Bytes>) -> Result<Segment> {
     Segment::open(content.ok_or_else(|| Error::corrupted(format!("{name} does not exist")))?)
 }
 
+fn is_unused(segment: &HeldSegment, used_ids: &BTreeSet<SegmentId>) -> bool {
+    !used_ids.contains(&segment.id()) && Arc::strong_count(segment) == 1
+}
+
 impl SegmentFiles {
     pub fn new(home: NodeId, disk: Arc<dyn Disk>) -> Self {
         let (registry, file_lock, download_lock) = Default::default();
@@ -108,10 +112,15 @@ impl SegmentFiles {
 
     /// Forgets and returns the segments that are neither held nor in `used_ids`.
     pub fn unregister_unused(&self, used_ids: &BTreeSet<SegmentId>) -> Vec<SegmentId> {
-        let is_unused = |id: &SegmentId, segment: &mut HeldSegment| {
-            !used_ids.contains(id) && Arc::strong_count(segment) == 1
-        };
-        self.registry.lock().extract_if(.., is_unused).map(|(id, _)| id).collect()
+        let mut registry = self.registry.lock();
+        registry
+            .extract_if(.., |_, segment| is_unused(segment, used_ids))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
+    pub fn has_unused(&self, used_ids: &BTreeSet<SegmentId>) -> bool {
+        self.registry.lock().values().any(|segment| is_unused(segment, used_ids))
     }
 
     pub async fn remove_files(&self, ids: Vec<SegmentId>, guard: OwnedMutexGuard<()>) {

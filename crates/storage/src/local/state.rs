@@ -214,13 +214,19 @@ impl CopyState {
             Some(entries) => Transfer { manifest: None, entries: entries.cloned().collect() },
             // Pending entries travel with their values, because the reply confirms them.
             None => Transfer {
-                manifest: Some(FragmentImage::from_fragment(&self.fragment.strip_rows())),
                 entries: self
                     .list_sendable_entries()
                     .map(|pending| pending.entry.clone())
                     .collect(),
+                ..self.create_manifest()
             },
         }
+    }
+
+    /// Returns a transfer that ends at the last confirmed entry and has no values.
+    pub fn create_manifest(&self) -> Transfer {
+        let manifest = FragmentImage::from_fragment(&self.fragment.strip_rows());
+        Transfer { manifest: Some(manifest), entries: Vec::new() }
     }
 
     /// Applies all of `transfer` or nothing. It was created for this copy's position.

@@ -73,7 +73,11 @@ pub(crate) async fn append_entries(
         None => Readiness::Ready(fences.untracked_expiry.saturating_duration_since(Instant::now())),
     };
     let untracked_lease = copy.fences.wait_until(check_fences).await;
-    Ok(AppendReply { untracked_lease, missing_row_count: copy.read_state().count_undurable_rows() })
+    Ok(AppendReply {
+        untracked_lease,
+        is_disk_full: context.space.is_full(),
+        missing_row_count: copy.read_state().count_undurable_rows(),
+    })
 }
 
 async fn wait_for_catalog(context: &Context, copy: &LocalCopy) {
