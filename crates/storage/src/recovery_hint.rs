@@ -14,6 +14,10 @@ pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String
         .list_nodes()
         .difference(context.mesh.get_link_state().get_reachable_nodes())
         .difference(&configuration.lost_nodes);
+    // This node is then more likely to be cut off than the others are to be lost.
+    if undeclared_nodes.len() >= context.mesh.get_link_state().get_reachable_nodes().len() {
+        return String::new();
+    }
     let mut nodes = homes.clone();
     for home in homes.iter() {
         nodes.extend(context.list_neighbours(home));

@@ -29,28 +29,28 @@ const FULL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct DiskSpace {
-    /// `Some` with the available bytes while the disk is full.
+    /// While the disk is full, the bytes that a new segment may take beside a checkpoint.
     remainder: watch::Sender<Option<u64>>,
     failed_write: Notify,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Reserve {
-    /// While the disk is full, the size that was released.
     byte_count: u64,
+    /// The part for the rewrite of a segment. Once taken, it shrinks only with the segments.
+    rewrite_bytes: u64,
     is_released: bool,
 }
 
 #[derive(Clone, Copy)]
 struct ReserveSizes {
-    /// Has room for any checkpoint.
-    required: u64,
-    /// Also has room for half of any segment.
-    preferred: u64,
+    checkpoint_bytes: u64,
+    /// Half of the largest segment. The reserve does without this part if there is no room for it.
+    rewrite_bytes: u64,
 }
 
 impl DiskSpace {
-    /// Returns the available bytes if the disk is full.
+    /// Returns the room for a new segment if the disk is full.
     pub fn get_remainder(&self) -> Option<u64> {
         *self.remainder.borrow()
     }
@@ -141,13 +141,15 @@ impl ReserveSizes {
         // Rounding keeps the reserve from being resized at every poll.
         let round_up =
             |byte_count: usize| (byte_count as u64).next_multiple_of(MIN_AVAILABLE_BYTES);
-        let required = BASE_RESERVE_BYTES + round_up(max_checkpoint_bytes);
-        Self { required, preferred: required + round_up(max_segment_bytes / 2) }
+        Self {
+            checkpoint_bytes: round_up(max_checkpoint_bytes),
+            rewrite_bytes: round_up(max_segment_bytes / 2),
+        }
     }
 }
 
 impl Reserve {
-    /// Returns the available bytes if the disk is full. Blocking.
+    /// Returns the room for a new segment if the disk is full. Blocking.
     fn adjust_size(
         &mut self,
         disk: &dyn Disk,
@@ -158,14 +160,15 @@ impl Reserve {
         let available_bytes = disk.get_available_bytes().unwrap_or(u64::MAX);
         let held_bytes = if self.is_released { 0 } else { self.byte_count };
         let free_bytes = available_bytes.saturating_add(held_bytes);
-        let min_bytes = self.byte_count.clamp(sizes.required, sizes.preferred);
         let margin = MIN_AVAILABLE_BYTES * if self.is_released { 2 } else { 1 };
-        // Beyond its minimum, the reserve takes at most half of the free space.
-        let byte_count = (free_bytes / 2).clamp(min_bytes, sizes.preferred);
+        let min_bytes = BASE_RESERVE_BYTES + sizes.checkpoint_bytes;
+        let spare_bytes = free_bytes.saturating_sub(min_bytes + margin);
+        self.rewrite_bytes = self.rewrite_bytes.max(spare_bytes / 4 * 3).min(sizes.rewrite_bytes);
+        let byte_count = min_bytes + self.rewrite_bytes;
         let is_full =
             |result: Result<()>| result.is_err_and(|error| error.state == SqlState::DISK_FULL);
         self.is_released = has_write_failed
-            || free_bytes < min_bytes + margin
+            || free_bytes < byte_count + margin
             // A quota does not show in the free space.
             || self.is_released && is_full(disk.set_reserve(byte_count + margin))
             || byte_count != held_bytes && is_full(disk.set_reserve(byte_count));
@@ -174,6 +177,6 @@ impl Reserve {
         } else if let Err(error) = disk.set_reserve(0) {
             tracing::debug!(%error, "cannot release the disk reserve");
         }
-        self.is_released.then_some(free_bytes)
+        self.is_released.then_some(free_bytes.saturating_sub(sizes.checkpoint_bytes + margin))
     }
 }

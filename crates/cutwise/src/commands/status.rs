@@ -44,10 +44,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
+/// Prints nothing on a node that reaches only a minority, because that node may be the one cut off.
 async fn print_recovery_command(client: &Client) -> Result<()> {
     let query = "SELECT string_agg(node, ',' ORDER BY node) FROM cutwise.nodes \
-                 WHERE NOT is_reachable AND NOT is_lost";
-    if let Some(names) = client.query_one(query, &[]).await?.try_get::<_, Option<&str>>(0)? {
+                 WHERE NOT is_reachable AND NOT is_lost \
+                 HAVING count(*) BETWEEN 1 AND (SELECT count(*) - 1 FROM cutwise.nodes WHERE is_reachable)";
+    if let Some(row) = client.query_opt(query, &[]).await? {
+        let names: &str = row.try_get(0)?;
         println!(
             "\nIf queries or writes stay refused, and the unreachable nodes are switched off and \
              stay off, run:\n  cutwise recover --lost {names}"
