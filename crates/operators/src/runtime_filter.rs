@@ -47,6 +47,11 @@ impl RuntimeFilter {
         Self { column, condition: Condition::Threshold(threshold) }
     }
 
+    /// Returns the values that pass, if the filter has a list of them.
+    pub fn get_keys(&self) -> Option<&Arc<Column>> {
+        if let Condition::Keys(keys) = &self.condition { Some(&keys.values) } else { None }
+    }
+
     /// Whether a row of the zone can pass.
     pub fn may_pass_zone(&self, zone: &Zone) -> bool {
         match &self.condition {

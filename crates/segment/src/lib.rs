@@ -5,6 +5,8 @@
 mod builder;
 mod column_reader;
 mod column_writer;
+mod index_set;
+mod key_index;
 mod layout;
 mod packing;
 mod segment;
@@ -14,6 +16,8 @@ mod zone;
 
 pub use builder::SegmentBuilder;
 pub use column_reader::ColumnReader;
+pub use index_set::IndexListener;
+pub use key_index::{KeyHashes, KeyIndex};
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
 pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::column_writer::write_column;
+use crate::index_set::IndexSet;
 use crate::layout::{ColumnLayout, Footer};
 use crate::{ColumnReader, DistinctSketch, Zone};
 
@@ -40,6 +41,7 @@ pub struct Segment {
     id: SegmentId,
     bytes: Bytes,
     footer: Arc<Footer>,
+    pub(crate) indexes: Arc<IndexSet>,
 }
 
 impl Segment {
@@ -71,7 +73,7 @@ impl Segment {
         }
         let (id, footer) =
             parse_footer(&bytes).ok_or_else(|| create_error("has a corrupted footer"))?;
-        Ok(Self { id, bytes, footer: Arc::new(footer) })
+        Ok(Self { id, bytes, footer: Arc::new(footer), indexes: Arc::default() })
     }
 
     /// Checks every byte against the content hash.
@@ -161,7 +163,7 @@ impl Segment {
         Ok(Column::concatenate(&blocks.iter().collect::<Vec<_>>()))
     }
 
-    fn get_layout(&self, column_index: usize) -> Option<&ColumnLayout> {
+    pub(crate) fn get_layout(&self, column_index: usize) -> Option<&ColumnLayout> {
         self.footer.columns.get(column_index)
     }
 }

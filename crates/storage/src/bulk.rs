@@ -105,6 +105,9 @@ impl BulkLoad {
     async fn store_segments(&mut self, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
             let segment = self.rows.copy.segments.store_segment(bytes).await?;
+            if segment.has_unordered_keys(&self.rows.schema.primary_key) {
+                self.rows.copy.segments.build_index(&segment, &self.rows.schema.primary_key).await;
+            }
             self.rows.segments.push(segment);
         }
         Ok(())

@@ -26,6 +26,8 @@ pub struct StoreConfiguration {
     pub seals: BTreeMap<NodeId, SealState>,
     /// Has a value for a dropped table: the homes that still keep their fragments of it.
     pub tables: BTreeMap<TableId, Option<NodeSet>>,
+    /// The key columns of each table that has a primary key.
+    pub primary_keys: BTreeMap<TableId, Vec<usize>>,
     pub handovers: BTreeMap<NodeId, HandoverState>,
     /// The nodes whose disks an operator has declared lost.
     pub lost_nodes: NodeSet,

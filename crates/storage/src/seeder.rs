@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
-use cutwise_segment::PartRows;
-use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, TableSchema};
+use cutwise_segment::{KeyIndex, PartRows};
+use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Position;
@@ -13,6 +13,7 @@ use crate::bulk::create_builder;
 use crate::fragment::Fragment;
 use crate::fragment::entry::ResolvedRows;
 use crate::fragment::keys::check_primary_key;
+use crate::local::index_files::write_index;
 use crate::local::log_format::{encode_checkpoint, get_log_name};
 use crate::local::segment_files::write_segment;
 
@@ -39,9 +40,9 @@ impl FragmentSeeder {
     ) -> Result<u64> {
         let mut builder = create_builder(schema);
         for batch in batches {
-            self.add_segments(schema.id, builder.push(batch?)?)?;
+            self.add_segments(schema, builder.push(batch?)?)?;
         }
-        self.add_segments(schema.id, builder.finish()?)?;
+        self.add_segments(schema, builder.finish()?)?;
         let snapshot = self.fragment.get_table(schema.id).create_snapshot();
         check_primary_key(schema, &snapshot.parts, 0)?;
         Ok(snapshot.count_live_rows())
@@ -63,15 +64,21 @@ impl FragmentSeeder {
         self.disks.iter().try_for_each(|disk| disk.replace_file(&name, &log))
     }
 
-    fn add_segments(&mut self, table: TableId, segments: Vec<Bytes>) -> Result<()> {
+    fn add_segments(&mut self, schema: &TableSchema, segments: Vec<Bytes>) -> Result<()> {
         for bytes in segments {
             let copies = self
                 .disks
                 .iter()
                 .map(|disk| write_segment(&**disk, Disk::stage_file, self.home, bytes.clone()));
             if let Some(segment) = copies.collect::<Result<Vec<_>>>()?.pop() {
+                if segment.has_unordered_keys(&schema.primary_key) {
+                    let index = KeyIndex::encode(&segment, &schema.primary_key, || Ok(()))?;
+                    for disk in &self.disks {
+                        write_index(&**disk, self.home, &segment, &schema.primary_key, &index)?;
+                    }
+                }
                 let rows = ResolvedRows::Present(PartRows::Segment(segment));
-                self.fragment.get_table_mut(table).append_rows(0, rows);
+                self.fragment.get_table_mut(schema.id).append_rows(0, rows);
             }
         }
         Ok(())

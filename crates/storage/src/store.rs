@@ -19,6 +19,7 @@ use crate::local::LocalCopy;
 use crate::local::compactor::run_compactor;
 use crate::local::fences::Fences;
 use crate::local::fetcher::run_fetcher;
+use crate::local::indexer::run_indexer;
 use crate::local::loader::load_copy;
 use crate::local::log_format::parse_log_name;
 use crate::local::log_writer::run_log_writer;
@@ -307,6 +308,7 @@ impl Store {
         context.spawn_task(record_seals(context.clone(), copy.clone()));
         context.spawn_task(run_compactor(context.clone(), copy.clone()));
         context.spawn_task(run_fetcher(context.clone(), copy.clone()));
+        context.spawn_task(run_indexer(context.clone(), copy.clone()));
         context.spawn_task(run_scrubber(copy.clone()));
         if home == context.node {
             context.spawn_task(home::run_home(context.clone(), copy.clone(), write_lock.clone()));

@@ -17,6 +17,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
             HandoverState { position: handover.position, candidates: handover.candidates.clone() },
         )
     });
+    let keyed_tables = catalog.tables.values().filter(|schema| !schema.primary_key.is_empty());
     StoreConfiguration {
         version: catalog.version,
         is_synchronized: false,
@@ -27,6 +28,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         handovers: handovers.collect(),
         lost_nodes: catalog.recovery.lost_nodes.clone(),
         tables: catalog.list_stored_tables(),
+        primary_keys: keyed_tables.map(|schema| (schema.id, schema.primary_key.clone())).collect(),
         next_table_id: catalog.next_table_id,
     }
 }

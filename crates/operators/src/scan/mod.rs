@@ -4,6 +4,7 @@
 //! So equal computations of different queries have equal expressions, and can share partials.
 
 mod cache;
+mod key_lookup;
 mod part_scanner;
 mod partials;
 mod pruning;

@@ -10,7 +10,8 @@ use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
 use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, Segment, Zone};
 use cutwise_types::{Batch, Column, ColumnData, Result};
 
-use super::pruning::{is_excluded_by_dictionary, simplify_conjuncts};
+use super::key_lookup::KeyLookup;
+use super::pruning::simplify_conjuncts;
 use super::{ROW_ID_COLUMN, list_columns};
 use crate::LocalContext;
 use crate::relation::take_indexes;
@@ -31,12 +32,7 @@ pub(super) struct PartScan<'a> {
 impl<'a> PartScan<'a> {
     pub fn stream(&self, part: &Part, sink: &mut Sink<'_>) -> Result<Flow> {
         let segment = get_segment(part);
-        let is_excluded = |conjunct: &&Expr| {
-            segment.is_some_and(|segment| is_excluded_by_dictionary(conjunct, segment))
-        };
-        let Some(conjuncts) = self
-            .simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
-            .filter(|conjuncts| !conjuncts.iter().any(is_excluded))
+        let Some(conjuncts) = self.simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
         else {
             return Ok(Flow::Continue(()));
         };
@@ -44,13 +40,19 @@ impl<'a> PartScan<'a> {
         let mut reader = BlockReader::new(part);
         let mut backoff_counts = vec![0; self.filters.len()];
         let block_count = part.row_count().div_ceil(BLOCK_ROW_COUNT);
-        let is_reversed = prefers_reverse_scan(self.filters);
-        for position in 0..block_count {
+        let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
+        let mut blocks =
+            lookup.as_mut().map_or_else(|| (0..block_count).collect(), KeyLookup::list_blocks);
+        if prefers_reverse_scan(self.filters) {
+            blocks.reverse();
+        }
+        let mut scanned_blocks = Vec::new();
+        for block_index in blocks {
             self.context.check_cancellation()?;
-            let block_index = if is_reversed { block_count - 1 - position } else { position };
             let Some(conjuncts) = scan.simplify_block_conjuncts(segment, block_index) else {
                 continue;
             };
+            scanned_blocks.push(block_index);
             reader.start_block(block_index);
             reader.apply_conjuncts(&conjuncts)?;
             reader.apply_filters(self.filters, &mut backoff_counts)?;
@@ -58,7 +60,7 @@ impl<'a> PartScan<'a> {
                 try_continue!(sink(reader.finish_block(self.columns)?));
             }
         }
-        Ok(Flow::Continue(()))
+        lookup.map_or(Ok(()), |lookup| lookup.record_scan(&scanned_blocks)).map(Flow::Continue)
     }
 
     /// Returns the fraction of the rows of one block that satisfy the conjuncts.

@@ -1,6 +1,7 @@
 mod differential;
 mod exact_sums;
 mod generator;
+mod key_lookups;
 mod limits;
 mod partials;
 mod reference;

@@ -1,11 +1,12 @@
-//! Key look-ups and primary key checks without an index.
+//! Key look-ups and primary key checks.
 //!
-//! The keys that are looked up are hashed, and the stored rows probe them. Zone maps skip the
-//! segments and blocks that hold none of the keys, so no memory is kept per stored row.
+//! The keys that are looked up are hashed, and the stored rows probe them. Zone maps and key
+//! indexes skip the segments and blocks that hold none of the keys.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
-use cutwise_segment::{Part, PartRows, TableSnapshot, Zone};
+use cutwise_segment::{KeyHashes, Part, PartRows, TableSnapshot, Zone};
 use cutwise_types::{
     Batch, Column, Error, Result, SqlState, TableSchema, Value, format_value, hash_rows,
 };
@@ -26,6 +27,7 @@ pub fn find_rows_by_key(
 pub(crate) struct KeySet {
     keys: Batch,
     hashes: Vec<u64>,
+    sorted_hashes: OnceCell<KeyHashes>,
     /// The first row with each key.
     distinct_rows: HashTable<u32>,
     /// Each later row with the key of an earlier row, and that earlier row.
@@ -83,7 +85,7 @@ impl KeySet {
             }
         }
         let filters = keys.columns.iter().map(|column| ZoneFilter::new(column)).collect();
-        Self { keys, hashes, distinct_rows, duplicates, filters }
+        Self { keys, hashes, sorted_hashes: OnceCell::new(), distinct_rows, duplicates, filters }
     }
 
     /// Reads the primary keys of the live rows of `part`, and checks that they are distinct.
@@ -106,7 +108,7 @@ impl KeySet {
     pub fn find_rows(&self, parts: &[Part], key_columns: &[usize]) -> Result<Vec<Option<u64>>> {
         let mut row_ids = vec![None; self.keys.row_count];
         for part in parts {
-            for rows in self.list_candidate_blocks(part, key_columns) {
+            for rows in self.list_candidate_blocks(part, key_columns)? {
                 self.probe_block(part, rows, key_columns, &mut row_ids)?;
             }
         }
@@ -116,20 +118,32 @@ impl KeySet {
         Ok(row_ids)
     }
 
-    fn list_candidate_blocks(&self, part: &Part, key_columns: &[usize]) -> Vec<Range<usize>> {
+    fn list_candidate_blocks(
+        &self,
+        part: &Part,
+        key_columns: &[usize],
+    ) -> Result<Vec<Range<usize>>> {
         let PartRows::Segment(segment) = &part.rows else {
-            return std::iter::once(0..part.row_count()).collect();
+            return Ok(std::iter::once(0..part.row_count()).collect());
         };
         let filters = || self.filters.iter().zip(key_columns);
         if !filters().all(|(filter, &column)| filter.may_match(segment.get_zone(column))) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let may_match = |&block: &usize| {
             filters()
                 .all(|(filter, &column)| filter.may_match(segment.get_block_zone(column, block)))
         };
-        let blocks = (0..segment.block_count()).filter(may_match);
-        blocks.map(|block| segment.get_block_rows(block)).collect()
+        let get_hashes = || self.sorted_hashes.get_or_init(|| KeyHashes::new(self.hashes.clone()));
+        let blocks = match segment.find_key_blocks(key_columns, get_hashes) {
+            Some(blocks) => blocks,
+            None => {
+                let blocks: Vec<usize> = (0..segment.block_count()).filter(may_match).collect();
+                segment.record_key_scan(key_columns, &blocks, get_hashes)?;
+                blocks
+            }
+        };
+        Ok(blocks.into_iter().map(|block| segment.get_block_rows(block)).collect())
     }
 
     fn probe_block(
@@ -215,6 +229,6 @@ mod tests {
     #[test]
     fn zone_maps_skip_the_blocks_between_distant_keys() {
         let keys = KeySet::new(create_keys([3, 49_999]));
-        assert_eq!(keys.list_candidate_blocks(&create_part(), &[0, 1]).len(), 2);
+        assert_eq!(keys.list_candidate_blocks(&create_part(), &[0, 1]).unwrap().len(), 2);
     }
 }

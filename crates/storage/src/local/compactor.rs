@@ -94,6 +94,7 @@ fn find_shrink(state: &CopyState, max_bytes: u64) -> Option<Work> {
 async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> Result<()> {
     let has_segment_input =
         parts.iter().any(|stored| matches!(stored.part.rows, PartRows::Segment(_)));
+    let indexed_columns: Vec<_> = parts.iter().flat_map(list_indexed_columns).collect();
     let row_count: usize = parts.iter().map(|stored| stored.part.row_count()).sum();
     let mut merged = if row_count <= MAX_INLINE_ROW_COUNT {
         merge_parts(&parts)?
@@ -106,6 +107,12 @@ async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> 
     {
         let bytes = run_compute(move || Ok(Segment::encode(&batch))).await?;
         let segment = held_segment.insert(copy.segments.store_segment(bytes).await?);
+        // Otherwise key lookups would scan the new segment until the indexer has reached it.
+        for columns in indexed_columns {
+            if segment.has_unordered_keys(&columns) {
+                copy.segments.build_index(segment, &columns).await;
+            }
+        }
         merged.part.rows = PartRows::Segment(Segment::clone(segment));
     }
     copy.update_state(|state| {
@@ -116,4 +123,11 @@ async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> 
         }
     });
     Ok(())
+}
+
+fn list_indexed_columns(stored: &StoredPart) -> Vec<Vec<usize>> {
+    match &stored.part.rows {
+        PartRows::Segment(segment) => segment.list_indexed_columns(),
+        PartRows::Memory(_) => Vec::new(),
+    }
 }

@@ -9,6 +9,7 @@ use cutwise_disk::Disk;
 use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Result, SqlState};
 
+use super::index_files::{load_index, parse_index_name};
 use super::log_format::{Record, decode_records, get_log_name};
 use super::segment_files::{get_segment_name, is_segment_name};
 use super::state::{CopyState, Role};
@@ -59,7 +60,8 @@ fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
     ids
 }
 
-/// Opens the segments in `ids` and returns their names. Removes the other segment files of `home`.
+/// Opens the segments in `ids` and returns their names. Removes the other segment files of `home`,
+/// and the key indexes that are unused or damaged.
 fn load_segments(
     state: &CopyState,
     disk: &dyn Disk,
@@ -77,6 +79,11 @@ fn load_segments(
     for name in disk.list_files()? {
         if is_segment_name(home, &name) && !loaded_names.contains(&name) {
             state.segments.remove_file(&name);
+        } else if let Some((id, columns)) = parse_index_name(home, &name) {
+            let segment = state.segments.find_segment(id);
+            if segment.is_none_or(|segment| load_index(disk, &name, &segment, &columns).is_err()) {
+                state.segments.remove_file(&name);
+            }
         }
     }
     Ok(loaded_names)

@@ -3,6 +3,8 @@
 pub(crate) mod compactor;
 pub(crate) mod fences;
 pub(crate) mod fetcher;
+pub(crate) mod index_files;
+pub(crate) mod indexer;
 pub(crate) mod loader;
 pub(crate) mod log_format;
 pub(crate) mod log_writer;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
-use cutwise_runtime::run_blocking;
-use cutwise_segment::{Segment, SegmentId};
+use cutwise_runtime::{check_cancellation, run_blocking, run_compute, yield_if_preempted};
+use cutwise_segment::{KeyIndex, Segment, SegmentId};
 use cutwise_types::{Error, NodeId, Result};
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{Notify, OwnedMutexGuard};
+
+use super::index_files::{parse_index_name, write_index};
 
 /// Keeps the file of a segment that the log does not reference yet.
 pub(crate) type HeldSegment = Arc<Segment>;
@@ -23,6 +25,8 @@ pub(crate) struct SegmentFiles {
     file_lock: Arc<tokio::sync::Mutex<()>>,
     /// Prevents two tasks from downloading the same segment.
     pub download_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Notified when a segment is registered or requests an index.
+    pub index_requests: Arc<Notify>,
 }
 
 pub(crate) fn get_segment_name(home: NodeId, id: SegmentId) -> String {
@@ -59,8 +63,8 @@ fn is_unused(segment: &HeldSegment, used_ids: &BTreeSet<SegmentId>) -> bool {
 
 impl SegmentFiles {
     pub fn new(home: NodeId, disk: Arc<dyn Disk>) -> Self {
-        let (registry, file_lock, download_lock) = Default::default();
-        Self { home, disk, registry, file_lock, download_lock }
+        let (registry, file_lock, download_lock, index_requests) = Default::default();
+        Self { home, disk, registry, file_lock, download_lock, index_requests }
     }
 
     pub fn find_segment(&self, id: SegmentId) -> Option<Segment> {
@@ -101,6 +105,36 @@ impl SegmentFiles {
         .await
     }
 
+    /// Gives a registered segment an index on `columns`, unless it has one. A failure is logged.
+    pub async fn build_index(&self, segment: &Segment, columns: &[usize]) {
+        if segment.can_index(columns)
+            && !segment.has_index(columns)
+            && let Err(error) = self.store_index(segment.clone(), columns.to_vec()).await
+        {
+            tracing::warn!(%error, ?segment, ?columns, "cannot build a key index");
+        }
+    }
+
+    async fn store_index(&self, segment: Segment, columns: Vec<usize>) -> Result<()> {
+        let check_progress = || {
+            yield_if_preempted();
+            check_cancellation()
+        };
+        let (bytes, segment, columns) = run_compute(move || {
+            Ok((KeyIndex::encode(&segment, &columns, check_progress)?, segment, columns))
+        })
+        .await?;
+        let (files, guard) = (self.clone(), self.lock_files().await);
+        run_blocking(move || {
+            let _guard = guard;
+            match files.find_segment(segment.id()) {
+                Some(segment) => write_index(&*files.disk, files.home, &segment, &columns, &bytes),
+                None => Ok(()),
+            }
+        })
+        .await
+    }
+
     pub async fn lock_files(&self) -> OwnedMutexGuard<()> {
         self.file_lock.clone().lock_owned().await
     }
@@ -130,7 +164,12 @@ impl SegmentFiles {
         let files = self.clone();
         run_blocking(move || {
             let _guard = guard;
-            ids.into_iter().for_each(|id| files.remove_file(&get_segment_name(files.home, id)));
+            ids.iter().for_each(|&id| files.remove_file(&get_segment_name(files.home, id)));
+            for name in files.disk.list_files().unwrap_or_default() {
+                if parse_index_name(files.home, &name).is_some_and(|(id, _)| ids.contains(&id)) {
+                    files.remove_file(&name);
+                }
+            }
         })
         .await;
     }
@@ -143,6 +182,9 @@ impl SegmentFiles {
     }
 
     fn register_segment(&self, segment: Segment) -> HeldSegment {
+        let requests = self.index_requests.clone();
+        requests.notify_one();
+        segment.set_index_listener(Arc::new(move || requests.notify_one()));
         self.registry.lock().entry(segment.id()).or_insert_with(|| Arc::new(segment)).clone()
     }
 }
