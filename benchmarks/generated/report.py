@@ -12,7 +12,7 @@ from measure import Measurement
 
 MIN_DUCKDB_SECONDS = 0.1
 MAX_PREDICTION_FACTOR = 3
-# EXPLAIN prints whole rounds.
+# Release 0.1.0 prints whole rounds.
 BOUND_ROUNDING = 0.5
 PHASE_TITLES = {
     "first": "First run of a shape",

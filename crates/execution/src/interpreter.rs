@@ -23,7 +23,7 @@ use crate::executor::ExecutorState;
 use crate::query::{QueryProgram, compute_shape};
 use crate::stage::{
     BacklogEntry, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler, Stage,
-    StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time,
+    StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time, get_operator_profiler,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -293,7 +293,7 @@ impl<'a> Interpreter<'a> {
         is_short: bool,
         work: impl FnOnce(&LocalContext) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let context = self.rank.local.clone();
+        let context = LocalContext { profiler: get_operator_profiler(), ..self.rank.local.clone() };
         if !self.program.is_profiled {
             return run_compute_unless(is_short, move || work(&context)).await;
         }

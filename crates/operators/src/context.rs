@@ -9,7 +9,8 @@ use cutwise_segment::TableSnapshot;
 use cutwise_types::{Error, NodeId, Result, SqlState, TableId};
 
 use crate::{
-    MemoryBudget, OperatorLimits, PartialCache, Relation, Reservation, SpillDirectory, SpillStorage,
+    MemoryBudget, OperatorLimits, OperatorProfiler, PartialCache, Relation, Reservation,
+    SpillDirectory, SpillStorage,
 };
 
 const DEFAULT_MEMORY_BYTES: usize = 1536 << 20;
@@ -60,6 +61,7 @@ pub struct LocalContext {
     pub resources: NodeResources,
     /// Setting this fails the running operator with SQLSTATE 57014 at its next chunk.
     pub is_cancelled: Arc<AtomicBool>,
+    pub profiler: Option<Arc<OperatorProfiler>>,
 }
 
 impl LocalContext {
@@ -73,6 +75,7 @@ impl LocalContext {
             relations: BTreeMap::new(),
             resources,
             is_cancelled: Arc::default(),
+            profiler: None,
         }
     }
 

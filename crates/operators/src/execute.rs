@@ -116,6 +116,20 @@ pub(crate) fn stream_batches(
     filters: &[RuntimeFilter],
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
+    let produce_rows = |sink: &mut Sink<'_>| run_operator(plan, inputs, context, filters, sink);
+    match &context.profiler {
+        Some(profiler) => profiler.profile_operator(plan, sink, produce_rows),
+        None => run_operator(plan, inputs, context, filters, sink),
+    }
+}
+
+fn run_operator(
+    plan: &Plan,
+    inputs: &[Input<'_>],
+    context: &LocalContext,
+    filters: &[RuntimeFilter],
+    sink: &mut Sink<'_>,
+) -> Result<Flow> {
     context.check_cancellation()?;
     if !matches!(inputs, [Input::Computed(_)])
         && let Some(pipeline) = ScanPipeline::from_plan(plan, context)

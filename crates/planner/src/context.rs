@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::{DistributedPlan, Statistics};
-use cutwise_topology::{Cut, Graph, LowerBound, Topology};
+use cutwise_topology::{Cut, Graph, Topology};
 use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
@@ -136,8 +136,8 @@ pub struct Explanation {
     pub lines: Vec<String>,
     /// The cut that is busy for longest, and the predicted bytes that cross it.
     pub bottleneck: Option<(Cut, f64)>,
-    /// Independent of the chosen routes.
-    pub lower_bound: LowerBound,
+    /// No plan for the query takes fewer rounds.
+    pub bound_rounds: f64,
     /// The bags of all decompositions, each before its children.
     pub bags: Vec<ExplainedBag>,
 }

@@ -10,9 +10,9 @@ use cutwise_types::{NodeSet, TableId};
 use itertools::Itertools;
 
 use crate::block::Block;
-use crate::candidate::{Candidate, Planner};
+use crate::candidate::{Candidate, Planner, compute_hash};
 use crate::hypergraph::{AtomSet, Decomposition, Hypergraph, JoinTree};
-use crate::routing::{RoutedPlan, Stage};
+use crate::routing::{OperatorEstimate, RoutedPlan, Stage};
 use crate::{ExplainedBag, Explanation, PlanningContext, Prediction};
 
 /// The joins that the search chose for a block.
@@ -116,6 +116,7 @@ pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
 
 struct ExplainWriter<'a> {
     context: &'a PlanningContext<'a>,
+    estimates: &'a BTreeMap<u64, OperatorEstimate>,
     column_names: BTreeMap<ColumnId, String>,
     lines: Vec<String>,
     bags: Vec<ExplainedBag>,
@@ -135,9 +136,13 @@ impl Planner<'_> {
             .iter()
             .max_by(|left, right| left.busy_seconds.total_cmp(&right.busy_seconds));
         let bottleneck = slowest.map(|stage| self.find_bottleneck(stage));
-        let mut lower_bound = context.graph.compute_lower_bound(context.coordinator, homes, 0.0);
+        // Every plan must pin every scanned fragment. Bytes depend on the plan, so they bound nothing.
+        let latencies = context.graph.get_latencies(context.coordinator);
+        let max_latency = homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
+        let bound_rounds = 2.0 * f64::from(max_latency) / self.network.round_seconds;
         let mut writer = ExplainWriter {
             context,
+            estimates: &routed.estimates,
             column_names: BTreeMap::new(),
             lines: Vec::new(),
             bags: Vec::new(),
@@ -149,17 +154,13 @@ impl Planner<'_> {
             prediction.busiest_link_bytes
         ));
         if let Some((cut, bytes)) = &bottleneck {
-            lower_bound.cut_rounds = bytes / cut.bytes_per_second / self.network.round_seconds;
             writer.lines.push(format!(
-                "Bottleneck: {bytes:.0} bytes across the {}",
+                "Predicted bottleneck: {bytes:.0} bytes across the {}",
                 cut.format_description(context.topology)
             ));
         }
         writer.lines.push(format!(
-            "Lower bound: {:.0} rounds ({:.0} by hops, {:.0} by the bottleneck's bytes)",
-            lower_bound.get_rounds(),
-            lower_bound.hop_rounds,
-            lower_bound.cut_rounds
+            "Lower bound: {bound_rounds:.1} rounds, the round trip to the farthest scanned node"
         ));
         routed.plan.root.list_scans().iter().for_each(|scan| writer.name_columns(scan));
         if decompositions.is_empty() {
@@ -178,7 +179,7 @@ impl Planner<'_> {
             .iter()
             .enumerate()
             .for_each(|(index, route)| writer.write_route(index, route));
-        Explanation { lines: writer.lines, bottleneck, lower_bound, bags: writer.bags }
+        Explanation { lines: writer.lines, bottleneck, bound_rounds, bags: writer.bags }
     }
 }
 
@@ -277,11 +278,16 @@ impl ExplainWriter<'_> {
             }
             other => other.describe_operator(),
         };
-        if matches!(plan, Plan::Exchange(_) | Plan::Lookup(_))
-            && let Some(stage) = stages.next()
-        {
-            text +=
-                &format!(" (rows={:.0} bytes={:.0})", stage.row_count, stage.transfer.total_bytes);
+        let stage =
+            matches!(plan, Plan::Exchange(_) | Plan::Lookup(_)).then(|| stages.next()).flatten();
+        if let Some(estimate) = self.estimates.get(&compute_hash(plan)) {
+            let row_count = stage.map_or(estimate.row_count, |stage| stage.row_count);
+            text += &format!(" (estimated rows={row_count:.0}");
+            text.extend(stage.map(|stage| format!(" bytes={:.0}", stage.transfer.total_bytes)));
+            if estimate.cpu_seconds >= 0.001 {
+                text += &format!(" cpu={:.0} ms", estimate.cpu_seconds * 1e3);
+            }
+            text += ")";
         }
         self.lines.push(format!("{}{text}", "  ".repeat(depth)));
         for child in plan.list_children() {

@@ -1,10 +1,12 @@
 //! Turns the chosen candidate into a distributed plan: builds its routes and checks the time budget.
 
+use std::collections::BTreeMap;
+
 use cutwise_algebra::{DistributedPlan, ExchangeKind, Plan, RouteIndex};
 use cutwise_topology::{Cut, Direction, Route};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
-use crate::candidate::{Candidate, Planner};
+use crate::candidate::{Candidate, Planner, compute_hash};
 use crate::network::{Collective, Transfer};
 use crate::simplify::simplify_operator;
 
@@ -23,6 +25,14 @@ pub struct RoutedPlan {
     pub plan: DistributedPlan,
     /// In the order of a preorder traversal of the plan.
     pub stages: Vec<Stage>,
+    /// By the hash of each sub-plan. Empty unless an explanation is needed.
+    pub estimates: BTreeMap<u64, OperatorEstimate>,
+}
+
+pub struct OperatorEstimate {
+    pub row_count: f64,
+    /// On the busiest node, without the operator's inputs.
+    pub cpu_seconds: f64,
 }
 
 /// An exchange or a lookup, with the prediction for its route.
@@ -42,6 +52,7 @@ struct Router<'a> {
     /// The first is a placeholder for the control route, which depends on the others.
     routes: Vec<Route>,
     stages: Vec<Stage>,
+    estimates: BTreeMap<u64, OperatorEstimate>,
 }
 
 fn create_unreachable_error() -> Error {
@@ -57,16 +68,17 @@ impl Planner<'_> {
             participants: homes.clone(),
             routes: vec![control_route],
             stages: Vec::new(),
+            estimates: BTreeMap::new(),
         };
         let root = router.lower_candidate(root, &self.coordinator_nodes)?;
-        let Router { participants, mut routes, stages, .. } = router;
+        let Router { participants, mut routes, stages, estimates, .. } = router;
         let trees = routes.iter().flat_map(|route| &route.trees);
         let members =
             trees.fold(participants, |members, (tree, _)| members.union(&tree.list_members()));
         let context = self.context;
         let tree = context.graph.build_shallow_tree(context.coordinator, &members, context.seed);
         routes[0].trees.push((tree.ok_or_else(create_unreachable_error)?, 1));
-        Ok(RoutedPlan { plan: DistributedPlan { root, routes }, stages })
+        Ok(RoutedPlan { plan: DistributedPlan { root, routes }, stages, estimates })
     }
 
     /// Refuses a plan whose known bytes cannot cross their cuts within the budget.
@@ -137,6 +149,14 @@ impl Router<'_> {
             *child = self.lower_candidate(input, input_nodes)?;
         }
         let plan = simplify_operator(plan);
+        if self.planner.context.needs_explanation {
+            let input_seconds: f64 =
+                candidate.inputs.iter().map(|input| input.cost.compute_seconds).sum();
+            self.estimates.entry(compute_hash(&plan)).or_insert(OperatorEstimate {
+                row_count: candidate.profile.row_count,
+                cpu_seconds: (candidate.cost.compute_seconds - input_seconds).max(0.0),
+            });
+        }
         if *candidate.nodes == *active_nodes {
             return Ok(plan);
         }

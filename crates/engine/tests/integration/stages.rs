@@ -68,3 +68,24 @@ async fn an_oversize_input_is_measured_without_being_held() {
         0: SELECT * FROM readings WHERE cutwise_node <> 's000' AND energy % 1 = 0 => 54000 must move";
     check_script(&start_cluster().await, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
+    let cluster = TestCluster::start_with(build_ring(), SCHEMA, 1, |_| {}).await.unwrap();
+    let insert = "INSERT INTO meters SELECT i, i / 90 FROM generate_series(0, 99) AS i";
+    for node in 0..4 {
+        cluster.run_sql(NodeId(node), insert).await.unwrap();
+    }
+    let query =
+        "EXPLAIN ANALYZE SELECT meter, rank() OVER (PARTITION BY cutwise_node ORDER BY meter)
+        FROM meters WHERE threshold = 1";
+    let lines = cluster.run_sql(NodeId(0), query).await.unwrap().format_rows();
+    let find_suffix = |prefix: &str| {
+        lines.iter().find_map(|line| line.trim_start().strip_prefix(prefix)).unwrap()
+    };
+    assert!(find_suffix("Filter").contains("(estimated rows=40) (actual rows=40 "), "{lines:#?}");
+    assert!(find_suffix("Reduce").contains("(actual rows=40 bytes="), "{lines:#?}");
+    let [bound, measured] = ["Lower bound: ", "Measured rounds: "]
+        .map(|prefix| find_suffix(prefix).split(' ').next().unwrap().parse::<f64>().unwrap());
+    assert!(bound == 4.0 && bound <= measured, "{lines:#?}");
+}

@@ -15,9 +15,8 @@ use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use tokio::time::Instant;
 
-use super::messages::{
-    check_binding, create_unavailable_error, describe_measurements, describe_replica_read,
-};
+use super::analysis::add_measurements;
+use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
 use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, SizeCheck};
@@ -91,7 +90,7 @@ impl<'a> QueryRun<'a> {
             .map(|explanation| explanation.lines.clone())
             .unwrap_or_default();
         if mode == Mode::ExplainAnalyze {
-            lines.extend(describe_measurements(&output, start_time.elapsed(), &topology));
+            add_measurements(&mut lines, &output, start_time.elapsed(), &topology);
         }
         Ok(lines)
     }

@@ -1,4 +1,4 @@
-//! The errors, notices and measurements that a query shows its client.
+//! The errors and notices that a query shows its client.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use cutwise_job::is_binding_valid;
 use cutwise_topology::Topology;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 
-use super::{QueryOutput, QueryRequest};
+use super::QueryRequest;
 
 const MAX_NAMED_NODE_COUNT: usize = 50;
 
@@ -69,30 +69,4 @@ pub(super) fn describe_replica_read(
         "node {} was read from a replica; its last contact was {last_contact}",
         topology.get_name(home)
     )
-}
-
-pub(super) fn describe_measurements(
-    output: &QueryOutput,
-    elapsed: Duration,
-    topology: &Topology,
-) -> Vec<String> {
-    let measurements = &output.measurements;
-    let busiest_link = match measurements.busiest_link {
-        Some((source, target, byte_count)) => {
-            format!(
-                "{byte_count} bytes, {} -> {}",
-                topology.get_name(source),
-                topology.get_name(target)
-            )
-        }
-        None => "0 bytes".to_owned(),
-    };
-    vec![
-        format!("Measured rounds: {:.1}", measurements.rounds),
-        format!("Measured busiest link: {busiest_link}"),
-        format!("Measured bytes on all links: {}", measurements.total_bytes),
-        format!("Attempts: {}", measurements.attempt_count),
-        format!("Rows: {}", output.batch.row_count),
-        format!("Time until every node finished: {:.1} ms", elapsed.as_secs_f64() * 1e3),
-    ]
 }

@@ -1,5 +1,6 @@
 //! A query, from its logical plan to its rows.
 
+mod analysis;
 mod attempts;
 mod log;
 mod messages;

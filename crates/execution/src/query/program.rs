@@ -69,7 +69,7 @@ impl QueryProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
-        let profiler = Profiler::default();
+        let profiler = Profiler::new(self.is_profiled.then_some(&self.root));
         self.evaluate_plan(executor, rank, &profiler, communicator).await?;
         if self.is_profiled {
             let channel = communicator.open_channel(PROFILE_CHANNEL);

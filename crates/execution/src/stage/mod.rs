@@ -14,6 +14,6 @@ pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Wor
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
 pub(crate) use self::pipeline::{Overflow, Pipeline, StageOutput, StageOutputs};
 pub use self::profile::StageProfile;
-pub(crate) use self::profile::{Profiler, add_cpu_time};
+pub(crate) use self::profile::{Profiler, add_cpu_time, get_operator_profiler};
 pub use self::reuse::CacheMode;
 pub(crate) use self::reuse::OutputEntry;

@@ -2,10 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::JobResult;
+use cutwise_operators::{OperatorKey, OperatorProfile, OperatorProfiler};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
@@ -15,6 +18,7 @@ use super::{StageId, StageOutput};
 
 tokio::task_local! {
     static CPU_TIME: Cell<Duration>;
+    static OPERATOR_PROFILER: Option<Arc<OperatorProfiler>>;
 }
 
 /// The work of one pipeline or collective operator, without that of its inputs, on all ranks.
@@ -33,6 +37,8 @@ pub struct StageProfile {
     pub cpu_time: Duration,
     /// The most CPU time on one rank, and that rank.
     pub slowest: Option<(Duration, NodeId)>,
+    /// Of a local operator. Below a pipeline's root, it is the only measurement.
+    pub operator: Option<OperatorProfile>,
 }
 
 impl StageProfile {
@@ -44,6 +50,9 @@ impl StageProfile {
         self.sent_bytes += other.sent_bytes;
         self.cpu_time += other.cpu_time;
         self.slowest = self.slowest.max(other.slowest);
+        if let Some(operator) = other.operator {
+            self.operator.get_or_insert_default().merge(operator);
+        }
     }
 }
 
@@ -52,14 +61,44 @@ pub(crate) fn add_cpu_time(time: Duration) {
     CPU_TIME.try_with(|total| total.set(total.get() + time)).ok();
 }
 
+/// Returns the profiler of the innermost [`Profiler::profile_stage`], if operators are profiled.
+pub(crate) fn get_operator_profiler() -> Option<Arc<OperatorProfiler>> {
+    OPERATOR_PROFILER.try_with(Option::clone).ok()?
+}
+
 /// The profiles of one rank.
-#[derive(Default)]
-pub(crate) struct Profiler(Mutex<BTreeMap<usize, StageProfile>>);
+pub(crate) struct Profiler {
+    profiles: Mutex<BTreeMap<usize, StageProfile>>,
+    /// In the plan's preorder.
+    operator_keys: Vec<OperatorKey>,
+}
 
 impl Profiler {
+    /// Also profiles each operator of `root`, if it is given.
+    pub fn new(root: Option<&Plan>) -> Self {
+        let mut operator_keys = Vec::new();
+        if let Some(root) = root {
+            root.visit_operators(&mut |operator| operator_keys.push(OperatorKey::new(operator)));
+        }
+        Self { profiles: Mutex::default(), operator_keys }
+    }
+
+    /// Of several equal operators, a profile belongs to the first at or below the stage's root.
+    fn add_operator_profiles(&self, id: StageId, profiler: &OperatorProfiler) {
+        for (key, operator) in profiler.take_profiles() {
+            let mut indexes = (id.0..self.operator_keys.len()).chain(0..id.0);
+            if let Some(index) = indexes.find(|&index| self.operator_keys.get(index) == Some(&key))
+            {
+                self.update_profile(StageId(index), |profile| {
+                    profile.operator.get_or_insert_default().merge(operator)
+                });
+            }
+        }
+    }
+
     pub fn update_profile(&self, id: StageId, update: impl FnOnce(&mut StageProfile)) {
         let profile = StageProfile { operator_index: id.0, ..StageProfile::default() };
-        update(self.0.lock().entry(id.0).or_insert(profile));
+        update(self.profiles.lock().entry(id.0).or_insert(profile));
     }
 
     pub async fn profile_stage(
@@ -69,6 +108,9 @@ impl Profiler {
     ) -> JobResult<StageOutput> {
         let measured_run = async {
             let output = run.await?;
+            if let Some(profiler) = get_operator_profiler() {
+                self.add_operator_profiles(id, &profiler);
+            }
             self.update_profile(id, |profile| {
                 profile.row_count += output.rows.row_count() as u64;
                 profile.streamed_count += u32::from(output.deferred.is_some());
@@ -76,7 +118,8 @@ impl Profiler {
             });
             Ok(output)
         };
-        CPU_TIME.scope(Cell::default(), measured_run).await
+        let profiler = (!self.operator_keys.is_empty()).then(Arc::default);
+        CPU_TIME.scope(Cell::default(), OPERATOR_PROFILER.scope(profiler, measured_run)).await
     }
 
     /// Returns the sums over all ranks on the root of `tree`.
@@ -85,7 +128,7 @@ impl Profiler {
         channel: &Communicator,
         tree: &Tree,
     ) -> Result<Option<Vec<StageProfile>>> {
-        let mut profiles = self.0.into_inner();
+        let mut profiles = self.profiles.into_inner();
         for profile in profiles.values_mut() {
             profile.slowest = Some((profile.cpu_time, channel.rank()));
         }

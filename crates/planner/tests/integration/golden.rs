@@ -29,6 +29,15 @@ fn format_choices(lines: &[String]) -> String {
     prefix.into_iter().chain(parts.map(renumber)).join("#")
 }
 
+/// Removes the estimates of local operators, which change with every calibration.
+fn keep_exchange_sizes(line: &str) -> String {
+    let (operator, estimate) = line.split_once(" (estimated ").unwrap_or((line, ""));
+    match estimate.contains("bytes=") {
+        true => format!("{operator} ({})", estimate.split([' ', ')']).take(2).join(" ")),
+        false => operator.to_owned(),
+    }
+}
+
 #[test]
 fn plans_match_the_golden_files() {
     let grid = create_grid();
@@ -37,7 +46,15 @@ fn plans_match_the_golden_files() {
         let text = fs::read_to_string(&path).unwrap();
         let (sql, expected) = text.split_once(SEPARATOR).unwrap();
         let actual = match grid.plan_query(&grid.bind_query(sql), PlannerOptions::default()) {
-            Ok(planned) => format_choices(&planned.explanation.unwrap().lines),
+            Ok(planned) => format_choices(
+                &planned
+                    .explanation
+                    .unwrap()
+                    .lines
+                    .iter()
+                    .map(|line| keep_exchange_sizes(line))
+                    .collect_vec(),
+            ),
             Err(error) => format!("{:?}: {error}\n", error.state),
         };
         if std::env::var_os("UPDATE_PLANS").is_some() {

@@ -89,7 +89,7 @@ fn describe_query(query: &QueryRecord) -> Value {
         });
         description["plan"] = json!({
             "predicted_rounds": planned.prediction.rounds,
-            "bound_rounds": explanation.lower_bound.get_rounds(),
+            "bound_rounds": explanation.bound_rounds,
             "bottleneck": bottleneck,
             "bags": Value::from_iter(bags),
             "lines": explanation.lines,

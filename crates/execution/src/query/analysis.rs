@@ -1,0 +1,72 @@
+//! Adds the measurements of `EXPLAIN ANALYZE` to a plan's text.
+
+use std::time::Duration;
+
+use cutwise_topology::Topology;
+
+use super::QueryOutput;
+use crate::StageProfile;
+
+pub(super) fn add_measurements(
+    lines: &mut Vec<String>,
+    output: &QueryOutput,
+    elapsed: Duration,
+    topology: &Topology,
+) {
+    let measurements = &output.measurements;
+    let first_operator =
+        lines.iter().position(|line| line == "Operators:").map_or(lines.len(), |index| index + 1);
+    for stage in &measurements.stages {
+        if let Some(line) = lines.get_mut(first_operator + stage.operator_index) {
+            *line += &describe_profile(stage, topology);
+        }
+    }
+    let busiest_link =
+        measurements.busiest_link.map_or("0 bytes".to_owned(), |(source, target, byte_count)| {
+            format!(
+                "{byte_count} bytes, {} -> {}",
+                topology.get_name(source),
+                topology.get_name(target)
+            )
+        });
+    lines.extend([
+        format!("Measured rounds: {:.1}", measurements.rounds),
+        format!("Measured busiest link: {busiest_link}"),
+        format!("Measured bytes on all links: {}", measurements.total_bytes),
+    ]);
+    if let Some((time, node)) = measurements.stages.iter().filter_map(|stage| stage.slowest).max() {
+        lines.push(format!(
+            "Slowest node: {}, {} of CPU time in one stage",
+            topology.get_name(node),
+            format_time(time)
+        ));
+    }
+    lines.extend([
+        format!("Attempts: {}", measurements.attempt_count),
+        format!("Rows: {}", output.batch.row_count),
+        format!("Time until every node finished: {}", format_time(elapsed)),
+    ]);
+}
+
+fn describe_profile(stage: &StageProfile, topology: &Topology) -> String {
+    let operator = stage.operator.unwrap_or_default();
+    let mut parts = vec![format!("rows={}", stage.row_count.max(operator.row_count))];
+    if stage.streamed_count > 0 && stage.operator.is_none() {
+        parts.push("and streamed local rows".to_owned());
+    }
+    if stage.sent_bytes > 0 {
+        parts.push(format!("bytes={}", stage.sent_bytes));
+    }
+    parts.push(format!("cpu={}", format_time(stage.cpu_time.max(operator.cpu_time))));
+    if let Some((time, node)) = stage.slowest.filter(|(time, _)| !time.is_zero()) {
+        parts.push(format!("slowest={} on {}", format_time(time), topology.get_name(node)));
+    }
+    if stage.reused_count > 0 {
+        parts.push(format!("reused={}", stage.reused_count));
+    }
+    format!(" (actual {})", parts.join(" "))
+}
+
+fn format_time(time: Duration) -> String {
+    format!("{:.1} ms", time.as_secs_f64() * 1e3)
+}
