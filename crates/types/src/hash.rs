@@ -7,6 +7,7 @@ use std::borrow::Borrow;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::simd::map_slice;
 use crate::{Column, ColumnData, Numeric, Value, canonicalize_float};
 
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -68,10 +69,10 @@ pub fn hash_rows<C: Borrow<Column>>(columns: &[C], row_count: usize) -> Vec<u64>
 pub fn hash_column(column: &Column) -> Vec<u64> {
     let mut hashes: Vec<u64> = match &column.data {
         ColumnData::Boolean(values) => values.iter().map(|&value| mix_bits(value.into())).collect(),
-        ColumnData::Integer(values) => values.iter().map(|&value| mix_bits(value as u64)).collect(),
-        ColumnData::Float(values) => values.iter().map(|&value| hash_float(value)).collect(),
-        ColumnData::Decimal { scale, mantissas } => {
-            mantissas.iter().map(|&mantissa| hash_decimal(mantissa, *scale)).collect()
+        ColumnData::Integer(values) => map_slice(values, |value| mix_bits(value as u64)),
+        ColumnData::Float(values) => map_slice(values, hash_float),
+        &ColumnData::Decimal { scale, ref mantissas } => {
+            map_slice(mantissas, move |mantissa| hash_decimal(mantissa, scale))
         }
         ColumnData::Text { dictionary, codes } if dictionary.len() < codes.len() => {
             let entry_hashes: Vec<u64> = dictionary.iter().map(|text| hash_text(text)).collect();
@@ -93,12 +94,32 @@ fn hash_float(value: f64) -> u64 {
     mix_bits(canonicalize_float(value).to_bits())
 }
 
-#[inline]
-fn hash_decimal(mut mantissa: i64, mut scale: u16) -> u64 {
-    while scale > 0 && mantissa % 10 == 0 {
-        mantissa /= 10;
-        scale -= 1;
+/// Each entry has an exponent, the inverse of its power of five modulo 2^64, and the greatest
+/// quotient of a division by its power of ten.
+const DECIMAL_DIVISORS: [(u32, u64, u64); 5] = {
+    let mut divisors = [(1, 0xcccc_cccc_cccc_cccd, u64::MAX / 10); 5];
+    let mut index = 4;
+    while index > 0 {
+        let (exponent, inverse, _): (u32, u64, _) = divisors[index];
+        index -= 1;
+        divisors[index] =
+            (2 * exponent, inverse.wrapping_mul(inverse), u64::MAX / 100u64.pow(exponent));
     }
+    divisors
+};
+
+/// Removes trailing fractional zeros without a branch or a division, so that loops vectorize.
+#[inline(always)]
+fn hash_decimal(mantissa: i64, scale: u16) -> u64 {
+    let mut magnitude = mantissa.unsigned_abs();
+    let mut scale = if mantissa == 0 { 0 } else { u32::from(scale) };
+    for (exponent, inverse, max_quotient) in DECIMAL_DIVISORS {
+        let quotient = magnitude.wrapping_mul(inverse).rotate_right(exponent);
+        let is_trimmed = (scale >= exponent) & (quotient <= max_quotient);
+        magnitude = if is_trimmed { quotient } else { magnitude };
+        scale -= u32::from(is_trimmed) * exponent;
+    }
+    let mantissa = (magnitude as i64).wrapping_mul(mantissa >> 63 | 1);
     mix_bits((mantissa as u64).wrapping_add(u64::from(scale).wrapping_mul(NULL_HASH)))
 }
 
@@ -107,5 +128,25 @@ fn hash_numeric(value: &Numeric) -> u64 {
     match i64::try_from(&mantissa) {
         Ok(mantissa) => hash_decimal(mantissa, scale),
         Err(_) => combine_hashes(scale.into(), xxh3_64(&mantissa.to_le_bytes())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decimal_hashes_as_its_trimmed_mantissa_and_scale() {
+        let multiples =
+            (0..19).flat_map(|exponent| [1, -2, 5, 9].map(|digit| digit * 10i64.pow(exponent)));
+        for mantissa in multiples.chain([0, i64::MIN, i64::MAX]) {
+            for scale in 0..40 {
+                let trimmed = Numeric::new(mantissa, scale).trim_scale();
+                let bits = i64::try_from(trimmed.mantissa).unwrap() as u64;
+                let expected =
+                    mix_bits(bits.wrapping_add(u64::from(trimmed.scale).wrapping_mul(NULL_HASH)));
+                assert_eq!(hash_decimal(mantissa, scale), expected, "{mantissa}e-{scale}");
+            }
+        }
     }
 }

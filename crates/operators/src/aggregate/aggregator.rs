@@ -4,6 +4,7 @@
 //! of other groups are partitioned by hash. Each partition is aggregated in the same way at the
 //! end. No state is spilled or merged, so this works for every aggregate function.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use cutwise_types::{Batch, Column, ColumnData, Error, Result, find_set_indexes};
 
 use super::Aggregation;
 use super::call::CallState;
+use super::shared::SharedExpressions;
 use crate::keys::{ABSENT, HashFilter, KeyTable};
 use crate::relation::take_indexes;
 use crate::scan::find_monotone_source;
@@ -21,12 +23,16 @@ use crate::spill::{KeyHasher, RowWriter, select_partitions};
 use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, try_continue};
 use crate::{LocalContext, Reservation};
 
+/// A shorter chunk does not repay the search for shared expressions.
+const MIN_SHARING_ROW_COUNT: usize = 512;
+
 pub(crate) struct Aggregator<'a> {
     context: &'a LocalContext,
     keys: &'a [Expr],
     calls: &'a [AggregateCall],
     /// The columns that `calls` read.
     input_columns: Vec<ColumnId>,
+    shared: OnceCell<Option<SharedExpressions>>,
     /// How many times the rows have been partitioned.
     depth: u32,
     groups: KeyTable,
@@ -64,6 +70,7 @@ impl<'a> Aggregator<'a> {
             keys: &[],
             calls,
             input_columns: Vec::from_iter(BTreeSet::from_iter(inputs.flat_map(Expr::get_columns))),
+            shared: OnceCell::new(),
             depth: 0,
             groups,
             states: calls.iter().map(|call| CallState::new(call, has_keys, context)).collect(),
@@ -152,8 +159,17 @@ impl<'a> Aggregator<'a> {
     fn update_groups(&mut self, groups: &[u32], inputs: &Batch) -> Result<()> {
         let group_count = self.groups.key_count();
         let mut state_bytes = self.groups.estimate_bytes();
-        for state in &mut self.states {
-            state.add_chunk(groups, group_count, &self.input_columns, inputs)?;
+        let find_shared = || SharedExpressions::find(self.calls, &self.input_columns);
+        let (calls, columns, inputs) = if groups.len() >= MIN_SHARING_ROW_COUNT
+            && let Some(shared) = self.shared.get_or_init(find_shared)
+            && let Some(inputs) = shared.append_values(inputs)
+        {
+            (&shared.calls[..], &shared.columns, inputs)
+        } else {
+            (self.calls, &self.input_columns, inputs.clone())
+        };
+        for (state, call) in self.states.iter_mut().zip(calls) {
+            state.add_chunk_with(call, groups, group_count, columns, &inputs)?;
             state_bytes += state.estimate_bytes();
         }
         // The second half covers the next growth of the table.
@@ -185,8 +201,9 @@ impl<'a> Aggregator<'a> {
     pub(super) fn emit_groups(&mut self, sink: &mut Sink<'_>) -> Result<Flow> {
         let store = self.overflow.take().map(|overflow| overflow.writer.finish()).transpose()?;
         let mut output = self.groups.build_keys();
-        match store {
-            Some(_) => self.groups = KeyTable::new(self.groups.column_count()),
+        match store.as_ref().map(|store| store.find_ranges(output.columns.len())) {
+            Some(Some(ranges)) => self.groups = KeyTable::for_ranges(&ranges),
+            Some(None) => self.groups = KeyTable::new(output.columns.len()),
             None => self.groups.clear(),
         }
         for (state, call) in self.states.iter_mut().zip(self.calls) {
@@ -210,6 +227,8 @@ impl<'a> Aggregator<'a> {
             })?;
             try_continue!(self.emit_groups(sink));
         }
+        // The next partition of the caller may have keys outside this store's ranges.
+        self.groups = KeyTable::new(self.groups.column_count());
         self.depth -= 1;
         Ok(Flow::Continue(()))
     }

@@ -9,6 +9,7 @@ use cutwise_types::{Batch, Column, ColumnData, DataType, Result, find_set_indexe
 
 use super::Aggregator;
 use super::extremum::ExtremumAccumulator;
+use super::lanes::{has_few_groups, sum_in_lanes};
 use super::ordered::{OrderedAccumulator, append_groups, list_inputs, remove_groups};
 use super::sum::SumAccumulator;
 use crate::LocalContext;
@@ -71,18 +72,30 @@ impl<'a> CallState<'a> {
         columns: &[ColumnId],
         chunk: &Batch,
     ) -> Result<()> {
-        let filter = self.call.filter.as_ref();
+        self.add_chunk_with(self.call, groups, group_count, columns, chunk)
+    }
+
+    /// Evaluates the expressions of `call`, which have the same values as those of this state's call.
+    pub(super) fn add_chunk_with(
+        &mut self,
+        call: &AggregateCall,
+        groups: &[u32],
+        group_count: usize,
+        columns: &[ColumnId],
+        chunk: &Batch,
+    ) -> Result<()> {
+        let filter = call.filter.as_ref().filter(|filter| !passes_all_rows(filter, columns, chunk));
         let selection =
             filter.map(|filter| evaluate_predicate(filter, columns, chunk)).transpose()?;
         let (groups, chunk) = select_rows(groups, chunk, selection);
         if let (Accumulator::Sum(sums), None) = (&mut self.accumulator, &self.distinct_inputs) {
             return SumEvaluator { sums, group_count, columns }.add_expression(
-                &self.call.arguments[0],
+                &call.arguments[0],
                 &groups,
                 &chunk,
             );
         }
-        let inputs = evaluate_all(list_inputs(self.call), columns, &chunk)?;
+        let inputs = evaluate_all(list_inputs(call), columns, &chunk)?;
         let Some(distinct_inputs) = &mut self.distinct_inputs else {
             return self.accumulate_inputs(&groups, group_count, &inputs);
         };
@@ -107,6 +120,13 @@ impl<'a> CallState<'a> {
                 counts.resize(group_count, 0);
                 match counts.as_mut_slice() {
                     [count] => *count += groups.len() as i64,
+                    counts if has_few_groups(&groups, group_count) => {
+                        let totals = sum_in_lanes(&groups, group_count, &groups, |_| [1]);
+                        counts
+                            .iter_mut()
+                            .zip(totals)
+                            .for_each(|(count, [total])| *count += total as i64);
+                    }
                     counts => groups.iter().for_each(|&group| counts[group as usize] += 1),
                 }
             }
@@ -137,6 +157,20 @@ impl<'a> CallState<'a> {
             Accumulator::Extremum(extrema) => Ok(extrema.finish(group_count)),
             Accumulator::Ordered(ordered) => ordered.finish(group_count),
         }
+    }
+}
+
+/// Whether `filter` only tests columns for NULL, and those have none in `chunk`.
+fn passes_all_rows(filter: &Expr, columns: &[ColumnId], chunk: &Batch) -> bool {
+    match filter.as_call() {
+        Some((Function::And, tests)) => {
+            tests.iter().all(|test| passes_all_rows(test, columns, chunk))
+        }
+        Some((Function::IsNotNull, [Expr::Column(field)])) => columns
+            .iter()
+            .zip(&chunk.columns)
+            .any(|(id, column)| *id == field.id && column.nulls.is_none()),
+        _ => false,
     }
 }
 

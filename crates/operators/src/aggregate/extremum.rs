@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use cutwise_types::simd::fold_slice;
+use cutwise_types::simd::{fold_slice, test_any};
 use cutwise_types::{Column, ColumnData, Value, compare_floats};
 
 use crate::keys::compare_representations;
@@ -57,7 +57,17 @@ impl ExtremumAccumulator {
             },
             (Float(extrema), Float(values)) => {
                 let identity = if direction.is_lt() { f64::NAN } else { f64::NEG_INFINITY };
+                let sign = f64::from(direction as i8);
+                let is_worse = move |old: f64, new: f64| sign * new < sign * old;
+                if let (&[extremum], 1) = (&extrema[..], group_count)
+                    && !test_any(values, move |value| !is_worse(extremum, value))
+                {
+                    return;
+                }
                 update.apply(extrema, values, identity, |old, new| {
+                    if is_worse(old, new) {
+                        return old;
+                    }
                     match compare_floats(new, old) {
                         Ordering::Equal if new.to_bits() == 0 => new,
                         ordering if ordering == direction => new,

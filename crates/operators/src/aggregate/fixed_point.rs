@@ -116,6 +116,24 @@ impl<T: Mantissa> FixedPointSums<T> {
         Ok(())
     }
 
+    /// Adds the total of each group, which is zero unless the group is one of `groups`.
+    pub fn add_totals(
+        &mut self,
+        groups: &[u32],
+        totals: Vec<T>,
+        remainders: &mut Remainders,
+    ) -> Result<()> {
+        self.mark_groups(groups, totals.len());
+        for ((group, sum), total) in (0..).zip(&mut self.sums).zip(totals) {
+            match sum.try_add(total) {
+                Some(total) => *sum = total,
+                None => remainders
+                    .add_sum(group, std::mem::replace(sum, total).to_exact_sum(self.unit))?,
+            }
+        }
+        Ok(())
+    }
+
     pub fn has_all_groups(&self, group_count: usize) -> bool {
         self.first_empty_group >= group_count
     }
@@ -170,7 +188,7 @@ pub(super) struct FloatSplitter {
 }
 
 impl FloatSplitter {
-    const LOW_BIT_COUNT: i32 = 50;
+    pub const LOW_BIT_COUNT: i32 = 50;
     const MISFIT: i64 = i64::MIN;
 
     /// Doubles from 2^-41 to 2^7 times `2^top_exponent` are multiples of the result and fit.

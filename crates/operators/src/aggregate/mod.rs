@@ -7,8 +7,10 @@ mod distribution;
 mod exact_sum;
 mod extremum;
 mod fixed_point;
+mod lanes;
 mod list;
 mod ordered;
+mod shared;
 mod sum;
 
 pub(crate) use aggregator::Aggregator;

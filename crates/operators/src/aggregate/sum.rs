@@ -14,6 +14,7 @@ use dashu_base::BitTest;
 
 use super::exact_sum::ExactSum;
 use super::fixed_point::{FixedPointSums, FloatSplitter, Remainders, shift_exactly};
+use super::lanes::{MAX_LANE_ADDEND, has_few_groups, sum_in_lanes};
 
 /// Numerics with further scales, such as quotients, are added in arbitrary precision.
 const MAX_SCALE_COUNT: usize = 4;
@@ -165,9 +166,9 @@ impl SumAccumulator {
             return (0..groups.len())
                 .try_for_each(|row| self.remainders.add_sum(groups[row], to_sum(row)));
         };
-        let total = (group_count == 1).then(|| sum_integers(mantissas)).flatten();
-        let (groups, mantissas) =
-            if total.is_some() { (&groups[..1], total.as_slice()) } else { (groups, mantissas) };
+        if let Some(totals) = sum_few_groups(groups, group_count, mantissas) {
+            return sums.add_totals(groups, totals, &mut self.remainders);
+        }
         let addends = mantissas.iter().copied().map(Some);
         sums.add_rows(groups, group_count, addends, to_sum, &mut self.remainders)
     }
@@ -189,10 +190,16 @@ impl SumAccumulator {
         if group_count == 1
             && let Some(total) = splitter.sum_values(values)
         {
-            let addends = std::iter::once(Some(total));
-            return sums.add_rows(&[0], 1, addends, |_| ExactSum::Empty, &mut self.remainders);
+            return sums.add_totals(groups, vec![total], &mut self.remainders);
         }
         let halves = map_slice(values, move |value| splitter.split_value(value));
+        if has_few_groups(groups, group_count)
+            && !test_any(&halves, |halves| FloatSplitter::join_halves(halves).is_none())
+        {
+            let totals = sum_in_lanes(groups, group_count, &halves, |halves| halves).into_iter();
+            let totals = totals.map(|[high, low]| (high << FloatSplitter::LOW_BIT_COUNT) + low);
+            return sums.add_totals(groups, totals.collect(), &mut self.remainders);
+        }
         let addends = halves.iter().zip(values).map(|(&halves, &value)| {
             FloatSplitter::join_halves(halves).or_else(|| {
                 let (mantissa, exponent) = decompose_float(value);
@@ -243,6 +250,20 @@ fn prepare_binary_sums<'a>(
     Ok(slot.get_or_insert_with(|| {
         FixedPointSums::new(FloatSplitter::choose_unit(top_exponents.max().unwrap_or(0)))
     }))
+}
+
+/// Returns the sum of each group, or `None` if the groups are many or the values large.
+fn sum_few_groups(groups: &[u32], group_count: usize, values: &[i64]) -> Option<Vec<i64>> {
+    if group_count == 1 {
+        return Some(vec![sum_integers(values)?]);
+    }
+    if !has_few_groups(groups, group_count)
+        || test_any(values, |value| value.unsigned_abs() > MAX_LANE_ADDEND)
+    {
+        return None;
+    }
+    let totals = sum_in_lanes(groups, group_count, values, |value| [value]);
+    totals.into_iter().map(|[total]| total.try_into().ok()).collect()
 }
 
 /// Returns `None` on overflow. The halves of under 2^31 values cannot overflow separately.

@@ -6,6 +6,7 @@
 
 mod estimate;
 mod probe;
+mod residual;
 mod table;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind};

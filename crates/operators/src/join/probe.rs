@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_algebra::{Join, JoinKind};
-use cutwise_expression::{ColumnId, evaluate_predicate};
+use cutwise_expression::ColumnId;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
 
+use super::residual::{Residual, ResidualInputs};
 use super::{JoinTable, Side};
 use crate::LocalContext;
 use crate::keys::ABSENT;
@@ -20,8 +21,7 @@ pub(super) struct Prober<'a> {
     build_rows: &'a Batch,
     /// The columns of the left and of the right input.
     columns: &'a [Vec<ColumnId>; 2],
-    /// The columns that the residual reads, and the side and index of each.
-    residual_columns: (Vec<ColumnId>, Vec<(Side, usize)>),
+    residual: Option<Residual>,
     /// For each build column, a probe column that has identical values in matching rows.
     equal_probe_columns: Vec<Option<usize>>,
     is_build_matched: Vec<bool>,
@@ -45,12 +45,9 @@ impl<'a> Prober<'a> {
         columns: &'a [Vec<ColumnId>; 2],
         context: &'a LocalContext,
     ) -> Self {
-        let locate_column = |id: ColumnId| {
-            [Side::Left, Side::Right].into_iter().find_map(|side| {
-                Some((id, (side, columns[side as usize].iter().position(|&other| other == id)?)))
-            })
-        };
-        let residual_ids = join.residual.iter().flat_map(|residual| residual.get_columns());
+        let build_columns = &columns[build_side as usize];
+        let probe_columns = &columns[build_side.get_opposite() as usize];
+        let inputs = ResidualInputs { build_columns, build_rows, probe_columns };
         let find_equal_column = |id: &ColumnId| {
             let mut keys = build_side
                 .list_keys(&join.keys)
@@ -60,18 +57,15 @@ impl<'a> Prober<'a> {
             // A build column of text has one dictionary for all chunks, which later operators prefer.
             let is_identical =
                 types.iter().all(|data_type| data_type.is_integer() || data_type.is_datetime());
-            Some(locate_column(probe_key.as_column().filter(|_| is_identical)?)?.1.1)
+            probe_columns.iter().position(|&id| is_identical && probe_key.as_column() == Some(id))
         };
         Self {
             join,
-            equal_probe_columns: columns[build_side as usize]
-                .iter()
-                .map(find_equal_column)
-                .collect(),
+            equal_probe_columns: build_columns.iter().map(find_equal_column).collect(),
             build_side,
             build_rows,
             columns,
-            residual_columns: residual_ids.filter_map(locate_column).unzip(),
+            residual: join.residual.as_ref().map(|residual| Residual::new(residual, &inputs)),
             is_build_matched: vec![false; build_rows.row_count],
             is_probe_matched: Vec::new(),
             context,
@@ -202,21 +196,10 @@ impl<'a> Prober<'a> {
     }
 
     fn apply_residual(&self, chunk: &Batch, pairs: Pairs) -> Result<Pairs> {
-        let Some(residual) = self.join.residual.as_ref().filter(|_| !pairs.probe_rows.is_empty())
-        else {
+        let Some(residual) = self.residual.as_ref().filter(|_| !pairs.probe_rows.is_empty()) else {
             return Ok(pairs);
         };
-        let (ids, sources) = &self.residual_columns;
-        let take_column = |&(side, index): &(Side, usize)| {
-            Arc::new(if side == self.build_side {
-                self.build_rows.columns[index].take(&pairs.build_rows)
-            } else {
-                chunk.columns[index].take(&pairs.probe_rows)
-            })
-        };
-        let operands =
-            Batch::new(sources.iter().map(take_column).collect(), pairs.probe_rows.len());
-        let matches = evaluate_predicate(residual, ids, &operands)?;
+        let matches = residual.select_pairs(chunk, &pairs.probe_rows, &pairs.build_rows)?;
         Ok(Pairs {
             probe_rows: take_indexes(&pairs.probe_rows, &matches),
             build_rows: take_indexes(&pairs.build_rows, &matches),

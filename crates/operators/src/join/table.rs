@@ -22,7 +22,7 @@ impl JoinTable {
     }
 
     pub fn new(row_keys: &Batch) -> Self {
-        let mut keys = KeyTable::new(row_keys.columns.len());
+        let mut keys = KeyTable::for_ranges(row_keys);
         let ids = keys.insert_keys(row_keys);
         if keys.key_count() == ids.len() && ids.is_sorted() {
             return Self { keys, offsets: Vec::new(), rows: Vec::new(), has_rows_as_ids: true };

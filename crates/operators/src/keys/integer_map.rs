@@ -13,8 +13,8 @@ const MAX_SPAN_PER_KEY: usize = 16;
 /// A larger array misses the cache as a hash table does, and must be four times as dense.
 const MAX_SPARSE_SPAN: usize = 1 << 21;
 const MIN_SLOT_COUNT: usize = 64;
-/// Hash tables with fewer keys are kept sparser, because a collision costs a mispredicted branch.
-const SPARSE_TABLE_KEY_COUNT: usize = 1 << 16;
+/// Hash tables up to this size are kept sparser, because a collision costs a mispredicted branch.
+const SPARSE_TABLE_SLOT_COUNT: usize = 1 << 19;
 
 #[derive(Default)]
 pub(crate) struct IntegerMap {
@@ -127,32 +127,41 @@ impl IntegerMap {
     pub fn insert_keys(&mut self, keys: &[i64]) -> Vec<u32> {
         let mut ids = self.find_ids(keys);
         if super::contains_absent(&ids) {
-            for (row, id) in ids.iter_mut().enumerate().filter(|(_, id)| **id == ABSENT) {
-                *id = self.try_insert_key(keys[row]).unwrap_or_else(|| {
-                    self.rebuild_slots(&keys[row..]);
-                    self.try_insert_key(keys[row]).expect("the slots were just rebuilt")
-                });
+            let new_rows = find_set_indexes(&map_slice(&ids, |id| id == ABSENT));
+            let mut rows = new_rows.as_slice();
+            while let Some(position) = self.insert_rows(keys, rows, &mut ids) {
+                rows = &rows[position..];
+                self.rebuild_slots(&keys[rows[0] as usize..]);
             }
         }
         ids
     }
 
-    /// Returns `None` if the slots must be rebuilt first.
-    #[inline]
-    fn try_insert_key(&mut self, key: i64) -> Option<u32> {
-        let slot_index = match self.layout {
-            SlotLayout::Array { first_key } => key.wrapping_sub(first_key) as usize,
-            SlotLayout::Hash { max_key_count, .. } if self.keys.len() >= max_key_count => {
-                return None;
-            }
-            SlotLayout::Hash { shift, .. } => probe_slots(&self.slots, &self.keys, shift, key).0,
-        };
-        let slot = self.slots.get_mut(slot_index)?;
-        if *slot == ABSENT {
-            *slot = self.keys.len() as u32;
-            self.keys.push(key);
-        }
-        Some(*slot)
+    /// Sets the `ids` of `rows`. Returns the position in `rows` at which the slots must be rebuilt.
+    fn insert_rows(&mut self, keys: &[i64], rows: &[u32], ids: &mut [u32]) -> Option<usize> {
+        // Local variables stay in registers across the stores.
+        let (layout, slots) = (self.layout, self.slots.as_mut_slice());
+        let mut stored_keys = std::mem::take(&mut self.keys);
+        let mut key_count = stored_keys.len();
+        stored_keys.resize(key_count + rows.len(), 0);
+        let entries = stored_keys.as_mut_slice();
+        let position = rows.iter().position(|&row| {
+            let key = keys[row as usize];
+            let slot_index = match layout {
+                SlotLayout::Array { first_key } => key.wrapping_sub(first_key) as usize,
+                SlotLayout::Hash { max_key_count, .. } if key_count >= max_key_count => usize::MAX,
+                SlotLayout::Hash { shift, .. } => probe_slots(slots, entries, shift, key).0,
+            };
+            let Some(slot) = slots.get_mut(slot_index) else { return true };
+            let id = (*slot).min(key_count as u32);
+            entries[key_count] = key;
+            key_count += usize::from(*slot == ABSENT);
+            (*slot, ids[row as usize]) = (id, id);
+            false
+        });
+        stored_keys.truncate(key_count);
+        self.keys = stored_keys;
+        position
     }
 
     /// Chooses a layout for the stored keys and `new_keys`, with room for as many again.
@@ -177,8 +186,7 @@ impl IntegerMap {
             self.layout = SlotLayout::Array { first_key };
         } else {
             let max_key_count = (2 * self.keys.len() + new_keys.len() / 8 + 2).next_power_of_two();
-            slot_count =
-                max_key_count * if max_key_count <= SPARSE_TABLE_KEY_COUNT { 8 } else { 2 };
+            slot_count = SPARSE_TABLE_SLOT_COUNT.clamp(2 * max_key_count, 8 * max_key_count);
             self.layout = SlotLayout::Hash { shift: 64 - slot_count.ilog2(), max_key_count };
         }
         self.slots = vec![ABSENT; slot_count];

@@ -2,9 +2,11 @@
 //!
 //! Each column maps its values to ids, and each further column maps the pair of the prefix's id
 //! and its own id to an id. So every step is a pass over integers, whatever the column types.
+//! Keys with known, narrow ranges are packed into one column first.
 
 mod filter;
 mod integer_map;
+mod packer;
 mod value_map;
 
 use std::cmp::Ordering;
@@ -14,6 +16,7 @@ use cutwise_types::simd::{map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
 pub(crate) use filter::{HashFilter, ValueSet};
 use integer_map::IntegerMap;
+use packer::KeyPacker;
 pub(crate) use value_map::ValueMap;
 
 use crate::{MemoryBudget, Reservation};
@@ -32,6 +35,7 @@ fn contains_absent(ids: &[u32]) -> bool {
 }
 
 pub(crate) struct KeyTable {
+    packer: Option<KeyPacker>,
     columns: Vec<KeyColumn>,
     key_count: usize,
 }
@@ -48,18 +52,31 @@ struct KeyColumn {
 
 impl KeyTable {
     pub fn new(column_count: usize) -> Self {
-        Self { columns: (0..column_count).map(|_| KeyColumn::default()).collect(), key_count: 0 }
+        let columns = (0..column_count).map(|_| KeyColumn::default()).collect();
+        Self { packer: None, columns, key_count: 0 }
+    }
+
+    /// Each value that is inserted must be in the frame of reference of its column of `sample`.
+    pub fn for_ranges(sample: &Batch) -> Self {
+        match (sample.columns.len() > 1).then(|| KeyPacker::new(sample)).flatten() {
+            None => Self::new(sample.columns.len()),
+            packer => Self { packer, ..Self::new(1) },
+        }
     }
 
     pub fn column_count(&self) -> usize {
-        self.columns.len()
+        self.packer.as_ref().map_or(self.columns.len(), KeyPacker::column_count)
     }
 
     /// Removes all keys, and keeps the capacity for as many similar ones.
     pub fn clear(&mut self) {
         self.key_count = 0;
+        let is_composite = self.columns.len() > 1;
         for column in &mut self.columns {
-            column.values.clear();
+            // The next keys probably combine the same texts.
+            if !(is_composite && column.values.has_one_dictionary()) {
+                column.values.clear();
+            }
             column.pairs.clear();
             column.representatives = None;
         }
@@ -82,7 +99,8 @@ impl KeyTable {
         if self.key_count == 0 {
             return vec![ABSENT; keys.row_count];
         }
-        self.map_keys(keys, Access::Find)
+        let packed = self.packer.as_ref().map(|packer| packer.pack_keys(keys));
+        self.map_keys(packed.as_ref().unwrap_or(keys), Access::Find)
     }
 
     /// Returns the id of each row of `keys`, after adding those that are absent.
@@ -90,6 +108,8 @@ impl KeyTable {
         if keys.is_empty() {
             return Vec::new();
         }
+        let packed = self.packer.as_ref().map(|packer| packer.pack_keys(keys));
+        let keys = packed.as_ref().unwrap_or(keys);
         self.prepare_representatives(keys);
         let ids = self.map_keys(keys, Access::Insert);
         self.key_count = match &self.columns[..] {
@@ -103,8 +123,10 @@ impl KeyTable {
 
     /// Has the effect of [`Self::insert_keys`] for `keys` that are known to have `ids`.
     pub fn reinsert_keys(&mut self, keys: &Batch, ids: &[u32]) {
-        self.prepare_representatives(keys);
-        self.update_representatives(keys, ids);
+        if self.packer.is_none() {
+            self.prepare_representatives(keys);
+            self.update_representatives(keys, ids);
+        }
     }
 
     fn prepare_representatives(&mut self, keys: &Batch) {
@@ -151,6 +173,12 @@ impl KeyTable {
                 Some(values) => values.iter().cloned().collect(),
                 None => state.values.take_values(&value_ids),
             }));
+        }
+        if let Some(packer) = &self.packer {
+            let ColumnData::Integer(packed) = &columns[0].data else {
+                return packer.unpack_keys(&[]);
+            };
+            return packer.unpack_keys(packed);
         }
         columns.reverse();
         Batch::new(columns, self.key_count)

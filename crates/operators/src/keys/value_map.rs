@@ -4,6 +4,7 @@
 //! generic values when another representation arrives.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use cutwise_types::{Column, ColumnData, Value, canonicalize_float, hash_text, hash_value};
@@ -54,6 +55,12 @@ impl ValueMap {
             Entries::Fixed(_, map) => map.estimate_bytes(),
             Entries::Generic(map) => map.value_bytes + 5 * map.ids.capacity(),
         }
+    }
+
+    /// Whether the values are texts, and no more than the last dictionary has.
+    pub fn has_one_dictionary(&self) -> bool {
+        let Entries::Generic(map) = &self.entries else { return false };
+        map.translation.as_ref().is_some_and(|last| last.dictionary.len() >= map.values.len())
     }
 
     pub fn clear(&mut self) {
@@ -122,7 +129,7 @@ impl ValueMap {
         self.null_id = Some(self.len() as u32);
         match &mut self.entries {
             Entries::Fixed(_, map) => map.allocate_null_id(),
-            Entries::Generic(map) => map.values.push(Value::Null),
+            Entries::Generic(map) => map.push_value(Value::Null),
         }
     }
 
@@ -194,6 +201,8 @@ struct GenericMap {
     ids: HashTable<u32>,
     value_bytes: usize,
     translation: Option<Translation>,
+    /// `values` as a dictionary, if they are texts. Outputs share it until a value is added.
+    dictionary: OnceCell<Option<Arc<Vec<Arc<str>>>>>,
 }
 
 /// The ids of the entries of the most recent text dictionary, so that each is hashed once.
@@ -207,6 +216,12 @@ struct Translation {
 const NOT_FOUND: u32 = ABSENT - 1;
 
 impl GenericMap {
+    fn push_value(&mut self, value: Value) {
+        self.value_bytes += value.estimate_bytes();
+        self.values.push(value);
+        self.dictionary.take();
+    }
+
     fn map_value(&mut self, value: &Value, access: Access) -> u32 {
         let is_equal = |stored: &Value| stored.compare(value).is_eq();
         self.map_entry(hash_value(value), is_equal, || value.clone(), access)
@@ -230,8 +245,7 @@ impl GenericMap {
             None if access == Access::Find => ABSENT,
             None => {
                 let (id, value) = (self.values.len() as u32, create_value());
-                self.value_bytes += value.estimate_bytes();
-                self.values.push(value);
+                self.push_value(value);
                 self.ids.insert_unique(hash, id, |&id| hash_value(&self.values[id as usize]));
                 id
             }
@@ -281,9 +295,11 @@ impl GenericMap {
             Value::Null => Some(Arc::default()),
             _ => None,
         };
-        match self.values.iter().map(to_text).collect() {
+        let build_dictionary =
+            || self.values.iter().map(to_text).collect::<Option<_>>().map(Arc::new);
+        match self.dictionary.get_or_init(build_dictionary) {
             Some(texts) => {
-                let data = ColumnData::Text { dictionary: Arc::new(texts), codes: ids.to_vec() };
+                let data = ColumnData::Text { dictionary: texts.clone(), codes: ids.to_vec() };
                 Column::new(data, nulls)
             }
             None => ids.iter().map(|&id| self.values[id as usize].clone()).collect(),

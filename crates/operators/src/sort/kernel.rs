@@ -16,9 +16,10 @@ use cutwise_types::{Column, ColumnData, find_set_indexes};
 use super::ranks::rank_values;
 use crate::keys::compare_representations;
 
-/// Longer inputs are first divided into buckets by a counting sort.
-const MIN_BUCKETED_LENGTH: usize = 1024;
-const MAX_BUCKET_BITS: u32 = 16;
+const MIN_RADIX_SORT_LENGTH: usize = 1024;
+const DIGIT_BITS: u32 = 11;
+/// These tell the rows of a partition apart, also if its group keys use one value in 512.
+const MAX_DIGIT_COUNT: u32 = 3;
 
 #[derive(Clone)]
 pub(crate) struct SortColumn {
@@ -126,13 +127,14 @@ struct RemainingKeys<'a> {
 }
 
 impl RemainingKeys<'_> {
-    /// Moves bits into the positions `free_bits` of `entries`, from the top.
+    /// Moves bits into the positions `free_bits` of `entries`, from the top. Also returns the
+    /// lowest position that was filled.
     fn fill_entries(
         &mut self,
         mut entries: Vec<u64>,
         mut free_bits: Range<u32>,
         tied_rows: &[u32],
-    ) -> Vec<u64> {
+    ) -> (Vec<u64>, u32) {
         while !free_bits.is_empty() {
             let Some(bits) = self.bits.pop() else {
                 let Some(key) = self.keys.pop() else { break };
@@ -156,7 +158,7 @@ impl RemainingKeys<'_> {
             }
         }
         self.is_first_round = false;
-        entries
+        (entries, free_bits.end)
     }
 }
 
@@ -178,8 +180,8 @@ fn sort_tied_ranges(
         tied_rows.extend_from_slice(&rows[range.clone()]);
     }
     let index_bits = count_bits(tied_rows.len() as u64 - 1);
-    let entries =
-        sort_entries(remaining.fill_entries(entries, index_bits..range_shift, &tied_rows));
+    let (entries, key_shift) = remaining.fill_entries(entries, index_bits..range_shift, &tied_rows);
+    let entries = sort_entries(entries, key_shift);
     let index_mask = create_mask(index_bits);
     let get_index = |entry: &u64| (entry & index_mask) as usize;
     for (&position, entry) in positions.iter().zip(&entries) {
@@ -207,29 +209,41 @@ fn sort_tied_ranges(
     runs
 }
 
-/// The counting sort is stable, so rows that arrive in time order within each key need no more work.
-fn sort_entries(mut entries: Vec<u64>) -> Vec<u64> {
-    if entries.len() < MIN_BUCKETED_LENGTH || entries.is_sorted() {
+/// Sorts by the top digits with a radix sort, and by comparison only where those leave disorder.
+/// `entries` are in the order of their bits below `key_shift`.
+fn sort_entries(mut entries: Vec<u64>, key_shift: u32) -> Vec<u64> {
+    if entries.len() < MIN_RADIX_SORT_LENGTH || entries.is_sorted() {
         entries.sort_unstable();
         return entries;
     }
-    let bucket_bits = (entries.len().ilog2() - 2).min(MAX_BUCKET_BITS);
-    let get_bucket = |entry: u64| (entry >> (u64::BITS - bucket_bits)) as usize;
-    let mut cursors = vec![0u32; 1 << bucket_bits];
-    entries.iter().for_each(|&entry| cursors[get_bucket(entry)] += 1);
-    let mut total = 0;
-    for cursor in &mut cursors {
-        total += std::mem::replace(cursor, total);
+    let digit_count = (u64::BITS - key_shift).div_ceil(DIGIT_BITS).min(MAX_DIGIT_COUNT);
+    let low_shift = u64::BITS - digit_count * DIGIT_BITS;
+    let mut buffer = vec![0; entries.len()];
+    for shift in (low_shift..u64::BITS).step_by(DIGIT_BITS as usize) {
+        let get_digit = |entry: u64| (entry >> shift) as usize % (1 << DIGIT_BITS);
+        let mut cursors = [0u32; 1 << DIGIT_BITS];
+        entries.iter().for_each(|&entry| cursors[get_digit(entry)] += 1);
+        let mut total = 0;
+        for cursor in &mut cursors {
+            total += std::mem::replace(cursor, total);
+        }
+        let output = buffer.as_mut_slice();
+        for &entry in &entries {
+            let position = cursors[get_digit(entry)];
+            cursors[get_digit(entry)] = position + 1;
+            output[position as usize] = entry;
+        }
+        std::mem::swap(&mut entries, &mut buffer);
     }
-    let mut sorted = vec![0; entries.len()];
-    for entry in entries {
-        let cursor = &mut cursors[get_bucket(entry)];
-        sorted[*cursor as usize] = entry;
-        *cursor += 1;
+    let mut end = 0;
+    for index in find_set_indexes(&map_pairs(&entries, &entries[1..], |left, right| left > right)) {
+        let index = index as usize;
+        if index >= end {
+            let is_in_run = |entry: &&u64| (**entry ^ entries[index]) >> low_shift == 0;
+            let start = index - entries[..index].iter().rev().take_while(is_in_run).count();
+            end = index + entries[index..].iter().take_while(is_in_run).count();
+            entries[start..end].sort_unstable();
+        }
     }
-    let mut start = 0;
-    for end in cursors {
-        sorted[std::mem::replace(&mut start, end as usize)..end as usize].sort_unstable();
-    }
-    sorted
+    entries
 }

@@ -68,13 +68,14 @@ pub(crate) fn stream_sort(
     context: &LocalContext,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    let limit = output_rows.end;
-    slice_stream(output_rows, sink, |sink: &mut Sink<'_>| {
-        if limit <= context.resources.limits.batch_row_count {
-            let rows = select_top_rows(input, keys, limit, context)?;
+    if output_rows.end <= context.resources.limits.batch_row_count {
+        return slice_stream(output_rows.clone(), sink, |sink: &mut Sink<'_>| {
+            let rows = select_top_rows(input, keys, output_rows.end, context)?;
             let _reservation = context.reserve_memory(rows.estimate_bytes())?;
-            return sink(rows);
-        }
+            sink(rows)
+        });
+    }
+    slice_stream(0..output_rows.len(), sink, |sink: &mut Sink<'_>| {
         let mut columns = KeyColumns::new(input.get_column_ids());
         let order: Vec<ColumnOrder> =
             keys.iter().map(|key| ColumnOrder::new(columns.add_key(&key.expr), key)).collect();
@@ -82,7 +83,7 @@ pub(crate) fn stream_sort(
         let _ = input.stream(context, &[], &mut |chunk| {
             sorter.add_rows(columns.append_keys(chunk)?).map(Flow::Continue)
         })?;
-        sorter.finish(&mut |rows| sink(columns.remove_keys(rows)))
+        sorter.finish_from(output_rows.start, &mut |rows| sink(columns.remove_keys(rows)))
     })
 }
 

@@ -11,7 +11,7 @@ use super::{SortColumn, sort_rows};
 use crate::LocalContext;
 use crate::collector::Collector;
 use crate::spill::{BufferedRows, PartitionBuffer, RowStore, RowWriter};
-use crate::stream::{Flow, Sink, try_continue};
+use crate::stream::{Flow, Sink, slice_stream, try_continue};
 
 /// The working memory of [`sort_rows`].
 pub(super) const SORT_BYTES_PER_ROW: usize = 48;
@@ -87,10 +87,15 @@ impl<'a> Sorter<'a> {
     }
 
     /// Pushes the sorted rows into `sink`, in batches that may be longer than a chunk.
-    pub fn finish(mut self, sink: &mut Sink<'_>) -> Result<Flow> {
+    pub fn finish(self, sink: &mut Sink<'_>) -> Result<Flow> {
+        self.finish_from(0, sink)
+    }
+
+    /// As [`Self::finish`], without the first `offset` rows. Partitions before those stay unsorted.
+    pub fn finish_from(mut self, mut offset: usize, sink: &mut Sink<'_>) -> Result<Flow> {
         let Some(Overflow { writer, sample }) = self.overflow.take() else {
             let (rows, mut reservation) = self.buffer.take_rows()?;
-            if rows.is_empty() {
+            if rows.row_count <= offset {
                 return Ok(Flow::Continue(()));
             }
             let byte_count = reservation.get_byte_count();
@@ -99,7 +104,7 @@ impl<'a> Sorter<'a> {
             let sorted = sort_batch(&rows, &self.order);
             drop(rows);
             reservation.resize(byte_count)?;
-            return sink(sorted);
+            return sink(sorted.slice(offset..sorted.row_count));
         };
         let unsorted = writer.finish()?;
         let range_count = (RANGES_PER_BATCH * unsorted.list_run_lengths().len())
@@ -111,10 +116,14 @@ impl<'a> Sorter<'a> {
             .drain_runs(&mut |rows| writer.add_rows(&rows, &splitters.select_partitions(&rows)))?;
         let store = writer.finish()?;
         for partition in store.list_nonempty_partitions() {
+            let row_count = store.get_row_counts()[partition];
+            let read_rows = |sink: &mut Sink<'_>| store.stream_partition(partition, sink);
             try_continue!(match partition % 2 {
-                0 => self.load_partition(&store, partition)?.finish(sink),
-                _ => store.stream_partition(partition, sink),
+                _ if row_count <= offset => Ok(Flow::Continue(())),
+                0 => self.load_partition(&store, partition)?.finish_from(offset, sink),
+                _ => slice_stream(offset..row_count, sink, read_rows),
             });
+            offset = offset.saturating_sub(row_count);
         }
         Ok(Flow::Continue(()))
     }

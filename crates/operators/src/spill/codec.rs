@@ -40,6 +40,15 @@ impl RunLayout {
         }
     }
 
+    /// Returns values with the same frame of reference as the run's, if those all have a fixed width.
+    pub fn list_bounds(&self) -> Option<Column> {
+        let (Format::Fixed(mapping), false) = (self.format, self.has_nulls) else { return None };
+        let Frame { base, step, max_offset } = self.frame;
+        let bounds = [0, max_offset.min(1), max_offset]
+            .map(|offset| base.wrapping_add_unsigned(step * offset));
+        Some(mapping.restore_values(bounds.into()).into())
+    }
+
     /// Excludes values of variable length.
     pub fn get_row_bytes(&self) -> usize {
         self.get_value_bytes() + usize::from(self.has_nulls)

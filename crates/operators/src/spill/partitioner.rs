@@ -11,6 +11,7 @@ use cutwise_types::{
 use super::{RowStore, RowWriter};
 use crate::LocalContext;
 use crate::collector::Collector;
+use crate::relation::take_indexes;
 
 /// Computes [`cutwise_types::hash_rows`], and hashes a dictionary that chunks share only once.
 #[derive(Default)]
@@ -37,23 +38,20 @@ impl KeyHasher {
 
 impl DictionaryHashes {
     fn hash_values(&mut self, column: &Column) -> Vec<u64> {
-        let hashes = match &column.data {
-            ColumnData::Integer(values) => map_slice(values, |value| mix_bits(value as u64)),
-            ColumnData::Text { dictionary, codes } => {
-                if !Arc::ptr_eq(dictionary, &self.dictionary) {
-                    *self = Self { dictionary: dictionary.clone(), ..Self::default() };
-                }
-                self.row_count += codes.len();
-                if 4 * self.row_count < dictionary.len() {
-                    return hash_column(column);
-                }
-                if self.hashes.is_empty() {
-                    self.hashes = dictionary.iter().map(|text| hash_text(text)).collect();
-                }
-                codes.iter().map(|&code| self.hashes[code as usize]).collect()
-            }
-            _ => return hash_column(column),
+        let ColumnData::Text { dictionary, codes } = &column.data else {
+            return hash_column(column);
         };
+        if !Arc::ptr_eq(dictionary, &self.dictionary) {
+            *self = Self { dictionary: dictionary.clone(), ..Self::default() };
+        }
+        self.row_count += codes.len();
+        if 4 * self.row_count < dictionary.len() {
+            return hash_column(column);
+        }
+        if self.hashes.is_empty() {
+            self.hashes = dictionary.iter().map(|text| hash_text(text)).collect();
+        }
+        let hashes = take_indexes(&self.hashes, codes);
         let Some(nulls) = &column.nulls else { return hashes };
         let null_hash = hash_value(&Value::Null);
         map_pairs(&hashes, nulls, move |hash, is_null| if is_null { null_hash } else { hash })

@@ -201,6 +201,17 @@ impl RowStore<'_> {
         (0..self.row_counts.len()).filter(|&partition| self.row_counts[partition] > 0)
     }
 
+    /// Returns rows whose frames of reference contain all values of the first `column_count` columns.
+    pub fn find_ranges(&self, column_count: usize) -> Option<Batch> {
+        let columns = (0..column_count).map(|index| {
+            let bounds: Option<Vec<Column>> =
+                self.runs.iter().map(|run| run.layouts[index].list_bounds()).collect();
+            Some(Arc::new(Column::concatenate(&bounds?)))
+        });
+        let columns: Vec<_> = columns.collect::<Option<_>>()?;
+        Some(Batch { row_count: columns.first()?.len(), columns })
+    }
+
     /// Returns the number of rows of partition 0 in each run.
     pub fn list_run_lengths(&self) -> impl ExactSizeIterator<Item = usize> {
         self.runs.iter().map(|run| run.count_rows(0))

@@ -7,6 +7,7 @@ mod rows;
 mod runs;
 mod sliding;
 mod top_rows;
+mod totals;
 
 use std::sync::Arc;
 
@@ -32,6 +33,9 @@ pub(crate) fn stream_window(
     context: &LocalContext,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
+    if let Some(aggregation) = totals::find_partition_aggregation(window) {
+        return totals::stream_totals(&aggregation, input, context, sink);
+    }
     let mut columns = KeyColumns::new(input.get_column_ids());
     let mut order = Vec::from_iter(
         window.partition_by.iter().map(|key| ColumnOrder::ascending(columns.add_key(key))),
