@@ -91,7 +91,7 @@ impl Node {
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
         resources.spill_storage = Arc::new(SpillDirectory(config.spill_directory.clone()));
         if config.forces_spilling {
-            resources.limits = resources.limits.force_spilling();
+            resources.limits = resources.limits.force_spilling(3);
         }
         let mesh_config = MeshConfig {
             node: config.node,

@@ -28,11 +28,12 @@ impl OperatorLimits {
         }
     }
 
-    /// Makes every operator partition and spill an input of a few rows. Only tests should call it.
-    pub fn force_spilling(self) -> Self {
+    /// Makes every operator partition and spill an input of a few times `row_count` rows, which is
+    /// at least two. Only tests should call it.
+    pub fn force_spilling(self, row_count: usize) -> Self {
         Self {
-            table_key_count: 2,
-            batch_row_count: 3,
+            table_key_count: row_count,
+            batch_row_count: row_count,
             partition_count: 4,
             resident_bytes: 0,
             ..self

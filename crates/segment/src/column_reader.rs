@@ -9,6 +9,7 @@ use cutwise_types::{Column, ColumnData, Error, Result, Value};
 use crate::Segment;
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers};
+use crate::shared_dictionary::share_dictionary;
 
 /// A larger dictionary is decoded for each reader, so that open segments hold little memory.
 const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
@@ -107,12 +108,15 @@ fn decode_dictionary(
             Some((Dictionary::Integers(Arc::new(entries)), byte_count))
         }
         ColumnFormat::TextDictionary(extent) => {
-            let column = decode_single_column(extent.read(segment)?)?;
-            let ColumnData::Text { dictionary, codes } = &column.data else {
-                return Err(create_format_error());
-            };
-            let texts = codes.iter().map(|&code| dictionary[code as usize].clone()).collect();
-            Some((Dictionary::Texts(Arc::new(texts)), column.estimate_bytes()))
+            let texts = share_dictionary(extent.read(segment)?, |bytes| {
+                let ColumnData::Text { dictionary, codes } = decode_single_column(bytes)?.data
+                else {
+                    return Err(create_format_error());
+                };
+                Ok(codes.iter().map(|&code| dictionary[code as usize].clone()).collect())
+            })?;
+            let byte_count = texts.iter().map(|text| 2 * size_of_val(text) + text.len()).sum();
+            Some((Dictionary::Texts(texts), byte_count))
         }
         ColumnFormat::Direct(_) | ColumnFormat::Batches => None,
     })

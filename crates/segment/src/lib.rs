@@ -10,6 +10,7 @@ mod key_index;
 mod layout;
 mod packing;
 mod segment;
+mod shared_dictionary;
 mod sketch;
 mod snapshot;
 mod zone;

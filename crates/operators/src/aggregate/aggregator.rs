@@ -26,6 +26,11 @@ use crate::{LocalContext, Reservation};
 /// A shorter chunk does not repay the search for shared expressions.
 const MIN_SHARING_ROW_COUNT: usize = 512;
 
+/// A table of composite keys that hardly repeat is full at this fraction of its limit. Filling it
+/// would cost several cache misses for each row, and save little.
+const UNIQUE_TABLE_FRACTION: usize = 8;
+const MIN_ROWS_PER_GROUP: f64 = 1.1;
+
 pub(crate) struct Aggregator<'a> {
     context: &'a LocalContext,
     keys: &'a [Expr],
@@ -36,6 +41,8 @@ pub(crate) struct Aggregator<'a> {
     /// How many times the rows have been partitioned.
     depth: u32,
     groups: KeyTable,
+    /// The rows that have updated `groups`.
+    row_count: usize,
     states: Vec<CallState<'a>>,
     reservation: Reservation,
     overflow: Option<Box<Overflow<'a>>>,
@@ -72,6 +79,7 @@ impl<'a> Aggregator<'a> {
             input_columns: Vec::from_iter(BTreeSet::from_iter(inputs.flat_map(Expr::get_columns))),
             shared: OnceCell::new(),
             depth: 0,
+            row_count: 0,
             groups,
             states: calls.iter().map(|call| CallState::new(call, has_keys, context)).collect(),
             reservation: context.resources.memory.create_reservation(),
@@ -175,8 +183,13 @@ impl<'a> Aggregator<'a> {
         // The second half covers the next growth of the table.
         let limits = &self.context.resources.limits;
         let can_overflow = self.overflow.is_none() && self.groups.column_count() > 0;
+        self.row_count += groups.len();
+        let is_unique = self.depth == 0
+            && self.groups.column_count() > 1
+            && (self.row_count as f64) < MIN_ROWS_PER_GROUP * group_count as f64;
         if can_overflow
-            && group_count < limits.table_key_count
+            && group_count
+                < limits.table_key_count / if is_unique { UNIQUE_TABLE_FRACTION } else { 1 }
             && self.context.try_resize_table(&mut self.reservation, 2 * state_bytes)
         {
             return Ok(());
@@ -201,6 +214,7 @@ impl<'a> Aggregator<'a> {
     pub(super) fn emit_groups(&mut self, sink: &mut Sink<'_>) -> Result<Flow> {
         let store = self.overflow.take().map(|overflow| overflow.writer.finish()).transpose()?;
         let mut output = self.groups.build_keys();
+        self.row_count = 0;
         match store.as_ref().map(|store| store.find_ranges(output.columns.len())) {
             Some(Some(ranges)) => self.groups = KeyTable::for_ranges(&ranges),
             Some(None) => self.groups = KeyTable::new(output.columns.len()),

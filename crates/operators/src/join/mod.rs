@@ -5,6 +5,7 @@
 //! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
 mod estimate;
+mod payload;
 mod probe;
 mod residual;
 mod table;
@@ -106,7 +107,7 @@ impl<'a> HashJoin<'a> {
             .map(|side| side.select_filters(join.kind, &columns[side as usize], filters));
         let probe_input = inputs[probe_side as usize];
 
-        let (build_rows, _reservation) = match self.buffer_input(
+        let (mut build_rows, mut reservation) = match self.buffer_input(
             build_side,
             inputs[build_side as usize],
             &build_filters,
@@ -141,8 +142,8 @@ impl<'a> HashJoin<'a> {
             }));
         }
 
-        let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
         if build_side == Side::Right && tests_membership(join) {
+            let prober = Prober::new(join, build_side, &build_rows, columns, context);
             let mut members = ValueSet::new(build_keys.columns[0].clone());
             return probe_input.stream(context, &probe_filters, &mut |chunk| {
                 let is_matched =
@@ -150,7 +151,10 @@ impl<'a> HashJoin<'a> {
                 prober.emit_unpaired_rows(probe_side, &chunk, &is_matched, sink)
             });
         }
-        let mut table = JoinTable::new(&build_keys);
+        let movable_rows = (!build_side.is_preserved(join.kind)).then_some(&mut build_rows);
+        let mut table = JoinTable::new(&build_keys, movable_rows);
+        context.resize_reservation(&mut reservation, build_rows.estimate_bytes())?;
+        let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
         try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
             prober.probe_chunk(&table, &chunk, &key_ids, sink)

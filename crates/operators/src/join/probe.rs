@@ -8,6 +8,7 @@ use cutwise_expression::ColumnId;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
 
+use super::payload::Payload;
 use super::residual::{Residual, ResidualInputs};
 use super::{JoinTable, Side};
 use crate::LocalContext;
@@ -22,12 +23,18 @@ pub(super) struct Prober<'a> {
     /// The columns of the left and of the right input.
     columns: &'a [Vec<ColumnId>; 2],
     residual: Option<Residual>,
-    /// For each build column, a probe column that has identical values in matching rows.
-    equal_probe_columns: Vec<Option<usize>>,
+    build_outputs: Vec<BuildOutput>,
     is_build_matched: Vec<bool>,
     /// For the rows of the current chunk.
     is_probe_matched: Vec<bool>,
     context: &'a LocalContext,
+}
+
+/// The source of a build column in the output.
+enum BuildOutput {
+    /// The index of a probe column that has identical values in matching rows.
+    ProbeColumn(usize),
+    Payload(Payload),
 }
 
 /// Pairs of row indexes. `probe_rows` is ascending.
@@ -59,9 +66,16 @@ impl<'a> Prober<'a> {
                 types.iter().all(|data_type| data_type.is_integer() || data_type.is_datetime());
             probe_columns.iter().position(|&id| is_identical && probe_key.as_column() == Some(id))
         };
+        let outputs = build_columns.iter().zip(&build_rows.columns);
+        let outputs = outputs.filter(|_| join.kind.outputs_right_columns()).map(|(id, column)| {
+            match find_equal_column(id) {
+                Some(index) => BuildOutput::ProbeColumn(index),
+                None => BuildOutput::Payload(Payload::new(column.clone())),
+            }
+        });
         Self {
             join,
-            equal_probe_columns: build_columns.iter().map(find_equal_column).collect(),
+            build_outputs: outputs.collect(),
             build_side,
             build_rows,
             columns,
@@ -186,10 +200,9 @@ impl<'a> Prober<'a> {
             && (0..).zip(&pairs.probe_rows).fold(0, |bits, (index, row)| bits | index ^ row) == 0;
         let probe_rows =
             if has_each_row_once { chunk.clone() } else { chunk.take(&pairs.probe_rows) };
-        let build_columns = self.build_rows.columns.iter().zip(&self.equal_probe_columns);
-        let build_columns = build_columns.map(|(column, equal_column)| match equal_column {
-            Some(index) => probe_rows.columns[*index].clone(),
-            None => Arc::new(column.take(&pairs.build_rows)),
+        let build_columns = self.build_outputs.iter().map(|output| match output {
+            BuildOutput::ProbeColumn(index) => probe_rows.columns[*index].clone(),
+            BuildOutput::Payload(payload) => payload.take_rows(&pairs.build_rows),
         });
         let build_rows = Batch::new(build_columns.collect(), probe_rows.row_count);
         sink(concatenate_sides(self.build_side, build_rows, probe_rows))

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use cutwise_expression::{ColumnId, Expr, evaluate, evaluate_predicate};
-use cutwise_types::{Batch, Column, Result};
+use cutwise_types::{Batch, Result};
+
+use super::payload::Payload;
 
 pub(super) struct Residual {
     /// `ColumnId(i)` is `operands[i]`.
@@ -13,7 +15,7 @@ pub(super) struct Residual {
 
 enum Operand {
     /// A value for each build row.
-    Build(Arc<Column>),
+    Build(Payload),
     /// The index of a probe column.
     Probe(usize),
 }
@@ -40,7 +42,7 @@ impl Residual {
         build_rows: &[u32],
     ) -> Result<Vec<u32>> {
         let values = self.operands.iter().map(|operand| match operand {
-            Operand::Build(column) => Arc::new(column.take(build_rows)),
+            Operand::Build(column) => column.take_rows(build_rows),
             Operand::Probe(index) => Arc::new(chunk.columns[*index].take(probe_rows)),
         });
         let ids = Vec::from_iter((0..self.operands.len() as u32).map(ColumnId));
@@ -77,6 +79,6 @@ impl ResidualInputs<'_> {
             && expr.references_only(&|id| self.build_columns.contains(&id));
         is_operand
             .then(|| evaluate(expr, self.build_columns, self.build_rows).ok())?
-            .map(Operand::Build)
+            .map(|values| Operand::Build(Payload::new(values)))
     }
 }

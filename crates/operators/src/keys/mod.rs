@@ -16,7 +16,7 @@ use cutwise_types::simd::{map_pairs, test_any};
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
 pub(crate) use filter::{HashFilter, ValueSet};
 use integer_map::IntegerMap;
-use packer::KeyPacker;
+pub(crate) use packer::KeyPacker;
 pub(crate) use value_map::ValueMap;
 
 use crate::{MemoryBudget, Reservation};

@@ -9,7 +9,7 @@ use cutwise_types::{Batch, Column, ColumnData, Value};
 /// The packed form of a tuple that has a NULL or is outside the ranges.
 const OUTSIDE: i64 = -1;
 
-pub(super) struct KeyPacker(Vec<PackedField>);
+pub(crate) struct KeyPacker(Vec<PackedField>);
 
 #[derive(Clone, Copy)]
 struct PackedField {

@@ -68,8 +68,10 @@ fn check_plan(plan: &Plan, contexts: &[LocalContext; 2], seed: u64) -> usize {
         to_rows(apply_each_operator(plan, &contexts[0])) == actual,
         "seed {seed}: depends on fusion:\n{plan}"
     );
+    let batch_row_count = 3 + contexts[1].tables[&TableId(0)].count_live_rows() as usize / 100;
     let mut spilling_context = contexts[1].clone();
-    spilling_context.resources.limits = spilling_context.resources.limits.force_spilling();
+    spilling_context.resources.limits =
+        spilling_context.resources.limits.force_spilling(batch_row_count);
     spilling_context.resources.spill_storage = MemoryStorage::create(usize::MAX);
     assert!(
         to_rows(execute_local(plan, &spilling_context)) == actual,

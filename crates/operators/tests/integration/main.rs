@@ -2,6 +2,7 @@ mod differential;
 mod exact_sums;
 mod generator;
 mod key_lookups;
+mod large_joins;
 mod limits;
 mod partials;
 mod reference;
