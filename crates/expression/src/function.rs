@@ -53,6 +53,11 @@ pub enum Function {
     Array(ArrayFunction),
     Finalize(Finalizer),
     Zoned(ZonedFunction),
+    /// Hashes all arguments but the last, a `BIGINT` literal, to a nonnegative integer below that.
+    HashBucket,
+    /// Raises [`SqlState::PROBE_EXHAUSTED`](cutwise_types::SqlState) if its argument is true, and
+    /// otherwise returns false.
+    CheckProbe,
 }
 
 /// A function of `TIMESTAMPTZ` in a session time zone, whose name is an additional last argument.

@@ -12,7 +12,7 @@ use cutwise_expression::{
 };
 use cutwise_types::{DataType, Error, Result, SqlState};
 
-use crate::candidate::Planner;
+use crate::candidate::{Candidates, Planner};
 use crate::hypergraph::{AtomSet, Hypergraph};
 use crate::join_placement::create_join;
 use crate::selectivity::convert_to_float;
@@ -200,16 +200,34 @@ impl<'a> Block<'a> {
         Expr::call(function, arguments, data_type)
     }
 
+    pub fn list_atoms(&self, fields: &[Field]) -> AtomSet {
+        fields.iter().map(|field| self.get_atom(field.id)).collect()
+    }
+
+    /// Returns the bits of the domain of each of `variables`, given the rows of each atom.
+    pub fn weigh_variables(
+        &self,
+        variables: &[Vec<Field>],
+        atom_rows: &[Candidates],
+    ) -> Vec<usize> {
+        let count_bits = |field: &Field| {
+            let profile = &atom_rows[self.get_atom(field.id)][0].profile;
+            1 + profile.estimate_expr(&field.to_expr()).domain_size.log2() as usize
+        };
+        variables.iter().map(|fields| fields.iter().map(count_bits).fold(1, usize::max)).collect()
+    }
+
     /// Returns the hypergraph of the atoms. Each key of a dependent atom counts as a variable.
     pub fn build_hypergraph(&self) -> Hypergraph {
-        let variables = (self.variables.iter())
-            .map(|fields| fields.iter().map(|field| self.get_atom(field.id)).collect());
+        let variables = (self.variables.iter()).map(|fields| self.list_atoms(fields));
         let keys = self
             .iterate_dependent_keys()
             .map(|key| self.find_atoms(&key.left).union(self.find_atoms(&key.right)));
+        let variables: Vec<_> = variables.chain(keys).collect();
         Hypergraph {
             atoms: self.get_all_atoms(),
-            variables: variables.chain(keys).collect(),
+            weights: vec![1; variables.len()],
+            variables,
             conditions: self
                 .conditions
                 .iter()

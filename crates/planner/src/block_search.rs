@@ -16,10 +16,16 @@ use crate::block::Block;
 use crate::candidate::{Candidate, Candidates, Planner};
 use crate::equal_values::find_distinguished_columns;
 use crate::explain::{BlockDescription, BlockTrace, JoinTrace};
+use crate::filter_passes::{FilterPasses, has_limit};
 use crate::hypergraph::AtomSet;
 use crate::join_order::{AtomSummary, JoinSpace, enumerate_joins};
 use crate::join_placement::{create_join, swap_sides};
 use crate::measure::{CallList, Factor, Measure, Product, coalesce_count, create_positive_test};
+use crate::reduction::Reductions;
+use crate::sharing::join_input_costs;
+
+/// A node aggregates this many rows in a few milliseconds.
+const MAX_SMALL_ROW_COUNT: f64 = 100_000.0;
 
 /// A partial aggregate, and the projection that finishes it once its groups are merged.
 pub struct PartialAggregate {
@@ -34,6 +40,8 @@ struct SubPlan {
     products: Rc<Vec<Product>>,
     trace: Rc<JoinTrace>,
 }
+
+type SubPlans = BTreeMap<AtomSet, Vec<SubPlan>>;
 
 struct BlockSearch<'a> {
     planner: &'a Planner<'a>,
@@ -66,6 +74,14 @@ impl Planner<'_> {
     pub fn plan_row_set(&self, input: &Plan) -> Result<Candidates> {
         let keys = self.append_representation_keys(pass_fields(input.get_fields()), |_| true);
         self.plan_key_set(input, &keys)
+    }
+
+    /// Plans `input` for a consumer that tests only whether it has a row.
+    fn plan_witness(&self, input: &Plan) -> Result<Candidates> {
+        let rows = self.plan_key_set(input, &[])?;
+        let input = input.clone().select_fields(Vec::new());
+        let probe = self.plan_probe(&input, &[], 1, &*self.gather_cheapest(&rows)?)?;
+        Ok(probe.map_or(rows, |probe| vec![probe]))
     }
 
     /// Plans the projection of `input` on `columns` for a consumer that ignores equal rows.
@@ -107,8 +123,12 @@ impl Planner<'_> {
             let results = keys
                 .chain(calls.iter().map(|(id, call)| (*id, call.build_result(&totals))))
                 .collect();
+            let mut rows = root.candidate.clone();
+            if calls.is_empty() && group_by.iter().all(|(_, key)| key.is_constant()) {
+                rows = self.apply_operator(Plan::default().sort(Vec::new(), 0, Some(1)), &rows);
+            }
             let candidate =
-                self.aggregate_partially(&root.candidate, search.outputs.clone(), call_list.calls);
+                self.aggregate_partially(&rows, search.outputs.clone(), call_list.calls);
             PartialAggregate { candidate: search.attach_trace(candidate, root), results }
         };
         Ok(self.prune(search.run()?.iter().map(aggregate).collect(), |partial| &partial.candidate))
@@ -134,81 +154,197 @@ impl<'a> BlockSearch<'a> {
 
     /// Returns the joins of all atoms.
     fn run(&self) -> Result<Vec<SubPlan>> {
-        let mut sub_plans = BTreeMap::new();
+        let (planner, block) = (self.planner, &self.block);
+        let atom_rows: Vec<_> = (block.atoms.iter().enumerate())
+            .map(|(index, atom)| self.plan_atom_rows(index, atom.plan))
+            .try_collect()?;
+        let plan_atom = |index, plan: &Plan| self.plan_atom_rows(index, plan);
+        let mut passes = FilterPasses::new(block, &atom_rows, &plan_atom);
+        let mut sub_plans = SubPlans::new();
         let mut summaries = Vec::new();
-        for atom in 0..self.block.atoms.len() {
-            let leaves = self.plan_atom(atom)?;
+        for (atom, rows) in atom_rows.iter().enumerate() {
+            let mut variants = rows.clone();
+            if self.tries_filter_passes() {
+                let filtered = passes.list_variants(atom)?.into_iter();
+                variants.extend(filtered.filter(|variant| !Rc::ptr_eq(variant, &rows[0])));
+            }
+            let leaves = self.create_leaves(atom, variants);
             summaries.push(AtomSummary {
                 row_count: leaves[0].candidate.profile.row_count,
                 is_fragmented: leaves[0].candidate.nodes.len() > 1,
-                has_output_key: self
-                    .outputs
-                    .iter()
-                    .any(|(_, expr)| self.block.find_atoms(expr).contains(atom)),
+                has_output_key: (self.outputs.iter())
+                    .any(|(_, expr)| block.find_atoms(expr).contains(atom)),
             });
             sub_plans.insert(AtomSet::single(atom), leaves);
         }
-        let space: JoinSpace = enumerate_joins(&self.block, &summaries);
-        // A subset precedes its supersets in the order of `AtomSet`.
-        for (&atoms, right_inputs) in &space {
-            let mut joins = Vec::new();
-            for &right in right_inputs {
-                self.planner.check_limits()?;
-                joins.extend(self.join_sets(atoms.difference(right), right, &sub_plans));
-                joins = self.prune(joins);
+        let enumerator = enumerate_joins(
+            block,
+            &summaries,
+            &block.weigh_variables(&block.variables, &atom_rows),
+        );
+        planner.search.has_untried_joins.update(|has_any| has_any || !enumerator.is_complete);
+        let mut frontier = sub_plans.keys().copied().collect_vec();
+        for atom_count in 2..=block.atoms.len() {
+            let mut level: JoinSpace = (enumerator.space.iter())
+                .filter(|(atoms, _)| atoms.len() == atom_count)
+                .map(|(atoms, right_inputs)| (*atoms, right_inputs.clone()))
+                .collect();
+            let is_widened = !enumerator.is_complete
+                && planner.search.frontier_width > 0
+                && planner.has_search_budget();
+            if is_widened {
+                enumerator.extend_frontier(&frontier, atom_count, &mut level);
             }
-            if atoms != self.block.get_all_atoms() {
-                joins = self.eliminate_columns(joins, atoms);
+            for (&atoms, right_inputs) in &level {
+                let is_required = enumerator.space.contains_key(&atoms);
+                let joins = self.plan_set(atoms, right_inputs, is_required, &sub_plans)?;
+                sub_plans.insert(atoms, joins);
             }
-            sub_plans.insert(atoms, self.prune(joins));
+            if is_widened {
+                frontier.extend(self.select_best_sets(level.into_keys(), &sub_plans));
+            }
         }
-        Ok(sub_plans.remove(&self.block.get_all_atoms()).unwrap_or_default())
+        Ok(sub_plans.remove(&block.get_all_atoms()).unwrap_or_default())
+    }
+
+    /// Unless the set `is_required`, it gets no sub-plan that cannot improve the best plan.
+    fn plan_set(
+        &self,
+        atoms: AtomSet,
+        right_inputs: &BTreeSet<AtomSet>,
+        is_required: bool,
+        sub_plans: &SubPlans,
+    ) -> Result<Vec<SubPlan>> {
+        let mut joins = Vec::new();
+        for &right in right_inputs {
+            self.planner.check_limits()?;
+            let needs_join = is_required && joins.is_empty();
+            joins.extend(self.join_sets(atoms.difference(right), right, needs_join, sub_plans));
+            joins = self.prune(joins);
+        }
+        joins.retain(|join| is_required || self.planner.may_improve(&join.candidate.cost));
+        if atoms != self.block.get_all_atoms() {
+            joins = self.eliminate_columns(joins, atoms);
+        }
+        Ok(joins)
+    }
+
+    /// Returns the sets that add the least cost to that of their atoms.
+    fn select_best_sets(
+        &self,
+        sets: impl Iterator<Item = AtomSet>,
+        sub_plans: &SubPlans,
+    ) -> Vec<AtomSet> {
+        let get_score = |atoms: AtomSet| {
+            let scores = sub_plans[&atoms]
+                .iter()
+                .map(|sub_plan| self.planner.estimate_final_score(&sub_plan.candidate));
+            scores.reduce(f64::min)
+        };
+        let score_set = |atoms: AtomSet| {
+            let atom_score: f64 = atoms.iter().map(AtomSet::single).filter_map(get_score).sum();
+            Some((get_score(atoms)? - atom_score, atoms))
+        };
+        (sets.filter_map(score_set))
+            .k_smallest_by(self.planner.search.frontier_width, |left, right| {
+                left.0.total_cmp(&right.0)
+            })
+            .map(|(_, atoms)| atoms)
+            .collect()
+    }
+
+    fn tries_filter_passes(&self) -> bool {
+        let options = self.planner.options;
+        options.semijoin_reduction
+            && options.filter_passes
+            && options.placement_search
+            && self.block.atoms.len() > 1
+            && self.planner.has_search_budget()
     }
 
     fn prune(&self, sub_plans: Vec<SubPlan>) -> Vec<SubPlan> {
         self.planner.prune(sub_plans, |sub_plan| &sub_plan.candidate)
     }
 
-    fn plan_atom(&self, index: usize) -> Result<Vec<SubPlan>> {
-        let (atom, atoms) = (&self.block.atoms[index], AtomSet::single(index));
-        let trace = Rc::new(JoinTrace::Atom(index));
-        let mut products = vec![Product::default(); self.measures.len()];
-        if atom
+    /// Plans the rows of atom `index` from `plan`, which is its own plan or a subset of that.
+    fn plan_atom_rows(&self, index: usize, plan: &Plan) -> Result<Candidates> {
+        let (planner, atom, atoms) =
+            (self.planner, &self.block.atoms[index], AtomSet::single(index));
+        let mut needed = self.list_needed_columns(atoms);
+        let is_key_set = atom
             .dependency
             .as_ref()
-            .is_some_and(|dependency| !dependency.join.kind.outputs_right_columns())
-        {
-            let needed = self.list_needed_columns(atoms);
+            .is_some_and(|dependency| !dependency.join.kind.outputs_right_columns());
+        let mut rows = if is_key_set {
             let columns =
                 atom.columns.iter().filter(|(id, _)| needed.contains(id)).cloned().collect_vec();
-            let columns = self.build_group_keys(columns, atoms);
-            let products = Rc::new(products);
-            let create_leaf =
-                |candidate| SubPlan { candidate, products: products.clone(), trace: trace.clone() };
-            return Ok(self
-                .planner
-                .plan_key_set(atom.plan, &columns)?
-                .into_iter()
-                .map(create_leaf)
-                .collect());
-        }
-        let predicate = Expr::join_conjuncts(self.list_new_conditions(atoms, &[]));
-        self.multiply_new_factors(&mut products, atoms, &[]);
-        let products = Rc::new(products);
-        let create_leaf = |input: &Rc<Candidate>| {
-            let projected = self.planner.apply_project(input, atom.columns.clone());
-            let candidate = self.planner.apply_filter(&projected, predicate.clone());
-            SubPlan { candidate, products: products.clone(), trace: trace.clone() }
+            match self.build_group_keys(columns, atoms) {
+                keys if keys.is_empty() => planner.plan_witness(plan)?,
+                keys => planner.plan_key_set(plan, &keys)?,
+            }
+        } else {
+            needed.extend(list_product_columns(&self.build_atom_products(atoms)));
+            let predicate = Expr::join_conjuncts(self.list_new_conditions(atoms, &[]));
+            let select_rows = |input: &Rc<Candidate>| {
+                let projected = planner.apply_project(input, atom.columns.clone());
+                self.select_columns(&planner.apply_filter(&projected, predicate.clone()), &needed)
+            };
+            planner.distribute(plan)?.iter().map(select_rows).collect()
         };
-        let leaves = self.planner.distribute(atom.plan)?.iter().map(create_leaf).collect();
-        Ok(if self.block.atoms.len() == 1 { leaves } else { self.eliminate_columns(leaves, atoms) })
+        if self.block.atoms.len() == 1 {
+            return Ok(rows);
+        }
+        for candidate in &mut rows {
+            Rc::make_mut(candidate).profile.reductions = Reductions::for_atom(index);
+        }
+        if self.tries_filter_passes() {
+            // The keys that filter other atoms must come from the rows that are joined.
+            rows.truncate(if has_limit(plan) { 1 } else { rows.len() });
+            // Until it is shared, a key set can be filtered below its aggregate.
+            if !is_key_set || has_limit(plan) {
+                rows[0] = planner.share_rows(&rows[0]);
+            }
+        }
+        Ok(rows)
     }
 
+    fn build_atom_products(&self, atom: AtomSet) -> Vec<Product> {
+        let mut products = vec![Product::default(); self.measures.len()];
+        self.multiply_new_factors(&mut products, atom, &[]);
+        products
+    }
+
+    fn create_leaves(&self, index: usize, variants: Candidates) -> Vec<SubPlan> {
+        let atoms = AtomSet::single(index);
+        let (products, trace) =
+            (Rc::new(self.build_atom_products(atoms)), Rc::new(JoinTrace::Atom(index)));
+        let create_leaf =
+            |candidate| SubPlan { candidate, products: products.clone(), trace: trace.clone() };
+        let leaves = variants.into_iter().map(create_leaf).collect();
+        let is_key_set = self
+            .block
+            .get_dependency(atoms)
+            .is_some_and(|dependency| !dependency.join.kind.outputs_right_columns());
+        if self.block.atoms.len() == 1 || is_key_set {
+            leaves
+        } else {
+            self.eliminate_columns(leaves, atoms)
+        }
+    }
+
+    fn select_columns(&self, input: &Rc<Candidate>, ids: &BTreeSet<ColumnId>) -> Rc<Candidate> {
+        let mut fields = input.profile.list_fields();
+        fields.retain(|field| ids.contains(&field.id));
+        self.planner.select_fields(input, fields)
+    }
+
+    /// With `needs_join`, returns a join even if it cannot improve the best plan.
     fn join_sets(
         &self,
         left_atoms: AtomSet,
         right_atoms: AtomSet,
-        sub_plans: &BTreeMap<AtomSet, Vec<SubPlan>>,
+        needs_join: bool,
+        sub_plans: &SubPlans,
     ) -> Vec<SubPlan> {
         let planner = self.planner;
         let conditions =
@@ -224,6 +360,10 @@ impl<'a> BlockSearch<'a> {
         for (left, right) in
             sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms])
         {
+            let (cost, _) = join_input_costs(&[left.candidate.clone(), right.candidate.clone()]);
+            if !(planner.may_improve(&cost) || needs_join && joins.is_empty()) {
+                continue;
+            }
             let products =
                 Rc::new(self.multiply_products((left, left_atoms), (right, right_atoms)));
             let mut add_joins = |candidates: Candidates, parent: &SubPlan, child: &SubPlan| {
@@ -411,35 +551,38 @@ impl<'a> BlockSearch<'a> {
         self.planner.append_representation_keys(columns, |id| distinguished.contains(&id))
     }
 
+    /// Drops or sums out the columns that no later operator reads.
     fn eliminate_columns(&self, sub_plans: Vec<SubPlan>, atoms: AtomSet) -> Vec<SubPlan> {
         let needed = self.list_needed_columns(atoms);
-        let eliminate = |sub_plan: SubPlan| {
-            let mut fields = sub_plan.candidate.profile.list_fields();
-            if self.should_aggregate(&sub_plan, atoms, &needed) {
-                fields.retain(|field| needed.contains(&field.id));
-                return self.aggregate_sub_plan(sub_plan, atoms, fields);
+        let mut results = Vec::new();
+        for sub_plan in sub_plans {
+            let mut keys = sub_plan.candidate.profile.list_fields();
+            keys.retain(|field| needed.contains(&field.id));
+            let should_aggregate = self.decide_aggregation(&sub_plan, atoms, &keys);
+            if should_aggregate != Some(true) {
+                let columns = needed
+                    .iter()
+                    .copied()
+                    .chain(list_product_columns(&sub_plan.products))
+                    .collect();
+                let candidate = self.select_columns(&sub_plan.candidate, &columns);
+                results.push(SubPlan { candidate, ..sub_plan.clone() });
             }
-            let exprs = sub_plan
-                .products
-                .iter()
-                .flat_map(|product| product.filters.iter().chain(&product.values));
-            let product_columns: BTreeSet<_> = exprs.flat_map(Expr::get_columns).collect();
-            fields
-                .retain(|field| needed.contains(&field.id) || product_columns.contains(&field.id));
-            SubPlan {
-                candidate: self.planner.select_fields(&sub_plan.candidate, fields),
-                ..sub_plan
+            if should_aggregate != Some(false) {
+                results.push(self.aggregate_sub_plan(sub_plan, atoms, keys));
             }
-        };
-        sub_plans.into_iter().map(eliminate).collect()
+        }
+        self.prune(results)
     }
 
-    fn should_aggregate(
+    /// Returns whether to group `sub_plan` by `keys`, or `None` if only the costs can tell.
+    fn decide_aggregation(
         &self,
         sub_plan: &SubPlan,
         atoms: AtomSet,
-        keys: &BTreeSet<ColumnId>,
-    ) -> bool {
+        keys: &[Field],
+    ) -> Option<bool> {
+        let planner = self.planner;
         // Multiplying an interval by a row count rounds.
         let would_scale_interval =
             self.measures.iter().zip(sub_plan.products.iter()).any(|(measure, product)| {
@@ -450,19 +593,27 @@ impl<'a> BlockSearch<'a> {
                         .iter()
                         .any(|factor| *factor.expr.get_type() == DataType::Interval)
             });
-
-        let reduces_rows = match self.planner.options.perturbation_seed {
-            Some(seed) => !crate::candidate::compute_hash((seed, atoms)).is_multiple_of(4),
-            None => !sub_plan.candidate.profile.is_nearly_unique(keys, atoms.len() == 1),
-        };
-        self.is_aggregated
-            && self.planner.options.eager_aggregation
+        let is_valid = self.is_aggregated
             && self
                 .block
                 .get_dependency(atoms)
                 .is_none_or(|dependency| dependency.join.kind == JoinKind::Left)
-            && !would_scale_interval
-            && reduces_rows
+            && !would_scale_interval;
+        if !is_valid || !planner.options.eager_aggregation {
+            return Some(false);
+        }
+        if planner.options.perturbation_seed.is_some() {
+            return Some(planner.perturb_choice(true, atoms));
+        }
+        let profile = &sub_plan.candidate.profile;
+        let keys = profile.profile_keys(&keys.iter().map(Field::to_expr).collect_vec());
+        if keys.iter().any(|key| key.estimate.is_nearly_unique) {
+            return Some(false);
+        }
+        // A missing aggregate can make a later join explode, whereas a small one costs little.
+        let is_small = profile.get_largest_row_count() <= MAX_SMALL_ROW_COUNT;
+        let reduces_rows = 2.0 * profile.count_tuples(&keys).total <= profile.row_count;
+        (is_small && (reduces_rows || !planner.has_search_budget())).then_some(true)
     }
 
     fn aggregate_sub_plan(&self, sub_plan: SubPlan, atoms: AtomSet, keys: Vec<Field>) -> SubPlan {
@@ -513,4 +664,9 @@ impl<'a> BlockSearch<'a> {
         let trace = BlockTrace { description: self.description.clone(), joins: root.trace.clone() };
         Rc::new(Candidate { trace: Some(Rc::new(trace)), ..Rc::unwrap_or_clone(candidate) })
     }
+}
+
+fn list_product_columns(products: &[Product]) -> impl Iterator<Item = ColumnId> {
+    let exprs = products.iter().flat_map(|product| product.filters.iter().chain(&product.values));
+    exprs.flat_map(Expr::get_columns)
 }

@@ -4,25 +4,27 @@
 
 use std::cell::{Cell, RefCell};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use cutwise_algebra::{
     AggregateCall, ColumnAllocator, Combine, Join, Plan, RelationId, Scan, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, Error, NodeId, NodeSet, Result, SqlState};
+use cutwise_types::{DataType, NodeId, NodeSet};
 
-use crate::cost::{Cost, ROW_SECONDS, SCAN_ROW_SECONDS};
+use crate::cost::Cost;
+use crate::cpu_cost::estimate_output_seconds;
 use crate::explain::BlockTrace;
 use crate::network::{Network, Transfer};
 use crate::profile::{ColumnProfile, Origin, Profile};
 use crate::scan_profile::profile_scan;
+use crate::search::SearchState;
+use crate::sharing::{SharedCosts, join_input_costs};
 use crate::{ObservedSize, PlannerOptions, PlanningContext};
 
-/// The most candidates that the default search keeps for one sub-plan.
-const BEAM_WIDTH: usize = 5;
-/// Bounds the search to some seconds and some hundred megabytes.
-const MAX_CANDIDATE_COUNT: usize = 2_000_000;
+/// The bits of a fingerprint that identify the columns. The others identify the rows.
+const SHAPE_MASK: u32 = 0xfff;
 
 #[derive(Clone)]
 pub struct Candidate {
@@ -33,6 +35,7 @@ pub struct Candidate {
     pub nodes: Rc<NodeSet>,
     pub profile: Profile,
     pub cost: Cost,
+    pub shared_costs: SharedCosts,
     /// A hash of the scans and row-removing operators below, independent of join order.
     pub lineage: u64,
     /// How an exchange may combine these rows.
@@ -56,7 +59,9 @@ pub struct Planner<'a> {
     pub columns: RefCell<ColumnAllocator>,
     /// The next relation id or scan index.
     next_index: Cell<u32>,
-    candidate_count: Cell<usize>,
+    pub search: SearchState,
+    /// Whether the sub-plan that is being planned is part of a probe.
+    pub is_probing: Cell<bool>,
 }
 
 pub fn compute_hash(value: impl Hash) -> u64 {
@@ -76,12 +81,24 @@ impl Candidate {
     }
 
     pub fn get_fingerprint(&self) -> u32 {
+        let columns = match self.combine {
+            Combine::Merge { key_count, .. } => &self.profile.columns[..key_count],
+            _ => &self.profile.columns,
+        };
         let shape = (
-            self.profile.columns.len(),
+            columns.iter().map(|column| column.signature).fold(0, u64::wrapping_add),
             self.nodes.len() > 1,
             std::mem::discriminant(&self.combine),
         );
-        compute_hash((self.lineage, shape)) as u32
+        let fingerprints = self.list_related_fingerprints();
+        fingerprints.start() | compute_hash(shape) as u32 & SHAPE_MASK
+    }
+
+    /// Returns the fingerprints of all projections and aggregates of the same rows.
+    fn list_related_fingerprints(&self) -> RangeInclusive<u32> {
+        let hash =
+            compute_hash((self.lineage, self.profile.reductions.get_filtering_atoms())) as u32;
+        hash & !SHAPE_MASK..=hash | SHAPE_MASK
     }
 
     pub fn list_merge_keys(&self) -> Vec<Expr> {
@@ -99,7 +116,7 @@ impl Candidate {
     }
 
     /// Whether every placement fact of `other` also holds for `self`, column by column.
-    fn has_placement_of(&self, other: &Self) -> bool {
+    pub fn has_placement_of(&self, other: &Self) -> bool {
         let has_origin = |column: &ColumnProfile| {
             column.origin == Origin::Unknown
                 || self
@@ -133,19 +150,9 @@ impl<'a> Planner<'a> {
             relations: RefCell::default(),
             columns: RefCell::new(ColumnAllocator::start_above(plan)),
             next_index: Cell::new(next_index),
-            candidate_count: Cell::new(0),
+            search: SearchState::default(),
+            is_probing: Cell::new(false),
         }
-    }
-
-    /// Fails if the query was cancelled, or its search is too large.
-    pub fn check_limits(&self) -> Result<()> {
-        if self.candidate_count.get() > MAX_CANDIDATE_COUNT && !self.options.exhaustive_search {
-            let message = format!(
-                "planning the query exceeds the limit of {MAX_CANDIDATE_COUNT} candidate sub-plans"
-            );
-            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
-        }
-        (self.context.check_cancellation)()
     }
 
     pub fn allocate_field(&self, data_type: DataType) -> Field {
@@ -156,34 +163,6 @@ impl<'a> Planner<'a> {
         self.next_index.replace(self.next_index.get() + 1)
     }
 
-    /// Keeps the cheapest item of each placement, cheapest first. The one on the coordinator is
-    /// always kept, because the others have yet to pay for reaching it.
-    pub fn prune<T>(&self, mut items: Vec<T>, get_candidate: impl Fn(&T) -> &Candidate) -> Vec<T> {
-        let get_score = |item: &T| get_candidate(item).cost.get_score();
-        items.sort_by(|left, right| get_score(left).total_cmp(&get_score(right)));
-        let mut kept: Vec<T> = Vec::new();
-        for item in items {
-            let candidate = get_candidate(&item);
-            let is_dominated = kept.iter().map(&get_candidate).any(|other| {
-                other.has_placement_of(candidate)
-                    && (!self.options.exhaustive_search
-                        || other.cost.dominates(&candidate.cost)
-                            && other.profile.row_count <= candidate.profile.row_count)
-            });
-            let has_room = kept.len() < BEAM_WIDTH
-                || self.options.exhaustive_search
-                || candidate.nodes == self.coordinator_nodes;
-            if has_room && !is_dominated {
-                kept.push(item);
-            }
-        }
-        kept
-    }
-
-    pub fn prune_candidates(&self, candidates: Candidates) -> Candidates {
-        self.prune(candidates, |candidate| candidate)
-    }
-
     /// Returns an operator that starts when all `inputs` have finished, and costs nothing itself.
     pub fn create_candidate(
         &self,
@@ -192,8 +171,8 @@ impl<'a> Planner<'a> {
         nodes: Rc<NodeSet>,
         profile: Profile,
     ) -> Candidate {
-        self.candidate_count.update(|count| count + 1);
-        let mut cost = Cost::join_branches(inputs.iter().map(|input| input.cost));
+        self.search.count_candidate();
+        let (mut cost, shared_costs) = join_input_costs(&inputs);
         if inputs.is_empty() {
             cost.latency_seconds =
                 self.network.get_span(self.context.coordinator, &nodes).latency_seconds;
@@ -206,6 +185,7 @@ impl<'a> Planner<'a> {
             nodes,
             profile,
             cost,
+            shared_costs,
             lineage,
             combine,
             transfer: None,
@@ -236,6 +216,17 @@ impl<'a> Planner<'a> {
                     .fold(row_count / candidate.nodes.len() as f64, f64::max),
                 _ => row_count,
             };
+        } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))
+            && candidate.profile.reductions.count_joined_atoms() <= 1
+            && candidate.combine == Combine::Concatenate
+            && !self.context.observed_sizes.is_empty()
+        {
+            // An aggregate of these rows has at most as many.
+            let sizes = self.context.observed_sizes.range(candidate.list_related_fingerprints());
+            let row_count = sizes.map(|(_, size)| size.row_count as f64).fold(0.0, f64::max);
+            if row_count > candidate.profile.row_count {
+                candidate.profile.correct_row_count(row_count);
+            }
         }
         Rc::new(candidate)
     }
@@ -249,8 +240,7 @@ impl<'a> Planner<'a> {
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
-        candidate.cost.compute_seconds =
-            candidate.profile.get_largest_row_count() * SCAN_ROW_SECONDS;
+        candidate.cost.add_compute(estimate_output_seconds(&candidate.profile));
         candidate.lineage = compute_hash((scan.table, &scan.columns));
         self.finish_candidate(candidate)
     }
@@ -271,18 +261,15 @@ impl<'a> Planner<'a> {
 
     pub fn derive_candidate(&self, operator: Plan, input: &Rc<Candidate>) -> Candidate {
         let profile = derive_profile(&operator, &input.profile);
-        let row_seconds = match &operator {
-            Plan::Filter { .. } | Plan::Project { .. } => 0.0,
-            Plan::Aggregate(_) => SCAN_ROW_SECONDS,
-            _ => ROW_SECONDS,
-        };
+        let seconds = self.estimate_operator_seconds(&operator, input, &profile);
         let lineage = match &operator {
             Plan::Project { .. } | Plan::Aggregate(_) => 0,
+            Plan::Sort { limit, .. } => compute_hash(limit),
             other => compute_hash(std::mem::discriminant(other)),
         };
         let mut candidate =
             self.create_candidate(operator, vec![input.clone()], input.nodes.clone(), profile);
-        candidate.cost.compute_seconds += input.profile.get_largest_row_count() * row_seconds;
+        candidate.cost.add_compute(seconds);
         candidate.lineage = candidate.lineage.wrapping_add(lineage);
         candidate
     }
@@ -325,6 +312,14 @@ impl<'a> Planner<'a> {
         self.finish_candidate(Candidate { combine, ..candidate })
     }
 
+    /// Lets an exchange combine `subset`, which has some rows of `source`, as it would `source`.
+    pub fn inherit_combine(&self, subset: Rc<Candidate>, source: &Candidate) -> Rc<Candidate> {
+        self.finish_candidate(Candidate {
+            combine: source.combine.clone(),
+            ..Rc::unwrap_or_clone(subset)
+        })
+    }
+
     /// Joins on each node of `left`. The caller has brought the matching rows of `right` there.
     pub fn apply_join(
         &self,
@@ -333,21 +328,22 @@ impl<'a> Planner<'a> {
         right: &Rc<Candidate>,
     ) -> Rc<Candidate> {
         let profile = left.profile.join(&right.profile, join);
-        let (left_rows, right_rows) =
-            (left.profile.get_largest_row_count(), right.profile.get_largest_row_count());
-        let mut processed_rows = left_rows + right_rows + profile.get_largest_row_count();
-        if join.keys.is_empty() && join.residual.is_some() {
-            processed_rows += left_rows * right_rows / 4.0;
-        }
-        let operator = Plan::Join(Box::new(join.clone()));
-        let mut candidate = self.create_candidate(
-            operator,
-            vec![left.clone(), right.clone()],
-            left.nodes.clone(),
-            profile,
-        );
-        candidate.cost.compute_seconds += processed_rows * ROW_SECONDS;
-        self.finish_candidate(candidate)
+        self.finish_candidate(self.create_join_candidate(join, left, right, profile))
+    }
+
+    pub fn create_join_candidate(
+        &self,
+        join: &Join,
+        left: &Rc<Candidate>,
+        right: &Rc<Candidate>,
+        profile: Profile,
+    ) -> Candidate {
+        let seconds = self.estimate_join_seconds(join, [&left.profile, &right.profile], &profile);
+        let (operator, inputs) =
+            (Plan::Join(Box::new(join.clone())), vec![left.clone(), right.clone()]);
+        let mut candidate = self.create_candidate(operator, inputs, left.nodes.clone(), profile);
+        candidate.cost.add_compute(seconds);
+        candidate
     }
 
     /// Reads `value` under the names `fields`. Only its latency is charged; `create_let` adds the rest.
@@ -366,6 +362,7 @@ impl<'a> Planner<'a> {
             nodes: value.nodes.clone(),
             profile: value.profile.project(&renames),
             cost: Cost { latency_seconds: value.cost.latency_seconds, ..Cost::default() },
+            shared_costs: SharedCosts::default(),
             lineage: value.lineage,
             combine: value.combine.clone(),
             transfer: None,
@@ -384,20 +381,6 @@ impl<'a> Planner<'a> {
         let candidate =
             self.create_candidate(operator, inputs, body.nodes.clone(), body.profile.clone());
         Rc::new(Candidate { lineage: body.lineage, combine: body.combine.clone(), ..candidate })
-    }
-
-    /// Evaluates `value` once for the candidates that `build_bodies` builds from a reference to it.
-    pub fn share_value(
-        &self,
-        value: &Rc<Candidate>,
-        build_bodies: impl FnOnce(&Rc<Candidate>) -> Candidates,
-    ) -> Candidates {
-        if matches!(value.operator, Plan::Reference { .. }) {
-            return build_bodies(value);
-        }
-        let id = RelationId(self.allocate_index());
-        let bodies = build_bodies(&self.create_reference(id, value, value.profile.list_fields()));
-        bodies.iter().map(|body| self.create_let(id, value, body)).collect()
     }
 }
 

@@ -20,6 +20,8 @@ pub struct PlanningContext<'a> {
     pub get_schema: &'a dyn Fn(TableId) -> Option<Arc<TableSchema>>,
     /// A plan whose known sizes need more time than this is refused with SQLSTATE 54000.
     pub time_budget: Duration,
+    /// The query memory of a node.
+    pub memory_bytes: usize,
     /// Breaks ties between routes, so that concurrent coordinators choose different links.
     pub seed: u64,
     /// What the aborted attempts of this query measured, by `Exchange::fingerprint`.
@@ -68,7 +70,16 @@ pub struct PlannerOptions {
     pub holder_index: bool,
     /// Merges partials at every hop. Otherwise only the sink merges them.
     pub in_network_merging: bool,
+    /// Allows key filters.
     pub semijoin_reduction: bool,
+    /// Passes key filters between tables before they are joined.
+    pub filter_passes: bool,
+    /// Lets a key filter hold short hashes instead of the keys.
+    pub hashed_key_filters: bool,
+    /// Answers `LIMIT` and `EXISTS` over a join from the first rows of one input.
+    pub early_stopping: bool,
+    /// The attempts of this query in which those rows did not suffice.
+    pub failed_probe_count: u32,
     /// Allows `Lookup`, whose slices are cached between queries.
     pub lookup: bool,
     /// Divides a join of two inputs with one home each between both homes.
@@ -95,6 +106,10 @@ impl Default for PlannerOptions {
             holder_index: true,
             in_network_merging: true,
             semijoin_reduction: true,
+            filter_passes: true,
+            hashed_key_filters: true,
+            early_stopping: true,
+            failed_probe_count: 0,
             lookup: true,
             duplex_join: true,
             threshold_top_k: true,

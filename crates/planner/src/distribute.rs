@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Marginals, Plan, RelationId, SortKey};
+use cutwise_algebra::{Combine, Marginals, Plan, RelationId};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, NodeSet, Result};
 use itertools::Itertools;
@@ -61,7 +61,7 @@ impl Planner<'_> {
             Plan::Aggregate(aggregate) => self.plan_aggregate(aggregate)?,
             Plan::Window(window) => self.plan_window(window, &Expr::boolean(true))?,
             Plan::Sort { input, keys, offset, limit } => {
-                self.plan_sort(input, keys, *offset, *limit)?
+                vec![self.plan_sort(input, keys, *offset, *limit)?]
             }
             Plan::UnionAll { inputs, fields } => self.plan_union(inputs, fields)?,
             Plan::Let { id, value, body } => self.plan_let(*id, value, body)?,
@@ -93,52 +93,6 @@ impl Planner<'_> {
     ) -> Candidates {
         let partitioned = inputs.iter().flat_map(|input| self.colocate(input, keys));
         partitioned.map(|input| self.apply_operator(operator.clone(), &input)).collect()
-    }
-
-    /// An exchange does not keep row order, so the final sort runs on the coordinator.
-    fn plan_sort(
-        &self,
-        input: &Plan,
-        keys: &[SortKey],
-        offset: u64,
-        limit: Option<u64>,
-    ) -> Result<Candidates> {
-        let fields = input.get_fields();
-        let mut inputs = if (offset, limit) == (0, Some(1)) && is_join_tree(input, true) {
-            self.plan_row_set(input)?
-        } else {
-            self.distribute(input)?
-        };
-        if let Some(row_count) = limit.map(|limit| limit.saturating_add(offset)) {
-            let is_slow = self.tries_all_strategies()
-                || inputs[0].cost.transfer_seconds > 3.0 * inputs[0].cost.latency_seconds;
-            if let Some(key) = keys.first().filter(|_| is_slow && self.options.threshold_top_k) {
-                inputs.extend(self.plan_top_groups(input, key, row_count)?);
-            }
-            inputs =
-                inputs.iter().map(|input| self.keep_top_rows(input, keys, row_count)).collect();
-        }
-        let sort = Plan::default().sort(keys.to_vec(), offset, limit);
-        Ok(vec![
-            self.select_fields(&self.apply_operator(sort, &self.gather_cheapest(&inputs)?), fields),
-        ])
-    }
-
-    /// Keeps the first `limit` rows on each node, and on each hop of the next exchange.
-    pub fn keep_top_rows(
-        &self,
-        input: &Rc<Candidate>,
-        keys: &[SortKey],
-        limit: u64,
-    ) -> Rc<Candidate> {
-        if input.nodes == self.coordinator_nodes {
-            return input.clone();
-        }
-        let top = self.derive_candidate(Plan::default().sort(keys.to_vec(), 0, Some(limit)), input);
-        self.finish_candidate(Candidate {
-            combine: Combine::Top { keys: keys.to_vec(), limit },
-            ..top
-        })
     }
 
     fn plan_union(&self, inputs: &[Plan], fields: &[Field]) -> Result<Candidates> {
@@ -186,8 +140,18 @@ impl Planner<'_> {
         id: RelationId,
         value: &Rc<Candidate>,
     ) -> Result<Candidates> {
+        self.bind_relation(id, value, || self.distribute(plan))
+    }
+
+    /// Calls `plan_body` with `value` as the rows of relation `id`.
+    pub fn bind_relation(
+        &self,
+        id: RelationId,
+        value: &Rc<Candidate>,
+        plan_body: impl FnOnce() -> Result<Candidates>,
+    ) -> Result<Candidates> {
         self.relations.borrow_mut().push((id, value.clone()));
-        let candidates = self.distribute(plan);
+        let candidates = plan_body();
         self.relations.borrow_mut().pop();
         candidates
     }
@@ -200,6 +164,9 @@ impl Planner<'_> {
                 id.0
             )));
         };
+        if value.as_shared_value().is_some() && *fields == value.profile.list_fields() {
+            return Ok(value.clone());
+        }
         let mut reference = Rc::unwrap_or_clone(self.create_reference(id, value, fields.to_vec()));
         reference.combine = Combine::Concatenate;
         reference.lineage = crate::candidate::compute_hash((value.lineage, fields));

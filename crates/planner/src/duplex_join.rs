@@ -60,22 +60,19 @@ impl Planner<'_> {
         let Some((key, partitions)) = self.divide_keys(join, left, right) else {
             return Vec::new();
         };
-        self.share_value(left, |left| {
-            self.share_value(right, |right| {
-                let joins = partitions.map(|(partition, home)| {
-                    let [left, right] = [(left, &key.left), (right, &key.right)]
-                        .map(|(input, key)| self.gather_partition(input, key, partition, home));
-                    self.apply_join(join, &left, &right)
-                });
-                let fields = joins[0].profile.list_fields();
-                let mut union = Rc::unwrap_or_clone(self.create_union(joins.into(), &fields));
-                // The result is that of any other strategy, so its estimates must be too.
-                union.profile = left.profile.join(&right.profile, join);
-                union.profile.redistribute(2.0);
-                union.lineage = left.lineage.wrapping_add(right.lineage);
-                vec![self.finish_candidate(union)]
-            })
-        })
+        let (left, right) = (&self.share_rows(left), &self.share_rows(right));
+        let joins = partitions.map(|(partition, home)| {
+            let [left, right] = [(left, &key.left), (right, &key.right)]
+                .map(|(input, key)| self.gather_partition(input, key, partition, home));
+            self.apply_join(join, &left, &right)
+        });
+        let fields = joins[0].profile.list_fields();
+        let mut union = Rc::unwrap_or_clone(self.create_union(joins.into(), &fields));
+        // The result is that of any other strategy, so its estimates must be too.
+        union.profile = left.profile.join(&right.profile, join);
+        union.profile.redistribute(2.0);
+        union.lineage = left.lineage.wrapping_add(right.lineage);
+        vec![self.finish_candidate(union)]
     }
 
     /// Returns the key to divide, and each home's partition. The larger input's home joins more keys.

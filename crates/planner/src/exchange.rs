@@ -9,7 +9,7 @@ use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
-use crate::cost::ROW_SECONDS;
+use crate::cpu_cost::MESSAGE_ROW_SECONDS;
 use crate::network::{Collective, Transfer};
 use crate::profile::Profile;
 use crate::simplify::build_merge;
@@ -20,6 +20,9 @@ pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
 const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
 /// Every sender of a shuffle messages every receiver, so more receivers mostly add headers.
 const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
+
+/// Finding that a row stays on its node takes this share of the CPU time of sending it.
+const ROUTED_ROW_SHARE: f64 = 0.2;
 
 /// The predicted size of a candidate's rows as messages.
 pub struct MessageSize {
@@ -74,7 +77,12 @@ impl Planner<'_> {
         let operator = Plan::Exchange(Box::new(exchange));
         let mut candidate =
             self.create_candidate(operator, vec![input.clone()], receivers, profile);
-        candidate.cost.compute_seconds += input.profile.get_largest_row_count() * ROW_SECONDS;
+        let moved_share = (transfer.total_bytes
+            / input.profile.estimate_bytes(input.profile.row_count).max(1.0))
+        .clamp(ROUTED_ROW_SHARE, 1.0);
+        candidate
+            .cost
+            .add_compute(input.profile.get_largest_row_count() * moved_share * MESSAGE_ROW_SECONDS);
         self.charge_transfer(&mut candidate, transfer, salt);
         candidate
     }

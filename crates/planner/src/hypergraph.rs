@@ -76,6 +76,9 @@ impl FromIterator<usize> for AtomSet {
 pub struct Hypergraph {
     pub atoms: AtomSet,
     pub variables: Vec<AtomSet>,
+    /// For each variable, a positive number that grows with its selectivity. Any weights give a join
+    /// tree of an acyclic query; in a cyclic one, the lightest variables close the cycles.
+    pub weights: Vec<usize>,
     /// The atoms of each join condition that is not an equality. These only break ties.
     pub conditions: Vec<AtomSet>,
 }
@@ -142,12 +145,11 @@ impl Decomposition {
 }
 
 impl Hypergraph {
-    /// Counts the variables, and then the conditions, that connect `left` and `right`.
+    /// Returns the weight of the variables, and the number of conditions, that connect `left` and `right`.
     pub fn count_connections(&self, left: AtomSet, right: AtomSet) -> (usize, usize) {
-        let count = |sets: &[AtomSet]| {
-            sets.iter().filter(|set| set.intersects(left) && set.intersects(right)).count()
-        };
-        (count(&self.variables), count(&self.conditions))
+        let connects = |set: &AtomSet| set.intersects(left) && set.intersects(right);
+        let weights = self.variables.iter().positions(connects).map(|index| self.weights[index]);
+        (weights.sum(), self.conditions.iter().positions(connects).count())
     }
 
     /// Returns the first pair of an atom of `left` and an atom of `right` with the most connections.

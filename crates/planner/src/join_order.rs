@@ -2,6 +2,7 @@
 //!
 //! A small block gets every join of two connected sets, which covers every decomposition and root.
 //! A larger one gets the joins that evaluate a maximum spanning tree toward each of a few roots.
+//! A wider pass of the search also extends the best sets of each size by all their neighbours.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,24 +28,33 @@ pub struct AtomSummary {
     pub has_output_key: bool,
 }
 
-struct JoinEnumerator<'a> {
+pub struct JoinEnumerator<'a> {
     block: &'a Block<'a>,
     summaries: &'a [AtomSummary],
     /// Without the dependent atoms.
     hypergraph: Hypergraph,
-    space: JoinSpace,
+    pub space: JoinSpace,
+    /// Whether a wider pass has nothing to add to `space`.
+    pub is_complete: bool,
 }
 
-pub fn enumerate_joins(block: &Block, summaries: &[AtomSummary]) -> JoinSpace {
+/// `weights` are those of the block's variables.
+pub fn enumerate_joins<'a>(
+    block: &'a Block,
+    summaries: &'a [AtomSummary],
+    weights: &[usize],
+) -> JoinEnumerator<'a> {
     let options = block.planner.options;
     let atoms = block.atoms.iter().positions(|atom| atom.dependency.is_none()).collect();
-    let hypergraph = Hypergraph { atoms, ..block.build_hypergraph() };
-    let mut enumerator = JoinEnumerator { block, summaries, hypergraph, space: JoinSpace::new() };
+    let mut hypergraph = Hypergraph { atoms, ..block.build_hypergraph() };
+    hypergraph.weights[..weights.len()].copy_from_slice(weights);
+    let mut enumerator =
+        JoinEnumerator { block, summaries, hypergraph, space: JoinSpace::new(), is_complete: true };
     if !options.decomposition_search {
         for atom in 1..block.atoms.len() {
             enumerator.add_join((0..atom).collect(), AtomSet::single(atom));
         }
-        return enumerator.space;
+        return enumerator;
     }
     let is_exhaustive = options.exhaustive_search && block.atoms.len() <= MAX_EXHAUSTIVE_ATOM_COUNT;
     if is_exhaustive || block.atoms.len() <= MAX_COMPLETE_ATOM_COUNT {
@@ -53,8 +63,9 @@ pub fn enumerate_joins(block: &Block, summaries: &[AtomSummary]) -> JoinSpace {
             enumerator.space.clear();
         }
     }
+    enumerator.is_complete = !enumerator.space.is_empty() || block.atoms.len() < 3;
     enumerator.add_rooted_trees();
-    enumerator.space
+    enumerator
 }
 
 impl JoinEnumerator<'_> {
@@ -64,8 +75,7 @@ impl JoinEnumerator<'_> {
 
     fn add_join(&mut self, left: AtomSet, right: AtomSet) -> AtomSet {
         let atoms = left.union(right);
-        let right =
-            if self.block.get_dependency(right).is_some() { right } else { left.max(right) };
+        let right = self.choose_right_input(left, right);
         self.space.entry(atoms).or_default().insert(right);
         atoms
     }
@@ -75,18 +85,41 @@ impl JoinEnumerator<'_> {
         for atoms in all_atoms.iterate_subsets().sorted().chain([all_atoms]) {
             for right in atoms.iterate_subsets() {
                 let left = atoms.difference(right);
-                let is_valid = match self.block.get_dependency(right) {
-                    Some(dependency) => dependency.required_atoms.is_subset(left),
-                    None => {
-                        self.is_joinable(right)
-                            && self.hypergraph.count_connections(left, right) != (0, 0)
-                    }
-                };
-                if is_valid && self.is_joinable(left) {
+                let has_right = right.len() == 1 || self.space.contains_key(&right);
+                if has_right && self.is_joinable(left) && self.can_join(left, right) {
                     self.add_join(left, right);
                 }
             }
         }
+    }
+
+    /// Adds to `level` each join of two sets of `frontier` that has `atom_count` atoms.
+    pub fn extend_frontier(&self, frontier: &[AtomSet], atom_count: usize, level: &mut JoinSpace) {
+        for (&left, &right) in frontier.iter().cartesian_product(frontier) {
+            if left.len() + right.len() == atom_count
+                && !left.intersects(right)
+                && self.can_join(left, right)
+            {
+                level
+                    .entry(left.union(right))
+                    .or_default()
+                    .insert(self.choose_right_input(left, right));
+            }
+        }
+    }
+
+    /// Whether the join of the disjoint sets `left` and `right` is valid, and has a condition.
+    fn can_join(&self, left: AtomSet, right: AtomSet) -> bool {
+        self.block.get_dependency(left).is_none()
+            && match self.block.get_dependency(right) {
+                Some(dependency) => dependency.required_atoms.is_subset(left),
+                None => self.hypergraph.count_connections(left, right) != (0, 0),
+            }
+    }
+
+    /// Returns the one of `left` and `right` that names their join in a [`JoinSpace`].
+    fn choose_right_input(&self, left: AtomSet, right: AtomSet) -> AtomSet {
+        if self.block.get_dependency(right).is_some() { right } else { left.max(right) }
     }
 
     fn is_joinable(&self, atoms: AtomSet) -> bool {

@@ -7,11 +7,12 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::Expr;
+use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, Planner};
 
-/// Below this many bytes, a strategy that adds exchanges to save bytes cannot pay.
-const SMALL_MESSAGE_BYTES: f64 = 4000.0;
+/// A strategy that adds exchanges cannot pay for a message that a link carries in this many rounds.
+const SMALL_MESSAGE_ROUNDS: f64 = 3.2;
 
 /// Returns a join operator whose inputs are placeholders.
 pub fn create_join(kind: JoinKind, keys: Vec<JoinKey>, residual: Option<Expr>) -> Join {
@@ -46,9 +47,13 @@ impl Planner<'_> {
         if self.options.lookup && left.nodes.len() > 1 {
             candidates.extend(self.join_by_lookup(join, left, right));
         }
-        if self.options.semijoin_reduction && self.is_selective(join, left, right) {
-            candidates
-                .extend(self.share_value(left, |left| self.join_after_semijoin(join, left, right)));
+        let keys = swap_sides(join).keys;
+        if self.options.semijoin_reduction && self.is_selective(right, left, &keys) {
+            // The keys of `left` go to the nodes of `right`, and only the matches come back.
+            let left = self.share_rows(left);
+            for matches in self.apply_key_filter(right, &left, &keys) {
+                candidates.extend(self.deliver_and_join(join, &left, &matches));
+            }
         }
         candidates
     }
@@ -63,8 +68,13 @@ impl Planner<'_> {
         let wider = if left.nodes.len() >= right.nodes.len() { left } else { right };
         let join_at =
             |sink| self.apply_join(join, &self.gather(left, sink), &self.gather(right, sink));
-        let mut candidates: Candidates =
-            self.list_sinks(&wider.nodes).into_iter().map(join_at).collect();
+        // An inner join at the home of `right` is the swapped join at its left input.
+        let homes = [(right, join.kind != JoinKind::Inner), (left, join.kind == JoinKind::Full)]
+            .into_iter()
+            .filter(|(_, is_new)| *is_new && self.options.placement_search)
+            .filter_map(|(input, _)| input.get_only_node());
+        let sinks = self.list_sinks(&wider.nodes).into_iter().chain(homes).unique();
+        let mut candidates: Candidates = sinks.map(join_at).collect();
         if self.options.placement_search && self.options.duplex_join {
             candidates.extend(self.join_at_both_homes(join, left, right));
         }
@@ -84,33 +94,24 @@ impl Planner<'_> {
         candidates
     }
 
-    /// Whether the search skips no strategy by a rule of thumb.
-    pub fn tries_all_strategies(&self) -> bool {
-        self.options.exhaustive_search || self.options.perturbation_seed.is_some()
-    }
-
     pub fn is_worth_reducing(&self, input: &Candidate) -> bool {
         self.tries_all_strategies()
-            || self.estimate_message_size(input).combined_bytes > SMALL_MESSAGE_BYTES
-    }
-
-    /// Whether the keys of `left` are expected to match at most half of `right`.
-    fn is_selective(&self, join: &Join, left: &Candidate, right: &Candidate) -> bool {
-        let left_key_count: f64 = join
-            .keys
-            .iter()
-            .map(|key| left.profile.estimate_expr(&key.left).distinct_count)
-            .product();
-        let domain_size: f64 = join
-            .keys
-            .iter()
-            .map(|key| right.profile.estimate_expr(&key.right).domain_size)
-            .product();
-        self.tries_all_strategies()
-            || left_key_count.min(left.profile.row_count) <= domain_size / 2.0
+            || self.estimate_message_size(input).combined_bytes
+                > SMALL_MESSAGE_ROUNDS * self.network.get_round_bytes()
     }
 
     fn deliver_and_join(
+        &self,
+        join: &Join,
+        left: &Rc<Candidate>,
+        right: &Rc<Candidate>,
+    ) -> Candidates {
+        let deliveries = self.deliver_matches(join, left, right);
+        deliveries.iter().map(|right| self.apply_join(join, left, right)).collect()
+    }
+
+    /// Lists the ways to copy each row of `right` to the nodes where `left` has a match, cheapest first.
+    pub fn deliver_matches(
         &self,
         join: &Join,
         left: &Rc<Candidate>,
@@ -122,62 +123,12 @@ impl Planner<'_> {
                 .all(|(side, key)| side.profile.is_node_name(key))
         };
         if join.keys.iter().any(is_node_key) {
-            return vec![self.apply_join(join, left, right)];
+            return vec![right.clone()];
         }
         let mut deliveries = self.broadcast(right, &left.nodes);
         if left.nodes.len() > 1 && right.nodes.len() > 1 {
             deliveries.extend(self.send_to_holders(left, right, &join.keys));
         }
         self.prune_candidates(deliveries)
-            .iter()
-            .map(|right| self.apply_join(join, left, right))
-            .collect()
-    }
-
-    /// Returns a semijoin on `keys`, and its right input: the distinct right keys of `source`.
-    pub fn prepare_semijoin(
-        &self,
-        mut keys: Vec<JoinKey>,
-        source: &Rc<Candidate>,
-    ) -> (Join, Rc<Candidate>) {
-        let mut group_by = Vec::new();
-        for key in &mut keys {
-            let field = self.allocate_field(key.right.get_type().clone());
-            group_by.push((field.id, std::mem::replace(&mut key.right, field.to_expr())));
-        }
-        (
-            create_join(JoinKind::Semi, keys, None),
-            self.aggregate_partially(source, group_by, Vec::new()),
-        )
-    }
-
-    /// Lets an exchange combine `subset`, which has some rows of `source`, as it would `source`.
-    pub fn inherit_combine(&self, subset: Rc<Candidate>, source: &Candidate) -> Rc<Candidate> {
-        self.finish_candidate(Candidate {
-            combine: source.combine.clone(),
-            ..Rc::unwrap_or_clone(subset)
-        })
-    }
-
-    /// Sends the distinct keys of `left` to the nodes of `right`, and only the matches back.
-    fn join_after_semijoin(
-        &self,
-        join: &Join,
-        left: &Rc<Candidate>,
-        right: &Rc<Candidate>,
-    ) -> Candidates {
-        let (semijoin, distinct_keys) = self.prepare_semijoin(swap_sides(join).keys, left);
-        let join_matches =
-            |matches| self.deliver_and_join(join, left, &self.inherit_combine(matches, right));
-        // The semijoin does not change the result, so it must not change its estimates either.
-        let restore_estimates = |joined: Rc<Candidate>| {
-            let mut unreduced = right.profile.clone();
-            unreduced.clear_placement();
-            let profile = left.profile.join(&unreduced, join);
-            let lineage = left.lineage.wrapping_add(right.lineage);
-            self.finish_candidate(Candidate { profile, lineage, ..Rc::unwrap_or_clone(joined) })
-        };
-        let matches = self.deliver_and_join(&semijoin, right, &distinct_keys);
-        matches.into_iter().flat_map(join_matches).map(restore_estimates).collect()
     }
 }

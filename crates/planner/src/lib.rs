@@ -10,27 +10,38 @@ mod candidate;
 mod cardinality;
 mod context;
 mod cost;
+mod cpu_cost;
 mod distribute;
 mod duplex_join;
 mod equal_values;
 mod exchange;
 mod explain;
 mod factoring;
+mod filter_passes;
 mod holder_exchange;
 pub mod hypergraph;
+mod join_estimate;
 mod join_order;
 mod join_placement;
+mod key_filter;
 mod lookup;
 mod measure;
+mod narrowing;
 mod network;
+mod probe;
 mod profile;
 mod recursion;
+mod reduction;
 mod routing;
 mod sample;
 mod scan_profile;
+mod search;
 mod selectivity;
+mod sharing;
 mod simplify;
+mod sort;
 mod top_groups;
+mod tuple_count;
 mod window;
 
 use cutwise_algebra::Plan;
@@ -42,13 +53,15 @@ pub use crate::context::{
     Prediction,
 };
 use crate::explain::list_decompositions;
+use crate::narrowing::narrow_inputs;
 pub use crate::routing::SIZE_TOLERANCE;
+use crate::sharing::bind_shared_values;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {
-    let planner = Planner::new(plan, context);
+    let mut planner = Planner::new(plan, context);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
-    let root = planner.gather_cheapest(&planner.distribute(plan)?)?;
+    let root = bind_shared_values(&planner.search_plans(&narrow_inputs(plan.clone()), &homes)?);
     let routed = planner.route_plan(&root, &homes)?;
     planner.check_time_budget(&routed.stages)?;
     let decompositions = list_decompositions(&root);
@@ -59,7 +72,7 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
         .sum();
     let network_seconds = root.cost.latency_seconds + busy_seconds;
     let prediction = Prediction {
-        seconds: network_seconds + root.cost.compute_seconds,
+        seconds: network_seconds + root.cost.get_elapsed_compute_seconds(),
         work_seconds: busy_seconds + root.cost.compute_seconds,
         rounds: network_seconds / planner.network.round_seconds,
         busiest_link_bytes: routed

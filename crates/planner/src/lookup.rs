@@ -12,7 +12,7 @@ use cutwise_topology::Direction;
 use cutwise_types::NodeId;
 
 use crate::candidate::{Candidate, Candidates, Planner};
-use crate::cost::ROW_SECONDS;
+use crate::cpu_cost::MESSAGE_ROW_SECONDS;
 
 use crate::network::Collective;
 use crate::profile::Origin;
@@ -39,22 +39,33 @@ impl Planner<'_> {
         if keys.is_empty() {
             return Vec::new();
         }
-        self.share_value(left, |left| {
-            let requesters = (*left.nodes).clone();
-            let lookup = Lookup {
-                input: Plan::default(),
-                requesters,
-                keys,
-                scan: scan.clone(),
-                scan_keys,
-                route: 0,
-            };
-            let slices = self.create_lookup(lookup, left, table, home);
-            slices
-                .iter()
-                .map(|slices| self.apply_join(join, left, &self.replace_scan(right, slices)))
-                .collect()
-        })
+        let left = self.share_rows(left);
+        // Rows that are too many to hold are produced twice, and only their keys are held.
+        let (requests, keys) = if left.as_shared_value().is_some() {
+            (left.clone(), keys)
+        } else {
+            let name_key = |key: Expr| (self.allocate_field(key.get_type().clone()).id, key);
+            let requests = self.aggregate_partially(
+                &left,
+                keys.into_iter().map(name_key).collect(),
+                Vec::new(),
+            );
+            (requests.clone(), requests.list_merge_keys())
+        };
+        let lookup = Lookup {
+            input: Plan::default(),
+            requesters: (*left.nodes).clone(),
+            keys,
+            scan: scan.clone(),
+            scan_keys,
+            route: 0,
+        };
+        let join_slices = |slices| {
+            let mut matches = self.replace_scan(right, &slices);
+            Rc::make_mut(&mut matches).profile.reductions = right.profile.reductions.clone();
+            self.apply_join(join, &left, &matches)
+        };
+        self.create_lookup(lookup, &requests, table, home).into_iter().map(join_slices).collect()
     }
 
     /// Returns `None` if the first transfer of the slices would exceed the time budget.
@@ -112,7 +123,9 @@ impl Planner<'_> {
         candidate.lineage = table.lineage;
         self.charge_transfer(&mut candidate, transfer, 0);
         candidate.cost.latency_seconds = ready_seconds;
-        candidate.cost.compute_seconds += requester.profile.get_largest_row_count() * ROW_SECONDS;
+        candidate
+            .cost
+            .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
         candidate.cost.overhead_seconds +=
             cold_seconds * (fill_query_count / AMORTIZATION_QUERY_COUNT).min(1.0) + miss_seconds;
         Some(Rc::new(candidate))
@@ -121,6 +134,7 @@ impl Planner<'_> {
     /// Rebuilds the operators of `pipeline`, which `find_scan` accepted, on `slices`.
     fn replace_scan(&self, pipeline: &Candidate, slices: &Rc<Candidate>) -> Rc<Candidate> {
         match pipeline.inputs.first() {
+            Some(input) if pipeline.as_shared_value().is_some() => self.replace_scan(input, slices),
             Some(input) => {
                 self.apply_operator(pipeline.operator.clone(), &self.replace_scan(input, slices))
             }
@@ -136,7 +150,7 @@ fn find_scan(candidate: &Candidate) -> Option<(&Candidate, &Scan)> {
         Plan::Filter { .. } | Plan::Project { .. } | Plan::Aggregate(_) => {
             find_scan(&candidate.inputs[0])
         }
-        _ => None,
+        _ => find_scan(candidate.as_shared_value()?.1),
     }
 }
 

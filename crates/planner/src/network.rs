@@ -86,6 +86,11 @@ impl<'a> Network<'a> {
         }
     }
 
+    /// Returns the bytes that a link carries in one round.
+    pub fn get_round_bytes(&self) -> f64 {
+        self.link_rate * self.round_seconds
+    }
+
     pub fn get_span(&self, root: NodeId, terminals: &Rc<NodeSet>) -> Span {
         let mut spans = self.spans.borrow_mut();
         if let Some((.., span)) =

@@ -8,7 +8,10 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
 
+use crate::candidate::compute_hash;
+use crate::reduction::Reductions;
 use crate::sample::RowSample;
+use crate::tuple_count::{Determinants, TupleCount};
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -27,6 +30,7 @@ pub struct Profile {
     pub partition_keys: Option<Vec<ColumnId>>,
     /// Describes the columns that come from the leftmost scan.
     pub sample: Option<Rc<RowSample>>,
+    pub reductions: Reductions,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +38,9 @@ pub struct ColumnProfile {
     pub field: Field,
     pub estimate: ColumnEstimate,
     pub origin: Origin,
+    pub determinants: Determinants,
+    /// Identifies the column's definition in every plan of the query, which its id does not.
+    pub signature: u64,
 }
 
 /// Fact: how a value relates to the node that its row is on.
@@ -132,7 +139,23 @@ impl Origin {
 impl ColumnProfile {
     pub fn guess(field: Field, distinct_count: f64) -> Self {
         let estimate = ColumnEstimate::guess(&field.data_type, distinct_count);
-        Self { field, estimate, origin: Origin::Unknown }
+        let signature = compute_hash(&field.data_type);
+        Self {
+            field,
+            estimate,
+            origin: Origin::Unknown,
+            determinants: Determinants::default(),
+            signature,
+        }
+    }
+
+    /// Applies `update` to the column's distinct count, and to those of its determinants.
+    pub fn update_counts(&mut self, update: impl Fn(&mut TupleCount)) {
+        let estimate = &mut self.estimate;
+        let mut count =
+            TupleCount { total: estimate.distinct_count, local: estimate.local_distinct_count };
+        self.determinants.iterate_counts().chain([&mut count]).for_each(update);
+        (estimate.distinct_count, estimate.local_distinct_count) = (count.total, count.local);
     }
 }
 
@@ -151,6 +174,7 @@ impl Profile {
             node_shares: Rc::default(),
             partition_keys: None,
             sample: None,
+            reductions: Reductions::default(),
         }
     }
 
@@ -173,8 +197,8 @@ impl Profile {
         let bytes: f64 =
             self.columns.iter().map(|column| column.estimate.estimate_bytes(row_count)).sum();
         // A message is a bag, so sorting it saves the bits of a permutation.
-        let permutation_bytes = row_count * (row_count.log2() - 3.0).max(0.0) / 8.0;
-        (bytes - permutation_bytes).max(bytes * 0.4)
+        let permutation_bytes = row_count * (row_count.log2() - 2.5).max(0.0) / 8.0;
+        (bytes - permutation_bytes).max(bytes * 0.2)
     }
 
     pub fn get_largest_row_count(&self) -> f64 {
@@ -260,23 +284,23 @@ impl Profile {
         self.node_count = node_count;
         self.largest_share = 1.0 / node_count;
         self.node_shares = Rc::default();
-        for ColumnProfile { estimate, .. } in &mut self.columns {
-            estimate.local_distinct_count = estimate.distinct_count;
-        }
+        self.update_counts(|count| count.local = count.total);
         self.limit_distinct_counts();
     }
 
     /// Keeps each row with probability `selectivity`.
     pub fn sample_rows(&mut self, selectivity: f64) {
         let local_row_count = self.row_count / self.node_count;
+        let log_miss_probability = (-selectivity.min(1.0)).ln_1p();
         let count_remaining = |distinct_count: f64, row_count: f64| {
-            distinct_count * (1.0 - (1.0 - selectivity).powf((row_count / distinct_count).max(1.0)))
+            let exponent = log_miss_probability * (row_count / distinct_count).max(1.0);
+            if exponent < -10.0 { distinct_count } else { -distinct_count * exponent.exp_m1() }
         };
-        for ColumnProfile { estimate, .. } in &mut self.columns {
-            estimate.distinct_count = count_remaining(estimate.distinct_count, self.row_count);
-            estimate.local_distinct_count =
-                count_remaining(estimate.local_distinct_count, local_row_count);
-        }
+        let row_count = self.row_count;
+        self.update_counts(|count| {
+            count.total = count_remaining(count.total, row_count);
+            count.local = count_remaining(count.local, local_row_count);
+        });
         self.row_count *= selectivity;
         self.known_row_count = 0.0;
         self.limit_distinct_counts();
@@ -285,9 +309,9 @@ impl Profile {
     /// Corrects the estimates to a measured `row_count`.
     pub fn correct_row_count(&mut self, row_count: f64) {
         let growth = (row_count / self.row_count).max(1.0);
+        self.update_counts(|count| *count = count.scale(growth));
         for ColumnProfile { estimate, .. } in &mut self.columns {
-            estimate.distinct_count = (estimate.distinct_count * growth).min(estimate.domain_size);
-            estimate.local_distinct_count *= growth;
+            estimate.distinct_count = estimate.distinct_count.min(estimate.domain_size);
         }
         self.row_count = row_count;
         self.limit_distinct_counts();
@@ -297,12 +321,17 @@ impl Profile {
     pub fn limit_distinct_counts(&mut self) {
         const MAX_ROW_COUNT: f64 = 1e30;
         self.row_count = self.row_count.clamp(1.0, MAX_ROW_COUNT);
-        let local_row_count = self.row_count / self.node_count;
-        for ColumnProfile { estimate, .. } in &mut self.columns {
-            estimate.distinct_count = estimate.distinct_count.clamp(1.0, self.row_count);
-            estimate.local_distinct_count = (estimate.local_distinct_count)
-                .min(estimate.distinct_count.min(local_row_count))
-                .max(estimate.distinct_count / self.node_count);
-        }
+        let Self { row_count, node_count, .. } = *self;
+        self.update_counts(|count| {
+            count.total = count.total.clamp(1.0, row_count);
+            count.local = count
+                .local
+                .min(count.total.min(row_count / node_count))
+                .max(count.total / node_count);
+        });
+    }
+
+    fn update_counts(&mut self, update: impl Fn(&mut TupleCount)) {
+        self.columns.iter_mut().for_each(|column| column.update_counts(&update));
     }
 }

@@ -160,7 +160,11 @@ impl Planner<'_> {
         let exchange = path
             .into_iter()
             .find(|operator| operator.transfer.is_some())
-            .filter(|_| count_transfers(step) == 1)?;
+            .filter(|_| count_operators(step, &|candidate| candidate.transfer.is_some()) == 1)?;
+        let is_input = |candidate: &Candidate| matches!(candidate.operator, Plan::Reference { id, .. } if id == recursive.id);
+        if count_operators(step, &is_input) > 1 {
+            return None;
+        }
         let local_step = replace_subtree(step, exchange, &exchange.inputs[0]);
         let remote_step = replace_subtree(step, exchange, &self.send_to_other_holders(exchange)?);
         let iterate_locally =
@@ -262,9 +266,9 @@ fn find_linear_path(root: &Rc<Candidate>, id: RelationId) -> Option<Vec<&Rc<Cand
     Some(path)
 }
 
-fn count_transfers(root: &Candidate) -> usize {
-    usize::from(root.transfer.is_some())
-        + root.inputs.iter().map(|input| count_transfers(input)).sum::<usize>()
+fn count_operators(root: &Candidate, predicate: &impl Fn(&Candidate) -> bool) -> usize {
+    usize::from(predicate(root))
+        + root.inputs.iter().map(|input| count_operators(input, predicate)).sum::<usize>()
 }
 
 /// `replacement` must have the columns of `target`. Estimates and costs stay as they are.

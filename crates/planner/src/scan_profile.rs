@@ -6,9 +6,11 @@ use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::Value;
 
+use crate::candidate::compute_hash;
 use crate::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
 use crate::sample::RowSample;
 use crate::selectivity::convert_to_float;
+use crate::tuple_count::{Determinant, TupleCount};
 
 /// The assumed size of a fragment of a table without statistics.
 const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
@@ -22,6 +24,11 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
     }
     for (column, (scan_column, field)) in profile.columns.iter_mut().zip(&scan.columns) {
         column.estimate = ColumnEstimate::guess(&field.data_type, profile.row_count);
+        let count =
+            TupleCount { total: profile.row_count, local: profile.row_count / profile.node_count };
+        column.determinants.row = Some(Determinant { id: scan_index.into(), count });
+        column.determinants.scanned_row_count = profile.row_count;
+        column.signature = compute_hash(field.id);
         match *scan_column {
             ScanColumn::Stored(index) => {
                 let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));

@@ -58,6 +58,11 @@ impl Profile {
         };
         let mut estimate =
             ColumnEstimate::guess(expr.get_type(), multiply(|input| input.domain_size));
+        if let (Function::HashBucket, [.., Expr::Literal { value: Value::Integer(count), .. }]) =
+            (function, arguments)
+        {
+            estimate.value_bytes = (*count as f64).log2() / 8.0;
+        }
         estimate.distinct_count =
             multiply(|input| input.distinct_count).min(estimate.domain_size).min(self.row_count);
         estimate.local_distinct_count =

@@ -73,13 +73,10 @@ impl Planner<'_> {
                         .exactly_one()
                         .ok()?;
                     let value = candidate.profile.find_column(column)?.field.to_expr();
-                    let groups = self.share_value(&candidate, |partials| {
-                        self.run_threshold_rounds(partials, &value, limit)
-                    });
-                    Some(self.apply_project(
-                        groups.first().filter(|_| candidate.nodes.len() > 1)?,
-                        results,
-                    ))
+                    let groups = (candidate.nodes.len() > 1).then(|| {
+                        self.run_threshold_rounds(&self.share_rows(&candidate), &value, limit)
+                    })?;
+                    Some(self.apply_project(&groups, results))
                 };
                 Ok(partials.into_iter().filter_map(plan_rounds).collect())
             }
@@ -92,13 +89,9 @@ impl Planner<'_> {
         partials: &Rc<Candidate>,
         value: &Expr,
         limit: u64,
-    ) -> Candidates {
-        self.share_value(&self.compute_threshold(partials, value, limit), |threshold| {
-            vec![self.merge_selected_groups(
-                partials,
-                &self.find_heavy_groups(partials, value, threshold),
-            )]
-        })
+    ) -> Rc<Candidate> {
+        let threshold = self.create_shared_value(&self.compute_threshold(partials, value, limit));
+        self.merge_selected_groups(partials, &self.find_heavy_groups(partials, value, &threshold))
     }
 
     /// Returns one row with one column, on the coordinator.

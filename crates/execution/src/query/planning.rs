@@ -131,6 +131,7 @@ impl QueryRun<'_> {
             options.planner.perturbation_seed =
                 Some(seed.wrapping_add(feedback.replan_count as u64));
         }
+        options.planner.failed_probe_count = feedback.failed_probe_count;
         let observed_sizes = feedback.observed_sizes.iter();
         let observed_sizes =
             observed_sizes.map(|(&fingerprint, size)| (fingerprint, convert_size(size))).collect();
@@ -154,6 +155,7 @@ impl QueryRun<'_> {
                 statistics: &*metadata,
                 get_schema: &get_schema,
                 time_budget: options.max_query_time,
+                memory_bytes: node.resources.memory.get_limit_bytes(),
                 seed,
                 observed_sizes: &observed_sizes,
                 options: options.planner,

@@ -112,6 +112,13 @@ impl<'a> Call<'a> {
                 cast_value(value, self.get_argument_type(0), self.result_type, &TimeZone::UTC)
             }
             (CheckLength, [value]) => cast::check_length(value, self.result_type),
+            (HashBucket, [keys @ .., Value::Integer(bucket_count)]) => {
+                Ok(Value::Integer(select_bucket(cutwise_types::hash_row(keys), *bucket_count)))
+            }
+            (CheckProbe, [Value::Boolean(false)]) => Ok(Value::Boolean(false)),
+            (CheckProbe, _) => {
+                Err(Error::new(SqlState::PROBE_EXHAUSTED, "a probe found too few rows"))
+            }
             (CheckFinite, [value]) => cast::check_finite(value),
             (CheckSingleValue, [min, max, has_null, Value::Text(name)]) => {
                 check_single_value(min, max, has_null.as_boolean() == Some(true), name)
@@ -188,4 +195,10 @@ fn check_single_value(
          same primary key have different values in it"
     );
     Err(Error::new(SqlState::CARDINALITY_VIOLATION, message))
+}
+
+/// See [`Function::HashBucket`].
+#[inline]
+pub fn select_bucket(hash: u64, bucket_count: i64) -> i64 {
+    ((u128::from(hash) * u128::from(bucket_count as u64)) >> 64) as i64
 }

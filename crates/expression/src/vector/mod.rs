@@ -16,7 +16,7 @@ use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value};
 
 pub use self::datum::Datum;
 use crate::resources::reserve_bytes;
-use crate::scalar::Call;
+use crate::scalar::{Call, select_bucket};
 use crate::splitting::check_result_size;
 use crate::{Function, MathFunction, is_identity_cast};
 
@@ -61,6 +61,11 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         }
         (InList, [Datum::Column(column), list @ ..]) => {
             return comparison::test_membership(column, list);
+        }
+        (HashBucket, [keys @ .., Datum::Scalar(Value::Integer(bucket_count))]) => {
+            let columns = keys.iter().map(Datum::as_column).collect::<Option<Vec<_>>>()?;
+            let hashes = cutwise_types::hash_rows(&columns, row_count).into_iter();
+            ColumnData::Integer(hashes.map(|hash| select_bucket(hash, *bucket_count)).collect())
         }
         (Not, [input]) => ColumnData::Boolean(input.find_equal(false, row_count).into_owned()),
         (function, [left, right]) if function.is_comparison() => {

@@ -17,6 +17,7 @@ fn build_hypergraph<T: Ord>(edges: &[Vec<T>]) -> Hypergraph {
         }
     }
     Hypergraph {
+        weights: vec![1; edges.iter().flatten().count()],
         atoms: (0..edges.len()).collect(),
         variables: variables.into_values().collect(),
         conditions: Vec::new(),

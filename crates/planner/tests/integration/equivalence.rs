@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cutwise_algebra::Plan;
+use cutwise_expression::Function;
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_planner::PlannerOptions;
 use cutwise_segment::{Part, PartRows, TableSnapshot};
 use cutwise_topology::TopologyKind;
-use cutwise_types::{Batch, NodeId, NodeSet};
+use cutwise_types::{Batch, NodeId, NodeSet, SqlState};
 use itertools::Itertools;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -59,7 +60,7 @@ fn generate_options(random: &mut ChaCha8Rng) -> PlannerOptions {
         eager_aggregation: random.random_bool(0.95),
         placement_search: random.random_bool(0.95),
         in_network_merging: random.random_bool(0.9),
-        semijoin_reduction: random.random_bool(0.3),
+        semijoin_reduction: random.random_bool(0.5),
         perturbation_seed: random.random_bool(0.8).then(|| random.random()),
         ..PlannerOptions::default()
     }
@@ -71,10 +72,7 @@ fn format_sorted_rows(batch: Batch) -> Vec<String> {
 
 /// The inputs of a union in SQL have distinct column ids.
 fn is_duplex_join(inputs: &[Plan]) -> bool {
-    let has_partition = |plan: &Plan| {
-        matches!(plan, Plan::Filter { input, predicate }
-        if matches!(**input, Plan::Reference { .. }) && predicate.to_string().ends_with("<> 0)"))
-    };
+    let has_partition = |plan: &Plan| matches!(plan, Plan::Filter { predicate, .. } if predicate.to_string().ends_with("<> 0)"));
     matches!(inputs, [first, second] if first.get_fields() == second.get_fields() && second.contains_operator(&has_partition))
 }
 
@@ -93,10 +91,26 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
         let mut simulator = Simulator::new(&fixture.topology, &fragments);
         let expected = format_sorted_rows(simulator.run_centrally(&logical_plan).unwrap());
         for _ in 0..PLANS_PER_QUERY {
-            let plan = fixture.plan_query(&logical_plan, generate_options(random)).unwrap().plan;
-            assert_eq!(plan.root.get_fields(), logical_plan.get_fields());
-            let actual =
-                simulator.run_distributed(&plan, fixture.coordinator).map(format_sorted_rows);
+            let mut options = generate_options(random);
+            let (plan, actual) = loop {
+                let plan = fixture.plan_query(&logical_plan, options).unwrap().plan;
+                assert_eq!(plan.root.get_fields(), logical_plan.get_fields());
+                match simulator.run_distributed(&plan, fixture.coordinator) {
+                    Err(error) if error.state == SqlState::PROBE_EXHAUSTED => {
+                        options.failed_probe_count += 1
+                    }
+                    result => break (plan, result.map(format_sorted_rows)),
+                }
+            };
+            plan.root.visit_operators(&mut |operator| {
+                for expr in operator.list_expressions() {
+                    if let Some((function @ (Function::HashBucket | Function::CheckProbe), _)) =
+                        expr.as_call()
+                    {
+                        exchange_names.insert(format!("{function:?}"));
+                    }
+                }
+            });
             assert_eq!(actual.as_ref(), Ok(&expected), "\n{logical_plan}\n{}", plan.root);
             plan.root.visit_operators(&mut |operator| match operator {
                 Plan::Exchange(exchange) => exchange_names
@@ -117,7 +131,7 @@ fn random_plans_match_centralized_evaluation() {
     let exchange_names = check_seeds(0..300);
     assert_eq!(
         exchange_names.iter().join(" "),
-        "Broadcast Duplex Lookup Reduce Shuffle ToHolders ToOwner"
+        "Broadcast CheckProbe Duplex HashBucket Lookup Reduce Shuffle ToHolders ToOwner"
     );
 }
 

@@ -74,6 +74,7 @@ impl Fixture {
             statistics: self,
             get_schema: &|table| self.schemas.get(table.0 as usize).cloned(),
             time_budget: self.time_budget,
+            memory_bytes: 1536 << 20,
             seed: 1,
             observed_sizes: &self.observed_sizes,
             options,

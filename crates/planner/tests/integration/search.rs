@@ -145,7 +145,8 @@ fn factoring_replaces_gigabytes_by_one_small_message() {
 fn guessed_size_is_measured_before_it_is_refused() {
     let mut fixture = create_separated_tables();
     let plan = fixture.bind_query("SELECT count(*) FROM east JOIN west USING (signature) WHERE east.amount % 7 = 0 AND west.amount % 7 = 0");
-    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    let options = PlannerOptions { semijoin_reduction: false, ..PlannerOptions::default() };
+    let planned = fixture.plan_query(&plan, options).unwrap();
     let mut exchanges: Vec<&Exchange> = Vec::new();
     planned.plan.root.visit_operators(&mut |operator| {
         if let Plan::Exchange(exchange) = operator {
@@ -166,7 +167,7 @@ fn guessed_size_is_measured_before_it_is_refused() {
             merged_byte_count: byte_count,
         };
         fixture.observed_sizes.insert(exchange.fingerprint, size);
-        fixture.plan_query(&plan, PlannerOptions::default()).map(drop).map_err(|error| error.state)
+        fixture.plan_query(&plan, options).map(drop).map_err(|error| error.state)
     };
     assert_eq!(plan_after_measuring(1_000_000), Ok(()));
     assert_eq!(plan_after_measuring(1_000_000_000), Err(SqlState::LIMIT_EXCEEDED));
