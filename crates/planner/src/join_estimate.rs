@@ -19,6 +19,8 @@ pub struct KeyMatch {
     pub key_counts: [TupleCount; 2],
     /// The size of the set from which both inputs draw their keys.
     domain_size: f64,
+    /// The factor by which frequent keys raise the number of matching pairs.
+    skew_factor: f64,
 }
 
 impl KeyMatch {
@@ -79,7 +81,13 @@ impl Profile {
         for count in &mut key_counts {
             *count = count.min(TupleCount { total: domain_size, local: domain_size });
         }
-        KeyMatch { key_counts, domain_size: (domain_size * share).max(1.0), columns }
+        let skew_factor = match (&columns[0][..], &columns[1][..]) {
+            ([left], [right]) => {
+                1.0 + domain_size * (left.estimate.skew * right.estimate.skew).sqrt()
+            }
+            _ => 1.0,
+        };
+        KeyMatch { key_counts, skew_factor, domain_size: (domain_size * share).max(1.0), columns }
     }
 
     /// The rows of `self`, the left input, stay on their nodes.
@@ -105,7 +113,7 @@ impl Profile {
                 profile.columns.push(ColumnProfile::guess(Field::new(id, DataType::Boolean), 2.0));
             }
             _ => {
-                let fanout = right.row_count / key_match.domain_size;
+                let fanout = right.row_count / key_match.domain_size * key_match.skew_factor;
                 let mut matches = right.clone();
                 matches.keep_matches(&join.keys, &key_match, 1, key_match.get_matched_share(1));
                 let [is_left_key_unique, is_right_key_unique] = (key_match.columns.each_ref())

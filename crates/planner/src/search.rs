@@ -174,9 +174,7 @@ impl Planner<'_> {
     /// Whether `other`, which has a better score, makes `candidate` redundant.
     fn is_replacement(&self, other: &Candidate, candidate: &Candidate) -> bool {
         other.has_placement_of(candidate)
-            && (!self.options.exhaustive_search
-                || other.cost.dominates(&candidate.cost)
-                    && other.profile.row_count <= 1.1 * candidate.profile.row_count)
+            && (!self.options.exhaustive_search || other.cost.dominates(&candidate.cost))
     }
 
     /// Returns the score of `candidate` if its rows cross a typical cut, of three links.

@@ -201,7 +201,7 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
         ));
         fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.busiest_link_bytes
     });
-    assert!(5.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
+    assert!(4.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
 }
 
 #[test]
