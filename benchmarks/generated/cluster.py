@@ -54,9 +54,13 @@ class Cluster:
             key=lambda name: -row_counts[name],
         )
         for name, core in zip(names, itertools.cycle(sorted(os.sched_getaffinity(0)))):
-            for thread in Path(f"/proc/{self.nodes[name]['pid']}/task").iterdir():
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread.name), {core})
+            bind_process(self.nodes[name]["pid"], core)
+
+
+def bind_process(pid: int, core: int) -> None:
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), {core})
 
 
 @contextlib.contextmanager
