@@ -20,8 +20,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::slice_history::open_history;
 use super::slice_rows::SliceLayout;
-use super::slice_server::{Announcement, History, SliceRequest, SliceResponse, SliceServer, Stamp};
+use super::slice_server::{Announcement, SliceRequest, SliceResponse, SliceServer, Stamp};
 use crate::interpreter::Interpreter;
 use crate::stage::{Overflow, Pipeline, Stage, StageOutputs};
 
@@ -29,10 +30,6 @@ const TREE_CHANNEL: usize = 0;
 const REQUEST_CHANNEL: usize = 1;
 const RESPONSE_CHANNEL: usize = 2;
 const SLICE_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// The versions in a history keep their segments on the disk.
-const HISTORY_RETENTION: Duration = Duration::from_secs(3600);
-/// An estimate. The versions share nearly all their rows with the table.
-const HISTORY_BYTES: usize = 256 << 10;
 /// A query waits for the fetch of another only as long as its own would take: this long, and
 /// `KEY_FETCH_TIME` for each missing key of each requester.
 const MIN_FETCH_TIME: Duration = Duration::from_millis(250);
@@ -78,12 +75,7 @@ impl Interpreter<'_> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
         let server = (self.rank.id() == home).then(|| {
-            let (cache, name) = (
-                &self.rank.node.cache,
-                compute_digest(&encode_message(&(home, lookup.scan.table))),
-            );
-            let history: History = cache.find_value(name).unwrap_or_default();
-            cache.insert_value(name, history.clone(), HISTORY_BYTES, HISTORY_RETENTION);
+            let history = open_history(&self.rank.node, home, lookup.scan.table);
             Arc::new(SliceServer {
                 scan: lookup.scan.clone(),
                 scan_keys: lookup.scan_keys.clone(),

@@ -7,6 +7,7 @@ mod lookup;
 mod merge_buffer;
 mod private_rows;
 mod reduce;
+mod slice_history;
 mod slice_rows;
 mod slice_server;
 

@@ -1,6 +1,6 @@
 //! The home's side of a lookup: announces its table's version and answers requests for rows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,11 +12,11 @@ use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
 use futures::FutureExt;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::slice_history::History;
 use super::slice_rows::{SliceLayout, SliceRows};
 
 /// How many earlier versions of a table the home can compute changes from.
@@ -61,8 +61,6 @@ pub(super) struct SliceResponse {
     /// The rows of the requested keys.
     pub rows: SliceRows,
 }
-
-pub(super) type History = Arc<Mutex<VecDeque<(Stamp, Arc<TableSnapshot>)>>>;
 
 pub(super) struct SliceServer {
     pub scan: Scan,
