@@ -201,6 +201,11 @@ impl<'a> QueryRun<'a> {
             route.trees.iter().map(|(tree, weight)| Ok((encode_tree(tree)?, *weight))).collect()
         };
         let options = &self.request.options;
+        let cache_mode = match (mode, options.cache_mode) {
+            // It usually follows a run of the same query, whose cost it should show.
+            (Mode::ExplainAnalyze, CacheMode::On) => CacheMode::Off,
+            (_, cache_mode) => cache_mode,
+        };
         let program = QueryProgram {
             root: plan.root.clone(),
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
@@ -214,7 +219,7 @@ impl<'a> QueryRun<'a> {
                 _ if feedback.allows_replanning() => SizeCheck::On,
                 _ => SizeCheck::Off,
             },
-            cache_mode: options.cache_mode,
+            cache_mode,
             is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,
             is_profiled: mode == Mode::ExplainAnalyze,
@@ -232,7 +237,7 @@ impl<'a> QueryRun<'a> {
             view_names: &self.request.view_names,
             is_fenced: true,
             is_new_query: self.attempt_count == 1,
-            caches_messages: options.cache_mode != CacheMode::Off,
+            caches_messages: cache_mode != CacheMode::Off,
             cost: attempt.predict_cost(),
             shape: compute_shape(&plan.root),
             program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },
