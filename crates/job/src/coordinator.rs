@@ -25,6 +25,8 @@ use crate::{
 
 /// The share of a lease that the pins may take. The rest allows for clock drift.
 const USABLE_LEASE_SHARE: f64 = 0.9;
+/// A suspicion may be false, so it ends only a job that is younger than this.
+const MAX_DISCARDED_TIME: Duration = Duration::from_secs(3);
 
 /// Applies a transaction's uncommitted writes to a pinned table of the coordinator's fragment.
 /// Added rows must have row ids above those of every committed row.
@@ -143,7 +145,11 @@ pub(crate) async fn run_job(
             () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
                 if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
             Ok(()) = link_states.changed() => {
-                if !job.is_connected(&header, &link_states.borrow_and_update()) {
+                let link_state = match start_time.elapsed() < MAX_DISCARDED_TIME {
+                    true => node.choose_link_state(job.catalog),
+                    false => node.mesh.get_link_state(),
+                };
+                if !job.is_connected(&header, &link_state) {
                     return Err(Failure::DISCONNECTED);
                 }
             }

@@ -19,7 +19,7 @@ impl RetryState {
         homes: &NodeSet,
         tables: &[TableId],
     ) -> (ReplicaHosts, NodeSet) {
-        let link_state = node.mesh.get_link_state();
+        let link_state = node.choose_link_state(catalog);
         let healthy_homes =
             link_state.get_reachable_nodes().difference(link_state.get_unreadable_nodes());
         let affected_homes = homes.difference(&healthy_homes.difference(&self.suspect_homes));

@@ -8,6 +8,8 @@ use cutwise_transport::LinkState;
 use cutwise_types::{NodeId, NodeSet};
 use parking_lot::Mutex;
 
+use crate::JobNode;
+
 /// Pairs of a home and the replica candidate that runs its rank.
 pub type ReplicaHosts = Vec<(NodeId, NodeId)>;
 
@@ -83,5 +85,21 @@ impl MeshView {
         let build_tree =
             || self.graph.build_shallow_tree(self.graph.find_centre(members)?, members, 0);
         self.central_tree.get_or_init(build_tree).as_ref()
+    }
+}
+
+impl JobNode {
+    /// Returns the link state that a new job should use. It leaves out the suspected nodes if their
+    /// replicas can stand in and no other node depends on them.
+    pub fn choose_link_state(&self, catalog: &CatalogSnapshot) -> Arc<LinkState> {
+        let link_state = self.mesh.get_link_state();
+        let suspects = link_state.get_suspected_nodes();
+        let is_sufficient = |bypass: &&Arc<LinkState>| {
+            let nodes = bypass.get_reachable_nodes();
+            let mut candidates = suspects.iter().flat_map(|home| catalog.get_candidates(home));
+            link_state.get_reachable_nodes().is_subset(&nodes.union(suspects))
+                && candidates.all(|&candidate| nodes.contains(candidate))
+        };
+        link_state.get_bypass().filter(is_sufficient).unwrap_or(&link_state).clone()
     }
 }

@@ -197,7 +197,7 @@ async fn run_refresh_job(
         let message = format!("{} homes are unavailable for a refresh", unavailable_homes.len());
         return Err(Error::new(SqlState::UNAVAILABLE, message).into());
     }
-    let link_state = node.mesh.get_link_state();
+    let link_state = node.choose_link_state(&catalog);
     let graph =
         node.mesh_views.get_view(&catalog, &link_state, &hosts).build_loaded_graph(&link_state);
     let needs_extra_trees = base.is_none() && matches!(subject, Subject::Index(_));

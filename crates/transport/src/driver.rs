@@ -184,6 +184,7 @@ impl Driver {
                 self.tick.as_mut().reset(now + TICK_INTERVAL);
             }
         }
+        router.report_silent_neighbours(now);
         router.flood_advertisements(false, now);
     }
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Gives a timeout between 1.5 s and 2 s.
 const MIN_SILENT_TICKS: u32 = 4;
+/// Covers the longest gap between heartbeats, 600 ms, and one retransmission.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(850);
 const MAX_EXTRA_TICKS: u32 = 16;
 /// The timeout grows by this multiple of the recent timer lateness.
 const LATENESS_FACTOR: u32 = 5;
@@ -41,6 +43,15 @@ impl FailureDetector {
         silent_tick_count >= self.get_silent_tick_limit(hop_time)
             && (silent_tick_count >= MIN_SILENT_TICKS + MAX_EXTRA_TICKS
                 || !(self.is_machine_overloaded)())
+    }
+
+    /// Whether `silence` is long enough for queries to avoid the neighbour.
+    pub fn is_heartbeat_overdue(&self, silence: Duration, hop_time: Duration) -> bool {
+        silence > SUSPICION_TIMEOUT + 2 * hop_time + self.lateness * LATENESS_FACTOR
+    }
+
+    pub fn is_machine_overloaded(&self) -> bool {
+        (self.is_machine_overloaded)()
     }
 
     pub fn record_lateness(&mut self, lateness: Duration) {

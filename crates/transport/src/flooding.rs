@@ -30,7 +30,7 @@ pub(crate) enum Urgency {
     NextTick,
     /// Something came up. Such advertisements arrive in bursts, so they are rate limited.
     RateLimited,
-    /// Something went down.
+    /// Something went down, or a node became suspected.
     Immediate,
 }
 
@@ -141,14 +141,19 @@ impl LinkStateDatabase {
             self.sequences.resize(node.index() + 1, 0);
         }
         self.sequences[node.index()] = *sequence;
+        let previous_suspects = self.state.get_suspected_nodes().clone();
         let Some(previous) = self.state.set_status(*node, status) else {
             return Urgency::RateLimited;
         };
         let became_unreadable = status.is_unreadable && !previous.is_unreadable;
-        if became_unreadable || !status.down_neighbours.is_subset(&previous.down_neighbours) {
+        if became_unreadable
+            || !self.state.get_suspected_nodes().is_subset(&previous_suspects)
+            || !status.down_neighbours.is_subset(&previous.down_neighbours)
+        {
             Urgency::Immediate
         } else if status.is_unreadable == previous.is_unreadable
             && status.down_neighbours == previous.down_neighbours
+            && status.silent_neighbours == previous.silent_neighbours
         {
             Urgency::NextTick
         } else {

@@ -75,6 +75,8 @@ pub(crate) struct Link {
     pub flood_limiter: FloodLimiter,
     pub load_level: u8,
     pub silent_tick_count: u32,
+    /// Whether this node advertises the current silence. `None` until that has been decided.
+    pub is_silence_reported: Option<bool>,
     statistics: LinkStatistics,
     last_contact: Option<Instant>,
     last_send_time: Instant,
@@ -103,6 +105,7 @@ impl Link {
             flood_limiter: FloodLimiter::new(node, now),
             load_level: 0,
             silent_tick_count: 0,
+            is_silence_reported: None,
             statistics: LinkStatistics {
                 neighbour,
                 is_up: false,
@@ -199,6 +202,11 @@ impl Link {
         self.statistics.forwarded_frames += 1;
     }
 
+    /// Returns the time since the last input of a live link.
+    pub fn get_silence(&self, now: Instant) -> Option<Duration> {
+        self.last_contact.filter(|_| self.is_up()).map(|time| now - time)
+    }
+
     /// Counts a tick and returns the ticks since the last input.
     pub fn count_silent_tick(&mut self) -> u32 {
         self.silent_tick_count += 1;
@@ -260,7 +268,7 @@ impl Link {
     }
 
     pub fn needs_heartbeat(&self, now: Instant) -> bool {
-        self.scheduler.is_empty() && self.last_send_time + TICK_INTERVAL / 2 <= now
+        self.scheduler.is_empty() && self.last_send_time + TICK_INTERVAL / 5 <= now
     }
 
     /// Returns the bytes of load reports that one tick may send.

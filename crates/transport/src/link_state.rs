@@ -14,11 +14,13 @@ use crate::rate_estimator::FULL_RATE_PERCENT;
 /// The load level of a saturated link.
 pub(crate) const MAX_LOAD_LEVEL: u8 = 4;
 
-/// What a node says about itself. It lists only exceptions, so a healthy node's takes four bytes.
+/// What a node says about itself. It lists only exceptions, so a healthy node's takes five bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
     pub is_unreadable: bool,
     pub down_neighbours: NodeSet,
+    /// The neighbours whose heartbeat is overdue, although their link is still up.
+    pub silent_neighbours: NodeSet,
     /// The nonzero load levels of the node's outgoing links.
     pub load_levels: Vec<(NodeId, u8)>,
     /// The measured rates of the outgoing links that are slower than configured.
@@ -38,7 +40,10 @@ pub struct LinkState {
     down_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
     load_levels: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
     rate_percents: Arc<BTreeMap<NodeId, Vec<(NodeId, u8)>>>,
+    silent_neighbours: Arc<BTreeMap<NodeId, NodeSet>>,
+    suspected_nodes: NodeSet,
     paths: Arc<OnceLock<ShortestPaths>>,
+    bypass: Arc<OnceLock<Arc<LinkState>>>,
 }
 
 /// Each node's neighbours, with the nanoseconds that a full frame takes to reach them.
@@ -64,11 +69,14 @@ impl LinkState {
             down_neighbours: Arc::default(),
             load_levels: Arc::default(),
             rate_percents: Arc::default(),
+            silent_neighbours: Arc::default(),
+            suspected_nodes: NodeSet::new(),
             paths: Arc::default(),
+            bypass: Arc::default(),
         }
     }
 
-    /// Increases when a link, an unreadable flag or the topology changes, but not a load or rate.
+    /// Increases when a link, a node's state or the topology changes, but not a load or rate.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -91,6 +99,27 @@ impl LinkState {
     /// The nodes whose own fragments are not readable yet.
     pub fn get_unreadable_nodes(&self) -> &NodeSet {
         &self.unreadable_nodes
+    }
+
+    /// The other nodes that two neighbours, or their only one, find silent. One silent link alone is
+    /// mostly a lost packet.
+    pub fn get_suspected_nodes(&self) -> &NodeSet {
+        &self.suspected_nodes
+    }
+
+    /// Returns the state in which the suspected nodes are down, if there are any. Its version differs
+    /// from that of every other state.
+    pub fn get_bypass(&self) -> Option<&Arc<Self>> {
+        let build_bypass = || {
+            let mut bypass = self.clone();
+            for node in std::mem::take(&mut bypass.suspected_nodes).iter() {
+                let neighbours = self.topology.get_neighbours(node).iter().copied().collect();
+                set_unless_default(&mut bypass.down_neighbours, node, &neighbours);
+            }
+            bypass.discard_paths();
+            Arc::new(Self { version: !self.version, ..bypass })
+        };
+        (!self.suspected_nodes.is_empty()).then(|| self.bypass.get_or_init(build_bypass))
     }
 
     /// Returns the unreachable nodes and the dead links between reachable nodes.
@@ -134,7 +163,8 @@ impl LinkState {
     }
 
     pub(crate) fn get_first_hop(&self, destination: NodeId) -> Option<NodeId> {
-        self.get_route(destination).map(|(first_hop, _)| first_hop)
+        let detour = self.get_bypass().and_then(|bypass| bypass.get_route(destination));
+        detour.or_else(|| self.get_route(destination)).map(|(first_hop, _)| first_hop)
     }
 
     /// Whether every link of every fastest path to `destination` in `earlier` is still up. A request
@@ -165,6 +195,7 @@ impl LinkState {
         NodeStatus {
             is_unreadable: self.unreadable_nodes.contains(node),
             down_neighbours: self.down_neighbours.get(&node).cloned().unwrap_or_default(),
+            silent_neighbours: self.silent_neighbours.get(&node).cloned().unwrap_or_default(),
             load_levels: self.load_levels.get(&node).cloned().unwrap_or_default(),
             rate_percents: self.rate_percents.get(&node).cloned().unwrap_or_default(),
         }
@@ -188,18 +219,43 @@ impl LinkState {
         if status.rate_percents != previous.rate_percents {
             set_unless_default(&mut self.rate_percents, node, &status.rate_percents);
         }
+        if status.silent_neighbours != previous.silent_neighbours {
+            set_unless_default(&mut self.silent_neighbours, node, &status.silent_neighbours);
+        }
+        self.update_suspected_nodes();
         (!is_new).then_some(previous)
+    }
+
+    fn update_suspected_nodes(&mut self) {
+        let is_suspected = |&node: &NodeId| {
+            let neighbours = self.hops.get(node.index()).map_or(&[][..], Vec::as_slice);
+            let is_listed = |reports: &BTreeMap<NodeId, NodeSet>, neighbour| {
+                reports.get(&neighbour).is_some_and(|nodes| nodes.contains(node))
+            };
+            // The last report of a dead neighbour stays in the database.
+            let live_neighbours = neighbours.iter().filter(|hop| self.is_reported_up(hop.0, node));
+            let (silent, others): (Vec<&_>, Vec<&_>) =
+                live_neighbours.partition(|hop| is_listed(&self.silent_neighbours, hop.0));
+            node != self.node && (silent.len() >= 2 || (silent.len() == 1 && others.is_empty()))
+        };
+        let silent_nodes = self.silent_neighbours.values().flat_map(NodeSet::iter);
+        let suspected_nodes: NodeSet = silent_nodes.filter(is_suspected).collect();
+        if suspected_nodes != self.suspected_nodes {
+            (self.suspected_nodes, self.bypass) = (suspected_nodes, Arc::default());
+            self.version += 1;
+        }
     }
 
     pub(crate) fn set_topology(&mut self, topology: Arc<Topology>) {
         self.hops = list_hops(&topology);
         self.topology = topology;
         self.discard_paths();
+        self.update_suspected_nodes();
     }
 
     fn discard_paths(&mut self) {
         self.version += 1;
-        self.paths = Arc::default();
+        (self.paths, self.bypass) = Default::default();
     }
 
     fn is_reported_up(&self, first: NodeId, second: NodeId) -> bool {

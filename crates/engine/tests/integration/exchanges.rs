@@ -206,7 +206,7 @@ async fn restart_costs_no_attempt_and_a_silent_crash_only_its_detection() {
     pair.mesh.network.isolate_node(NodeId(6));
     let start_time = tokio::time::Instant::now();
     pair.check_query(JOIN).await;
-    assert!(start_time.elapsed() < Duration::from_millis(2300), "{:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < Duration::from_millis(1400), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -51,8 +51,11 @@ impl QueryRun<'_> {
             self.request_missing_subjects(&tables).await?;
         }
         for _ in 0..MAX_PLANNING_COUNT {
-            let view =
-                self.node.mesh_views.get_view(&catalog, &self.node.mesh.get_link_state(), &hosts);
+            let view = self.node.mesh_views.get_view(
+                &catalog,
+                &self.node.choose_link_state(&catalog),
+                &hosts,
+            );
             let planned =
                 Arc::new(self.call_planner(&catalog, &view).await.map_err(classify_error)?);
             let indexes: Vec<Subject> = IndexDefinition::list_for_plan(&planned.plan.root)

@@ -164,6 +164,26 @@ impl Router {
         }
     }
 
+    /// Advertises the neighbours whose heartbeat is overdue. It has no timer of its own, because the
+    /// node wakes for each heartbeat and query on its other links.
+    pub fn report_silent_neighbours(&mut self, now: Instant) {
+        let mut has_changed = false;
+        for link in self.links.values_mut() {
+            let was_reported = link.is_silence_reported == Some(true);
+            let is_overdue = link.silent_tick_count > 0
+                && link.get_silence(now).is_some_and(|silence| {
+                    self.detector.is_heartbeat_overdue(silence, link.parameters.get_hop_time())
+                });
+            link.is_silence_reported = is_overdue.then(|| {
+                link.is_silence_reported.unwrap_or_else(|| !self.detector.is_machine_overloaded())
+            });
+            has_changed |= was_reported != (link.is_silence_reported == Some(true));
+        }
+        if has_changed {
+            self.advertise_own_status(now);
+        }
+    }
+
     fn count_silence(&mut self, neighbour: NodeId, now: Instant) {
         let link = self.get_link(neighbour);
         let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
@@ -181,7 +201,12 @@ impl Router {
         let busy_links = self.links.iter().filter(|(_, link)| link.load_level > 0);
         let rates =
             self.links.iter().map(|(&neighbour, link)| (neighbour, link.rate.get_percent()));
+        let silent_links = self
+            .links
+            .iter()
+            .filter(|(_, link)| link.is_up() && link.is_silence_reported == Some(true));
         NodeStatus {
+            silent_neighbours: silent_links.map(|(&neighbour, _)| neighbour).collect(),
             is_unreadable: self.is_unreadable,
             down_neighbours: down_links.map(|(&neighbour, _)| neighbour).collect(),
             load_levels: busy_links
