@@ -221,21 +221,27 @@ impl RankTask {
             events,
         };
         let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
-        let ((), dictionary) = tokio::try_join!(
-            biased;
-            self.confirmation.confirm_pins(&rank, communicator.open_channel(PIN_CHANNEL), report, fence),
-            run_program(&rank, communicator.open_channel(PROGRAM_CHANNEL), program),
-        )?;
-        if let Some(dictionary) = dictionary {
-            node.programs.record_receivers(dictionary, rank.control_tree.list_members());
-        }
-        let completion = communicator.open_channel(COMPLETION_CHANNEL);
-        if let Some(traffic) =
-            completion.reduce(&rank.control_tree, self.measure_traffic(), Traffic::merge).await?
-        {
-            rank.emit_event(RootEvent::Finished(traffic));
-        }
-        Ok(())
+        // The completion does not wait for the release, so it leaves with the rank's last rows.
+        let complete_program = async {
+            let channel = communicator.open_channel(PROGRAM_CHANNEL);
+            if let Some(dictionary) = run_program(&rank, channel, program).await? {
+                node.programs.record_receivers(dictionary, rank.control_tree.list_members());
+            }
+            let channel = communicator.open_channel(COMPLETION_CHANNEL);
+            let mut traffic = Traffic::default();
+            for (_, subtree_traffic) in channel.receive_from_children(&rank.control_tree).await? {
+                traffic.merge(subtree_traffic);
+            }
+            traffic.merge(self.measure_traffic());
+            match rank.control_tree.get_parent(self.rank) {
+                Some(parent) => channel.send(parent, &traffic),
+                None => rank.emit_event(RootEvent::Finished(traffic)),
+            }
+            Ok(())
+        };
+        let pin_channel = communicator.open_channel(PIN_CHANNEL);
+        let confirm_pins = self.confirmation.confirm_pins(&rank, pin_channel, report, fence);
+        tokio::try_join!(biased; confirm_pins, complete_program).map(drop)
     }
 
     fn forward_header(
@@ -252,9 +258,7 @@ impl RankTask {
         );
         let outbox = Arc::new(outbox);
         let children = tree.list_children(self.rank);
-        let neighbours = children.iter().copied().chain(tree.get_parent(self.rank));
-        let peers = neighbours.map(|rank| (rank, self.header.get_host(rank)));
-        self.node.registry.set_peers(self.job, self.rank, peers);
+        self.node.registry.set_peers(self.job, self.rank, tree, &self.header);
         children.iter().for_each(|&child| outbox.send_start(child, logical_time));
         *self.started_children.lock() = Some((outbox.clone(), children));
         outbox

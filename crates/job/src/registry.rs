@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cutwise_collective::{Mailbox, Message};
 use cutwise_runtime::MemoryBudget;
+use cutwise_topology::Tree;
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -13,12 +14,13 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::wire::Header;
 use crate::{Failure, JobId};
 
 /// How long the end of a rank is recorded.
 const ENDED_RETENTION: Duration = Duration::from_secs(60);
-/// A probe can overtake a header, so a peer counts as lost only after this many unknown states.
-const MAX_UNKNOWN_COUNT: u32 = 3;
+/// A probe can overtake a job's messages, so a peer counts as lost only after this many absences.
+const MAX_ABSENCE_COUNT: u32 = 3;
 
 type RankKey = (JobId, NodeId);
 
@@ -50,7 +52,8 @@ struct ActiveRank {
 struct Peer {
     rank: NodeId,
     host: NodeId,
-    unknown_count: u32,
+    is_child: bool,
+    absence_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +91,12 @@ impl Ranks {
             creation_time: Instant::now(),
             abort: None,
             parent_host: None,
-            peers: vec![Peer { rank: coordinator, host: coordinator, unknown_count: 0 }],
+            peers: vec![Peer {
+                rank: coordinator,
+                host: coordinator,
+                is_child: false,
+                absence_count: 0,
+            }],
         }))
     }
 }
@@ -118,15 +126,14 @@ impl Registry {
         Some((entry.mailbox.clone(), entry.abort.insert(CancellationToken::new()).clone()))
     }
 
-    /// Records the rank's parent and children, each with its host.
-    pub fn set_peers(
-        &self,
-        job: JobId,
-        rank: NodeId,
-        peers: impl Iterator<Item = (NodeId, NodeId)>,
-    ) {
+    /// Records the rank's parent and children in `tree`.
+    pub fn set_peers(&self, job: JobId, rank: NodeId, tree: &Tree, header: &Header) {
+        let create_peer =
+            |rank, is_child| Peer { rank, host: header.get_host(rank), is_child, absence_count: 0 };
+        let children = tree.list_children(rank).into_iter().map(|child| create_peer(child, true));
+        let parent = tree.get_parent(rank).map(|parent| create_peer(parent, false));
         if let Some(entry) = self.ranks.lock().active.get_mut(&(job, rank)) {
-            entry.peers = peers.map(|(rank, host)| Peer { rank, host, unknown_count: 0 }).collect();
+            entry.peers = children.chain(parent).collect();
         }
     }
 
@@ -190,14 +197,14 @@ impl Registry {
         match state {
             RankState::Running => false,
             RankState::Aborted => true,
-            RankState::Complete => {
+            // A child's completion cannot be lost unnoticed, but the parent's release can.
+            RankState::Complete if entry.peers[index].is_child => {
                 entry.peers.remove(index);
-                // The coordinator's rank is the last to complete.
-                peer == job.get_coordinator()
+                false
             }
-            RankState::Unknown => {
-                entry.peers[index].unknown_count += 1;
-                entry.peers[index].unknown_count >= MAX_UNKNOWN_COUNT
+            RankState::Complete | RankState::Unknown => {
+                entry.peers[index].absence_count += 1;
+                entry.peers[index].absence_count >= MAX_ABSENCE_COUNT
             }
         }
     }
