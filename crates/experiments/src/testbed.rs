@@ -133,7 +133,8 @@ impl Testbed {
         settings: &[&str],
     ) -> Result<Measurement> {
         let (sql, mut session) = (query.to_sql(), self.cluster.open_session(coordinator));
-        for setting in settings {
+        // Queries are measured after a warm-up with the same literals.
+        for setting in ["content_cache = off"].iter().chain(settings) {
             session.run_sql(&format!("SET cutwise.{setting}")).await?;
         }
         sleep(IDLE_TIME).await;

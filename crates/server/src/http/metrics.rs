@@ -111,6 +111,11 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
             "Memory reserved by queries",
             node.resources.memory.get_used_bytes(),
         ),
+        (
+            "content_cache_bytes",
+            "Memory of the content cache",
+            node.executor.get_content_cache_bytes(),
+        ),
         ("message_memory_bytes", "Memory of messages in transit", node.mesh.get_message_bytes()),
         (
             "model_cache_bytes",
