@@ -6,12 +6,14 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use cutwise_types::simd::map_pairs;
 use cutwise_types::{Batch, Column, ColumnData, Error, Result, Value, find_set_indexes};
 
+use crate::memoize::{MIN_ROW_COUNT, RUN_COST, estimate_cost, evaluate_distinct};
 use crate::resources::{MemoryScope, record_work, reserve_bytes};
 use crate::scalar::Call;
 use crate::splitting::{check_result_size, split_failed_batch};
-use crate::vector::{Datum, evaluate_call};
+use crate::vector::{Datum, Intermediate, evaluate_call};
 use crate::{ColumnId, Expr, Function};
 
 /// `columns` has the id or the field of each column of `batch`.
@@ -82,7 +84,7 @@ pub fn evaluate_predicate(
 /// Evaluates an expression that references no column.
 pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
     let _scope = MemoryScope::open();
-    let rows = Rows { find_column: &|_| None, selection: None, row_count: 1 };
+    let rows = Rows { find_column: &|_| None, selection: None, row_count: 1, are_distinct: true };
     Ok(rows.evaluate(expr)?.get_value(0))
 }
 
@@ -96,7 +98,12 @@ fn with_all_rows<T>(
         batch.columns.get(index).cloned()
     };
     let _scope = MemoryScope::open();
-    action(Rows { find_column: &find_column, selection: None, row_count: batch.row_count })
+    action(Rows {
+        find_column: &find_column,
+        selection: None,
+        row_count: batch.row_count,
+        are_distinct: false,
+    })
 }
 
 /// A subset of the rows of a batch.
@@ -105,6 +112,8 @@ struct Rows<'a> {
     /// Ascending indexes into the batch, or `None` for all rows.
     selection: Option<Cow<'a, [u32]>>,
     row_count: usize,
+    /// Whether these are the distinct values of a column.
+    are_distinct: bool,
 }
 
 impl Rows<'_> {
@@ -115,40 +124,123 @@ impl Rows<'_> {
             Some(selection) => Some(Cow::Owned(compose_indexes(selection, positions))),
             None => Some(Cow::Borrowed(positions)),
         };
-        Rows { find_column: self.find_column, selection, row_count: positions.len() }
-    }
-
-    /// The result stays reserved in the caller's scope.
-    fn evaluate(&self, expr: &Expr) -> Result<Datum> {
-        match expr {
-            Expr::Literal { value, .. } => Ok(Datum::Scalar(value.clone())),
-            Expr::Column(field) => self.read_column(field.id),
-            Expr::Call { .. } if self.row_count == 0 => Ok(Column::nulls(0).into()),
-            Expr::Call { function, arguments, data_type } => {
-                record_work(self.row_count + arguments.len())?;
-                let scope = MemoryScope::open();
-                let result = self.evaluate_function(&Call::new(*function, arguments, data_type))?;
-                drop(scope);
-                reserve_bytes(result.estimate_bytes())?;
-                Ok(result)
-            }
+        Rows {
+            find_column: self.find_column,
+            selection,
+            row_count: positions.len(),
+            are_distinct: self.are_distinct,
         }
     }
 
-    fn evaluate_function(&self, call: &Call<'_>) -> Result<Datum> {
-        match call.function {
+    fn evaluate(&self, expr: &Expr) -> Result<Datum> {
+        self.evaluate_argument(expr).map(Intermediate::into_datum)
+    }
+
+    /// The result stays reserved in the caller's scope.
+    fn evaluate_argument(&self, expr: &Expr) -> Result<Intermediate> {
+        let datum = match expr {
+            Expr::Literal { value, .. } => Datum::Scalar(value.clone()),
+            Expr::Column(field) => self.read_column(field.id)?,
+            Expr::Call { .. } if self.row_count == 0 => Column::nulls(0).into(),
+            Expr::Call { function, arguments, data_type } => {
+                record_work(self.row_count + arguments.len())?;
+                let scope = MemoryScope::open();
+                let result = match self.evaluate_for_distinct_values(expr)? {
+                    Some(column) => Intermediate::Datum(column.into()),
+                    None => {
+                        self.evaluate_function(expr, &Call::new(*function, arguments, data_type))?
+                    }
+                };
+                drop(scope);
+                reserve_bytes(result.estimate_bytes())?;
+                return Ok(result);
+            }
+        };
+        Ok(Intermediate::Datum(datum))
+    }
+
+    fn may_have_duplicates(&self) -> bool {
+        !self.are_distinct && self.row_count >= MIN_ROW_COUNT
+    }
+
+    /// Returns `None` unless `expr` reads one column, and that has few distinct values.
+    fn evaluate_for_distinct_values(&self, expr: &Expr) -> Result<Option<Column>> {
+        if !self.may_have_duplicates()
+            || matches!(
+                expr.as_call(),
+                Some((Function::IsNull | Function::IsNotNull, [Expr::Column(_)]))
+            )
+        {
+            return Ok(None);
+        }
+        let (mut field, mut has_several, mut cost) = (None, false, 0);
+        expr.visit(&mut |part| match part {
+            Expr::Column(other) => has_several |= field.get_or_insert(other).id != other.id,
+            _ => cost += estimate_cost(part),
+        });
+        let Some(field) =
+            field.filter(|field| !has_several && (cost >= RUN_COST || field.data_type.is_text()))
+        else {
+            return Ok(None);
+        };
+        let input = self.read_column(field.id)?.into_column(self.row_count);
+        evaluate_distinct(expr, false, cost, &input, |values| {
+            let (row_count, values) = (values.len(), Arc::new(values));
+            let rows = Rows {
+                find_column: &|_| Some(values.clone()),
+                selection: None,
+                row_count,
+                are_distinct: true,
+            };
+            Ok(rows.evaluate(expr)?.into_column(row_count))
+        })
+    }
+
+    fn evaluate_function(&self, expr: &Expr, call: &Call<'_>) -> Result<Intermediate> {
+        let result = match call.function {
             Function::And => self.evaluate_connective(call.arguments, false),
             Function::Or => self.evaluate_connective(call.arguments, true),
             Function::Case => self.evaluate_case(call.arguments),
             Function::Coalesce => self.evaluate_coalesce(call.arguments),
             _ => {
-                let mut inputs = Vec::with_capacity(call.arguments.len());
-                for argument in call.arguments {
-                    inputs.push(self.evaluate(argument)?);
+                let inputs = call.arguments.iter().map(|argument| self.evaluate_argument(argument));
+                let inputs = inputs.collect::<Result<Vec<_>>>()?;
+                match self.apply_to_distinct_arguments(expr, call, &inputs)? {
+                    Some(column) => Ok(column.into()),
+                    None => return evaluate_call(call, inputs, self.row_count),
                 }
-                evaluate_call(call, &inputs, self.row_count)
             }
-        }
+        };
+        result.map(Intermediate::Datum)
+    }
+
+    /// A computed argument, such as a truncated timestamp, may have fewer values than its columns.
+    fn apply_to_distinct_arguments(
+        &self,
+        expr: &Expr,
+        call: &Call<'_>,
+        inputs: &[Intermediate],
+    ) -> Result<Option<Column>> {
+        let mut variables = inputs
+            .iter()
+            .zip(call.arguments)
+            .filter(|(_, argument)| argument.as_literal().is_none());
+        let (true, Some((Intermediate::Datum(Datum::Column(input)), Expr::Call { .. })), None) =
+            (self.may_have_duplicates(), variables.next(), variables.next())
+        else {
+            return Ok(None);
+        };
+        evaluate_distinct(expr, true, estimate_cost(expr), input, |values| {
+            let (row_count, values) = (values.len(), Datum::from(values));
+            let inputs = call.arguments.iter().map(|argument| {
+                Intermediate::Datum(
+                    argument.as_literal().cloned().map_or_else(|| values.clone(), Datum::Scalar),
+                )
+            });
+            Ok(evaluate_call(call, inputs.collect(), row_count)?
+                .into_datum()
+                .into_column(row_count))
+        })
     }
 
     fn read_column(&self, id: ColumnId) -> Result<Datum> {
@@ -218,37 +310,56 @@ impl Rows<'_> {
 
     fn evaluate_case(&self, arguments: &[Expr]) -> Result<Datum> {
         let mut output = BranchMerger::new(self.row_count);
-        let mut remaining: Vec<u32> = (0..self.row_count as u32).collect();
+        let mut is_undecided = vec![true; self.row_count];
         for branch in arguments.chunks(2) {
-            let positions = if let [condition, _] = branch {
-                let result = self.restrict_to(&remaining).evaluate(condition)?;
-                let is_true = result.find_equal(true, remaining.len());
-                let is_not_true: Vec<bool> = is_true.iter().map(|is_true| !is_true).collect();
-                let positions = compose_indexes(&remaining, &find_set_indexes(&is_true));
-                remaining = compose_indexes(&remaining, &find_set_indexes(&is_not_true));
-                positions
-            } else {
-                std::mem::take(&mut remaining)
+            let [condition, result] = branch else {
+                self.evaluate_branch(&branch[0], &is_undecided, &mut output)?;
+                break;
             };
-            output.add_branch(
-                &positions,
-                self.restrict_to(&positions).evaluate(&branch[branch.len() - 1])?,
+            let outcomes = self.evaluate_where(condition, &is_undecided)?;
+            let is_selected = map_pairs(
+                &is_undecided,
+                &outcomes.find_equal(true, self.row_count),
+                |left, right| left & right,
             );
+            self.evaluate_branch(result, &is_selected, &mut output)?;
+            is_undecided = map_pairs(&is_undecided, &is_selected, |left, right| left ^ right);
+            if !is_undecided.contains(&true) {
+                break;
+            }
         }
         Ok(output.merge_branches())
     }
 
+    fn evaluate_branch(
+        &self,
+        expr: &Expr,
+        is_selected: &[bool],
+        output: &mut BranchMerger,
+    ) -> Result<()> {
+        if expr.as_call().is_some() {
+            let positions = find_set_indexes(is_selected);
+            output.add_branch(&positions, self.restrict_to(&positions).evaluate(expr)?);
+        } else if is_selected.contains(&true) {
+            output.add_full_branch(is_selected, self.evaluate(expr)?);
+        }
+        Ok(())
+    }
+
     fn evaluate_coalesce(&self, arguments: &[Expr]) -> Result<Datum> {
+        let first = self.evaluate(&arguments[0])?;
+        let find_nulls = |result: &Datum, row_count| {
+            result.get_nulls(row_count).map_or(Vec::new(), |nulls| find_set_indexes(&nulls))
+        };
+        let mut remaining = find_nulls(&first, self.row_count);
+        if remaining.is_empty() {
+            return Ok(first);
+        }
         let mut output = BranchMerger::new(self.row_count);
-        let mut remaining: Vec<u32> = (0..self.row_count as u32).collect();
-        for argument in arguments {
+        output.add_full_branch(&vec![true; self.row_count], first);
+        for argument in &arguments[1..] {
             let result = self.restrict_to(&remaining).evaluate(argument)?;
-            let null_indexes = result
-                .get_nulls(remaining.len())
-                .map_or(Vec::new(), |nulls| find_set_indexes(&nulls));
-            if null_indexes.is_empty() && remaining.len() == self.row_count {
-                return Ok(result);
-            }
+            let null_indexes = find_nulls(&result, remaining.len());
             output.add_branch(&remaining, result);
             remaining = compose_indexes(&remaining, &null_indexes);
         }
@@ -281,6 +392,19 @@ impl BranchMerger {
         let stride = u32::from(matches!(result, Datum::Column(_)));
         for (index, &position) in positions.iter().enumerate() {
             self.sources[position as usize] = self.source_count + stride * index as u32;
+        }
+        let column = result.into_column(1);
+        self.source_count += column.len() as u32;
+        self.branches.push(column);
+    }
+
+    /// Overrides earlier branches where `is_selected`, with a result for all rows.
+    fn add_full_branch(&mut self, is_selected: &[bool], result: Datum) {
+        let row_mask = if let Datum::Column(_) = result { u32::MAX } else { 0 };
+        let first_source = self.source_count;
+        for (row, (source, &is_selected)) in self.sources.iter_mut().zip(is_selected).enumerate() {
+            let change = *source ^ (first_source + (row as u32 & row_mask));
+            *source ^= change & u32::from(is_selected).wrapping_neg();
         }
         let column = result.into_column(1);
         self.source_count += column.len() as u32;

@@ -7,11 +7,13 @@ mod evaluate;
 mod expr;
 mod fold;
 mod function;
+mod memoize;
 mod resolve;
 mod resources;
 mod scalar;
 mod signature;
 mod splitting;
+mod text_buffer;
 mod vector;
 mod zoned;
 

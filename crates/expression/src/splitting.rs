@@ -11,15 +11,21 @@ const EXEMPT_BYTES_PER_ROW: usize = 1 << 10;
 const SLICE_COUNT: usize = 16;
 
 /// Fails if the results for `row_count` rows may not have `byte_count` bytes. One row always may.
+#[inline]
 pub(crate) fn check_result_size(byte_count: usize, row_count: usize) -> Result<()> {
     let max_bytes = MAX_RESULT_BYTES + EXEMPT_BYTES_PER_ROW * row_count;
     if byte_count > max_bytes && row_count > 1 {
-        let message = format!(
-            "out of query memory: an expression's values for {row_count} rows exceed {max_bytes} bytes"
-        );
-        return Err(Error::new(SqlState::OUT_OF_MEMORY, message));
+        return Err(create_size_error(row_count, max_bytes));
     }
     Ok(())
+}
+
+#[cold]
+fn create_size_error(row_count: usize, max_bytes: usize) -> Error {
+    let message = format!(
+        "out of query memory: an expression's values for {row_count} rows exceed {max_bytes} bytes"
+    );
+    Error::new(SqlState::OUT_OF_MEMORY, message)
 }
 
 /// Returns the slices in which to evaluate a batch of `row_count` rows again, or `error` if smaller

@@ -42,10 +42,11 @@ pub fn encode_binary_value(value: &Value, data_type: &DataType, output: &mut Vec
     }
 }
 
-/// Appends a 32-bit length and what `encode` appends, or the length -1 if `value` is NULL.
-pub fn encode_with_length(value: &Value, output: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+/// Appends a 32-bit length and what `encode` appends, or the length -1 if `is_null`.
+#[inline]
+pub fn encode_with_length(is_null: bool, output: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
     output.put_i32(-1);
-    if !value.is_null() {
+    if !is_null {
         let start = output.len();
         encode(output);
         let length = (output.len() - start) as i32;
@@ -62,7 +63,7 @@ fn encode_array(elements: &[Value], element_type: &DataType, output: &mut Vec<u8
         output.put_i32(1);
     }
     for element in elements {
-        encode_with_length(element, output, |output| {
+        encode_with_length(element.is_null(), output, |output| {
             encode_binary_value(element, element_type, output)
         });
     }

@@ -1,7 +1,7 @@
 //! Encodes rows for `COPY TO` and for query results.
 
 use bytes::BufMut;
-use cutwise_types::{Batch, DataType, TimeZone, Value, format_value_in_zone};
+use cutwise_types::{Batch, DataType, TimeZone, Value, write_cell};
 
 use crate::binary_value::{encode_binary_value, encode_with_length};
 use crate::copy_decoder::{BINARY_HEADER, CopyEncoding};
@@ -23,12 +23,11 @@ pub fn encode_tuple(
 ) {
     output.put_u16(fields.len() as u16);
     for (column, (data_type, format)) in batch.columns.iter().zip(fields) {
-        let value = column.get_value(row);
-        encode_with_length(&value, output, |output| match format {
-            ValueFormat::Binary => encode_binary_value(&value, data_type, output),
-            ValueFormat::Text => {
-                output.put_slice(format_value_in_zone(&value, data_type, zone).as_bytes())
+        encode_with_length(column.is_null(row), output, |output| match format {
+            ValueFormat::Binary if !data_type.is_text() => {
+                encode_binary_value(&column.get_value(row), data_type, output)
             }
+            _ => write_cell(output, column, row, data_type, zone),
         });
     }
 }
@@ -88,7 +87,16 @@ impl CopyEncoder {
                 output.put_slice(null_text.as_bytes());
                 continue;
             }
-            let text = format_value_in_zone(&column.get_value(row), data_type, &self.zone);
+            let start = output.len();
+            write_cell(output, column, row, data_type, &self.zone);
+            let quote = dialect.map_or(delimiter, |dialect| dialect.quote);
+            let is_special =
+                |&byte: &u8| byte < b' ' || byte == b'\\' || byte == delimiter || byte == quote;
+            if !output[start..].iter().any(is_special) && output[start..] != *null_text.as_bytes() {
+                continue;
+            }
+            let text = String::from_utf8(output.drain(start..).collect())
+                .expect("a value's text is UTF-8");
             match dialect {
                 Some(dialect) => encode_csv_field(&text, dialect, null_text, output),
                 None => encode_text_field(&text, delimiter, output),

@@ -15,6 +15,7 @@ mod oid;
 mod quote;
 mod schema;
 pub mod simd;
+mod small_numeric;
 mod text;
 mod time_zone;
 mod value;
@@ -32,8 +33,10 @@ pub use oid::{POSTGRES_TYPES, PostgresType};
 pub use quote::{quote_identifier, quote_literal};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema, ViewEnvironment};
 pub use simd::find_set_indexes;
+pub use small_numeric::SmallNumeric;
 pub use text::{
     format_value, format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
+    write_cell, write_digits, write_value,
 };
 pub use time_zone::{TimeZone, format_offset};
 pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

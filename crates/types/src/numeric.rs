@@ -7,7 +7,7 @@ use dashu_base::{BitTest, DivRem, Sign, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, SqlState};
+use crate::{Error, Result, SmallNumeric, SqlState};
 
 /// The value `mantissa / 10^scale`. As in PostgreSQL, `scale` is the number of digits displayed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +49,26 @@ fn divide_integers(dividend: &IBig, divisor: &IBig, rounding: Rounding) -> IBig 
             Rounding::Ceiling => !is_negative,
         };
     quotient + i8::from(rounds_away) * if is_negative { -1 } else { 1 }
+}
+
+/// PostgreSQL gives a quotient at least 16 significant digits, estimated in base 10,000.
+#[inline]
+pub(crate) fn select_quotient_scale<T: Ord>(
+    (weight, digit): (i32, T),
+    (divisor_weight, divisor_digit): (i32, T),
+    min_scale: u16,
+) -> u16 {
+    let quotient_weight = weight - divisor_weight - i32::from(digit <= divisor_digit);
+    (16 - 4 * quotient_weight).max(min_scale.into()).min(MAX_RESULT_SCALE) as u16
+}
+
+#[inline]
+fn combine_small<T>(
+    left: &Numeric,
+    right: &Numeric,
+    combine: impl FnOnce(SmallNumeric, SmallNumeric) -> Option<T>,
+) -> Option<T> {
+    combine(left.to_small()?, right.to_small()?)
 }
 
 impl From<i64> for Numeric {
@@ -112,8 +132,10 @@ impl Numeric {
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {
-        let (left, right, _) = self.align_mantissas(other);
-        left.cmp(&right)
+        combine_small(self, other, SmallNumeric::compare).unwrap_or_else(|| {
+            let (left, right, _) = self.align_mantissas(other);
+            left.cmp(&right)
+        })
     }
 
     /// Returns both mantissas at the larger scale, and that scale.
@@ -170,6 +192,9 @@ impl Numeric {
 
     /// The SQL `/` operator.
     pub fn divide(&self, divisor: &Self) -> Result<Self> {
+        if let Some(quotient) = combine_small(self, divisor, SmallNumeric::checked_div) {
+            return Ok(quotient.into());
+        }
         self.divide_to_scale(
             divisor,
             self.select_division_scale(divisor),
@@ -190,13 +215,12 @@ impl Numeric {
         Ok(Self::new(mantissa, scale))
     }
 
-    /// PostgreSQL gives a quotient at least 16 significant digits, estimated in base 10,000.
     pub fn select_division_scale(&self, divisor: &Self) -> u16 {
-        let (weight, digit) = self.get_leading_group();
-        let (divisor_weight, divisor_digit) = divisor.get_leading_group();
-        let quotient_weight = weight - divisor_weight - i32::from(digit <= divisor_digit);
-        let scale = (16 - 4 * quotient_weight).max(self.scale.max(divisor.scale).into());
-        scale.min(MAX_RESULT_SCALE) as u16
+        select_quotient_scale(
+            self.get_leading_group(),
+            divisor.get_leading_group(),
+            self.scale.max(divisor.scale),
+        )
     }
 
     /// The exponent and value of the first nonzero base-10,000 digit.
@@ -248,6 +272,9 @@ impl Add for &Numeric {
     type Output = Numeric;
 
     fn add(self, other: Self) -> Numeric {
+        if let Some(result) = combine_small(self, other, SmallNumeric::checked_add) {
+            return result.into();
+        }
         let (left, right, scale) = self.align_mantissas(other);
         Numeric::new(left + right, scale)
     }
@@ -257,6 +284,9 @@ impl Sub for &Numeric {
     type Output = Numeric;
 
     fn sub(self, other: Self) -> Numeric {
+        if let Some(result) = combine_small(self, other, SmallNumeric::checked_sub) {
+            return result.into();
+        }
         let (left, right, scale) = self.align_mantissas(other);
         Numeric::new(left - right, scale)
     }
@@ -281,12 +311,9 @@ impl Neg for &Numeric {
 
 impl std::fmt::Display for Numeric {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let scale = usize::from(self.scale);
-        let digits = format!("{:0>1$}", self.abs().mantissa.to_string(), scale + 1);
-        let (integer, fraction) = digits.split_at(digits.len() - scale);
-        let sign = if self.is_negative() { "-" } else { "" };
-        let point = if scale > 0 { "." } else { "" };
-        write!(formatter, "{sign}{integer}{point}{fraction}")
+        formatter.write_str(&crate::text::collect_text(|output| {
+            crate::text::write_numeric(output, self)
+        }))
     }
 }
 
@@ -294,6 +321,9 @@ impl std::str::FromStr for Numeric {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        if let Some(value) = parse_short_decimal(text) {
+            return Ok(value);
+        }
         let trimmed = text.trim_ascii();
         let unsigned = trimmed.strip_prefix(['+', '-']).unwrap_or(trimmed);
         if ["nan", "inf", "infinity"].iter().any(|name| unsigned.eq_ignore_ascii_case(name)) {
@@ -315,4 +345,24 @@ impl std::str::FromStr for Numeric {
         let mantissa = if trimmed.starts_with('-') { -magnitude } else { magnitude };
         Self::from_scientific(mantissa, i64::from(exponent) - fraction.len() as i64)
     }
+}
+
+/// Parses an optional minus and up to 18 digits with an optional point.
+fn parse_short_decimal(text: &str) -> Option<Numeric> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    if unsigned.len() > 18 || !unsigned.first()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut magnitude, mut scale) = (0, None);
+    for (index, &byte) in unsigned.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => magnitude = 10 * magnitude + i64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some((unsigned.len() - index - 1) as u16),
+            _ => return None,
+        }
+    }
+    Some(Numeric::new(
+        if text.starts_with('-') { -magnitude } else { magnitude },
+        scale.unwrap_or(0),
+    ))
 }

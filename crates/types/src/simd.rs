@@ -33,6 +33,24 @@ define_vectorized! {
         unsafe { output.set_len(output.len() + count) };
     }
 
+    /// `combine` also returns whether it failed, which makes the result `None`.
+    pub fn map_checked_pairs<T: Copy, U, F: Fn(T, T) -> (U, bool)>(
+        left: &[T],
+        right: &[T],
+        combine: F,
+    ) -> Option<Vec<U>> {
+        let count = left.len().min(right.len());
+        let (mut output, mut has_failed) = (Vec::with_capacity(count), false);
+        for ((slot, &left), &right) in output.spare_capacity_mut().iter_mut().zip(left).zip(right) {
+            let (result, is_failure) = combine(left, right);
+            slot.write(result);
+            has_failed |= is_failure;
+        }
+        // SAFETY: the loop initialized the first `count` slots.
+        unsafe { output.set_len(count) };
+        (!has_failed).then_some(output)
+    }
+
     pub fn fold_slice<T: Copy, State, F: Fn(State, T) -> State>(
         values: &[T],
         initial_state: State,

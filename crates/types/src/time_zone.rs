@@ -8,7 +8,8 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
 use crate::calendar::{
     CivilDate, DAYS_PER_400_YEARS, MICROSECONDS_PER_SECOND, build_timestamp, split_timestamp,
 };
-use crate::{DataType, Error, Result, Value};
+use crate::simd::{find_min_max, map_slice};
+use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, Value};
 
 /// The hours east of UTC. PostgreSQL reads these as fixed offsets, also where the IANA database
 /// has a zone of the same name with daylight saving time.
@@ -164,6 +165,34 @@ impl TimeZone {
         shift_timestamp(timestamp, self.get_offset_seconds(timestamp))
     }
 
+    /// Applies [`Self::convert_to_local`] or [`Self::convert_to_utc`] to each of `timestamps`.
+    /// Returns `None` if one of them might fail, or is centuries from 1970.
+    pub fn convert_all(&self, timestamps: &[i64], is_to_local: bool) -> Option<Vec<i64>> {
+        const MARGIN: i64 = 2 * MICROSECONDS_PER_DAY;
+        const MAX_DISTANCE: i64 = DAYS_PER_400_YEARS * MICROSECONDS_PER_DAY;
+        let (min, max) = find_min_max(timestamps)
+            .filter(|&(min, max)| -MAX_DISTANCE < min && max < MAX_DISTANCE)?;
+        self.check_history(min - MARGIN).ok()?;
+        let mut offsets = vec![self.get_offset_seconds(min - MARGIN) * MICROSECONDS_PER_SECOND];
+        let mut boundaries = Vec::new();
+        for transition in self.rules.following(convert_to_instant(min - MARGIN)) {
+            let start = transition.timestamp().as_microsecond();
+            if start > max + MARGIN {
+                break;
+            }
+            let offset = i64::from(transition.offset().seconds()) * MICROSECONDS_PER_SECOND;
+            boundaries.push(if is_to_local { start } else { start + offset });
+            offsets.push(offset);
+        }
+        let sign = if is_to_local { 1 } else { -1 };
+        Some(match offsets[..] {
+            [offset] => map_slice(timestamps, |timestamp| timestamp + sign * offset),
+            _ => map_slice(timestamps, |timestamp| {
+                timestamp + sign * offsets[boundaries.partition_point(|&start| start <= timestamp)]
+            }),
+        })
+    }
+
     /// As in PostgreSQL, a skipped or repeated local time gets the smaller of its two offsets.
     pub fn convert_to_utc(&self, local_timestamp: i64) -> Result<i64> {
         let datetime = Offset::UTC.to_datetime(convert_to_instant(local_timestamp));
@@ -179,12 +208,7 @@ impl TimeZone {
 
 /// Writes `+hh`, and the minutes and seconds unless they are zero.
 pub fn format_offset(offset_seconds: i64) -> String {
-    let (sign, total) = (if offset_seconds < 0 { '-' } else { '+' }, offset_seconds.abs());
-    match (total / 3600, total / 60 % 60, total % 60) {
-        (hours, 0, 0) => format!("{sign}{hours:02}"),
-        (hours, minutes, 0) => format!("{sign}{hours:02}:{minutes:02}"),
-        (hours, minutes, seconds) => format!("{sign}{hours:02}:{minutes:02}:{seconds:02}"),
-    }
+    crate::text::collect_text(|output| crate::text::write_offset(output, offset_seconds))
 }
 
 pub(crate) fn is_postgresql_abbreviation(name: &str) -> bool {

@@ -188,11 +188,18 @@ pub fn scale_interval(operator: Function, interval: Interval, factor: f64) -> Re
 pub fn add_interval(timestamp: i64, interval: Interval) -> Result<i64> {
     let (mut days, time) = split_timestamp(timestamp);
     if interval.months != 0 {
-        let mut date = CivilDate::from_days(days);
-        date.month += i64::from(interval.months);
-        date.day = date.day.min(date.count_days_in_month());
-        days = date.to_days();
+        days = add_months(days, interval.months.into());
     }
     let (extra_days, extra_time) = split_timestamp(interval.microseconds);
     build_timestamp(days + i64::from(interval.days) + extra_days, time + extra_time)
+}
+
+#[inline]
+pub fn add_months(days: i64, months: i64) -> i64 {
+    let mut date = CivilDate::from_days(days);
+    date.month += months;
+    if date.day > 28 {
+        date.day = date.day.min(date.count_days_in_month());
+    }
+    date.to_days()
 }

@@ -2,8 +2,8 @@
 
 use cutwise_types::calendar::{build_timestamp, split_timestamp};
 use cutwise_types::{
-    DataType, Error, ExactFloat, FloatFormat, Interval, Numeric, Result, SqlState, TimeZone, Value,
-    format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
+    DataType, Error, ExactFloat, FloatFormat, Interval, Numeric, Result, SmallNumeric, SqlState,
+    TimeZone, Value, format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
 };
 
 use super::arithmetic::{check_float, check_integer};
@@ -143,13 +143,21 @@ pub fn round_to_integer(value: f64) -> Option<i64> {
     (i64::MIN as f64..i64::MAX as f64).contains(&value).then(|| value.round_ties_even() as i64)
 }
 
-/// A float keeps the decimal digits that its type guarantees: 6 or 15.
+/// Returns the decimal digits that a float type guarantees, and that a cast to a numeric keeps.
+pub fn count_float_digits(data_type: &DataType) -> i32 {
+    if *data_type == DataType::Real { 6 } else { 15 }
+}
+
 pub fn convert_to_numeric(value: &Value, source: &DataType) -> Result<Numeric> {
     match value {
         Value::Integer(value) => Ok((*value).into()),
         Value::Numeric(value) => Ok(value.clone()),
         Value::Float(value) => {
-            let precision = if *source == DataType::Real { 5 } else { 14 };
+            let digit_count = count_float_digits(source);
+            if let Some(result) = SmallNumeric::from_float(*value, digit_count) {
+                return Ok(result.into());
+            }
+            let precision = digit_count as usize - 1;
             Ok(format!("{value:.precision$e}").parse::<Numeric>()?.trim_scale())
         }
         _ => Err(Error::internal(format!("{value:?} is not a number"))),

@@ -9,7 +9,8 @@ use cutwise_types::{
 
 use super::Call;
 use super::cast::round_to_integer;
-use super::datetime_template::{format_with_template, parse_with_template};
+use super::datetime_format::format_with_template;
+use super::datetime_template::parse_with_template;
 use super::extract::{extract_field, extract_float_field, truncate_interval, truncate_timestamp};
 use crate::DatetimeFunction::{self, *};
 

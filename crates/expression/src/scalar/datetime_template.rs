@@ -1,15 +1,14 @@
-//! The templates of `to_char`, `to_date` and `to_timestamp`.
+//! Date and time templates, and the input that `to_date` and `to_timestamp` read with them.
 
 use std::collections::BTreeMap;
 
 use cutwise_types::calendar::{
-    CivilDate, MICROSECONDS_PER_SECOND, MIN_DATE, MONTH_NAMES, WEEKDAY_NAMES, create_range_error,
-    split_timestamp,
+    MICROSECONDS_PER_SECOND, MONTH_NAMES, WEEKDAY_NAMES, create_range_error,
 };
-use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
+use cutwise_types::{Error, Result, SqlState};
 
 use super::datetime::make_date;
-use super::extract::{get_day_of_year, get_iso_week, get_iso_weekday, get_period_number};
+use super::extract::get_day_of_year;
 
 /// All of PostgreSQL's patterns, each before its prefixes, so that an unsupported one is an error
 /// and not literal text.
@@ -22,24 +21,24 @@ const PATTERNS: &[&str] = &[
 ];
 
 #[derive(Clone, Copy)]
-enum Token<'a> {
+pub(super) enum Token<'a> {
     Literal(char),
     Field(TemplateField<'a>),
 }
 
 #[derive(Clone, Copy)]
-struct TemplateField<'a> {
+pub(super) struct TemplateField<'a> {
     /// An element of `PATTERNS`.
-    pattern: &'static str,
+    pub pattern: &'static str,
     /// The pattern as written, whose letter case a name copies.
-    spelling: &'a str,
+    pub spelling: &'a str,
     /// False after the prefix `FM`.
-    is_padded: bool,
+    pub is_padded: bool,
     /// `th` or `TH`.
-    ordinal_suffix: Option<&'a str>,
+    pub ordinal_suffix: Option<&'a str>,
 }
 
-fn tokenize_template(mut template: &str) -> Vec<Token<'_>> {
+pub(super) fn tokenize_template(mut template: &str) -> Vec<Token<'_>> {
     let mut tokens = Vec::new();
     let mut is_quoted = false;
     loop {
@@ -81,157 +80,17 @@ fn read_field(template: &str) -> Option<(TemplateField<'_>, &str)> {
 }
 
 impl TemplateField<'_> {
-    fn format_number(&self, number: i64, width: usize) -> String {
-        let width = if self.is_padded { width + usize::from(number < 0) } else { 0 };
-        let suffix = match (self.ordinal_suffix, number.abs() % 100, number.abs() % 10) {
-            (None, ..) => "",
-            (_, 11..=13, _) | (_, _, 0 | 4..) => "th",
-            (_, _, 1) => "st",
-            (_, _, 2) => "nd",
-            _ => "rd",
-        };
-        format!("{number:0width$}{}", copy_case(self.ordinal_suffix.unwrap_or_default(), suffix))
-    }
-
-    fn format_name(&self, name: &str) -> String {
-        match self.pattern {
-            "MON" | "DY" => copy_case(self.spelling, &name[..3]),
-            "MONTH" | "DAY" if self.is_padded => format!("{:9}", copy_case(self.spelling, name)),
-            _ => copy_case(self.spelling, name),
-        }
-    }
-
-    fn create_unsupported_error(&self, context: impl std::fmt::Display) -> Error {
+    pub fn create_unsupported_error(&self, context: impl std::fmt::Display) -> Error {
         Error::unsupported(format_args!("the template pattern \"{}\" for {context}", self.spelling))
     }
 }
 
-fn copy_case(spelling: &str, name: &str) -> String {
-    match (spelling.contains(char::is_uppercase), spelling.contains(char::is_lowercase)) {
-        (true, false) => name.to_ascii_uppercase(),
-        (false, true) => name.to_ascii_lowercase(),
-        _ => name.into(),
-    }
-}
-
-/// `value` is a timestamp or an interval. Only a `TIMESTAMPTZ` has a `zone`.
-pub fn format_with_template(
-    value: &Value,
-    data_type: &DataType,
-    template: &str,
-    zone: Option<&TimeZone>,
-) -> Result<Value> {
-    if template.is_empty() {
-        return Ok(Value::Null);
-    }
-    let timestamp = value.as_integer().unwrap_or(0);
-    let local_timestamp = zone.map_or(Ok(timestamp), |zone| zone.convert_to_local(timestamp))?;
-    let format_field =
-        |field: TemplateField<'_>| match (value, field.pattern) {
-            (Value::Interval(interval), "YYYY") => {
-                Some(field.format_number((interval.months / 12).into(), 4))
-            }
-            (Value::Interval(interval), "MM") => {
-                Some(field.format_number((interval.months % 12).into(), 2))
-            }
-            (Value::Interval(interval), "DD") => {
-                Some(field.format_number(interval.days.into(), 1 + usize::from(interval.days >= 0)))
-            }
-            (Value::Interval(interval), _) => format_time_field(field, interval.microseconds),
-            (_, "TZ") => Some(field.format_name(
-                &zone.map(|zone| zone.get_abbreviation(timestamp)).unwrap_or_default(),
-            )),
-            (_, "OF" | "TZH" | "TZM") => Some(format_offset_field(
-                field,
-                (local_timestamp - timestamp) / MICROSECONDS_PER_SECOND,
-            )),
-            _ => {
-                let (days, time) = split_timestamp(local_timestamp);
-                format_time_field(field, time).or_else(|| format_date_field(field, days))
-            }
-        };
-    let format_token = |token| match token {
-        Token::Literal(character) => Ok(character.to_string()),
-        Token::Field(field) => {
-            format_field(field).ok_or_else(|| field.create_unsupported_error(data_type))
-        }
-    };
-    tokenize_template(template)
-        .into_iter()
-        .map(format_token)
-        .collect::<Result<String>>()
-        .map(Value::from)
-}
-
-fn format_offset_field(field: TemplateField<'_>, offset_seconds: i64) -> String {
-    let sign = if offset_seconds < 0 { '-' } else { '+' };
-    let (hours, minutes) = (offset_seconds.abs() / 3600, offset_seconds.abs() / 60 % 60);
-    let width = if field.is_padded { 2 } else { 0 };
-    match field.pattern {
-        "TZH" => format!("{sign}{hours:02}"),
-        "TZM" => format!("{minutes:02}"),
-        _ if offset_seconds % 3600 == 0 => format!("{sign}{hours:0width$}"),
-        _ => format!("{sign}{hours:0width$}:{minutes:02}"),
-    }
-}
-
-fn format_time_field(field: TemplateField<'_>, time: i64) -> Option<String> {
-    let (seconds, microseconds) = (time / MICROSECONDS_PER_SECOND, time % MICROSECONDS_PER_SECOND);
-    let hours = seconds / 3600;
-    let (number, width) = match field.pattern {
-        "AM" | "PM" => return Some(field.format_name(if hours % 24 < 12 { "AM" } else { "PM" })),
-        "A.M." | "P.M." => {
-            return Some(field.format_name(if hours % 24 < 12 { "A.M." } else { "P.M." }));
-        }
-        "HH24" => (hours, 2),
-        "HH" | "HH12" => (if hours % 12 == 0 { 12 } else { hours % 12 }, 2),
-        "MI" => (seconds / 60 % 60, 2),
-        "SS" => (seconds % 60, 2),
-        "SSSS" | "SSSSS" => (seconds, 0),
-        _ => {
-            let width = get_fraction_width(field.pattern)?;
-            let digits = format!("{:0width$}", microseconds / 10i64.pow(6 - width as u32));
-            return field.ordinal_suffix.is_none().then_some(digits);
-        }
-    };
-    Some(field.format_number(number, width))
-}
-
-fn get_fraction_width(pattern: &str) -> Option<usize> {
+pub(super) fn get_fraction_width(pattern: &str) -> Option<usize> {
     match pattern {
         "MS" => Some(3),
         "US" => Some(6),
         _ => pattern.strip_prefix("FF")?.parse().ok(),
     }
-}
-
-fn format_date_field(field: TemplateField<'_>, days: i64) -> Option<String> {
-    let (date, weekday, (iso_year, iso_week)) =
-        (CivilDate::from_days(days), get_iso_weekday(days), get_iso_week(days));
-    let year =
-        get_period_number(if field.pattern.starts_with('I') { iso_year } else { date.year }, 1)
-            .abs();
-    let number = match field.pattern {
-        "MONTH" | "MON" => return Some(field.format_name(MONTH_NAMES[date.month as usize - 1])),
-        "DAY" | "DY" => return Some(field.format_name(WEEKDAY_NAMES[weekday as usize % 7])),
-        "AD" | "BC" => return Some(field.format_name(if date.year > 0 { "AD" } else { "BC" })),
-        "YYYY" | "IYYY" => year,
-        "YYY" | "YY" | "Y" | "IYY" | "IY" | "I" => year % 10i64.pow(field.pattern.len() as u32),
-        "CC" => get_period_number(date.year, 100),
-        "Q" => (date.month + 2) / 3,
-        "MM" => date.month,
-        "WW" => (get_day_of_year(days) + 6) / 7,
-        "W" => (date.day + 6) / 7,
-        "IW" => iso_week,
-        "DDD" => get_day_of_year(days),
-        "IDDD" => return Some(field.format_number(7 * (iso_week - 1) + weekday, 3)),
-        "DD" => date.day,
-        "D" => weekday % 7 + 1,
-        "ID" => return Some(field.format_number(weekday, 1)),
-        "J" => days - MIN_DATE,
-        _ => return None,
-    };
-    Some(field.format_number(number, field.pattern.len()))
 }
 
 /// Returns the day number, the microseconds from its midnight, and the microseconds east of UTC if

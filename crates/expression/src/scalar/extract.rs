@@ -97,26 +97,30 @@ fn extract_from_time(unit: TimeUnit, microseconds: i64) -> Numeric {
 }
 
 fn extract_from_date(name: &str, days: i64) -> Option<Numeric> {
-    let date = CivilDate::from_days(days);
-    Some(Numeric::from(match name {
-        "epoch" => days * 86_400,
-        "dow" => get_iso_weekday(days) % 7,
-        "isodow" => get_iso_weekday(days),
-        "doy" => get_day_of_year(days),
-        "isoyear" => get_period_number(get_iso_week(days).0, 1),
-        "julian" => days - MIN_DATE,
+    Some(get_date_field(name)?(days).into())
+}
+
+/// Returns the function from a day number to the field `name`.
+pub fn get_date_field(name: &str) -> Option<fn(i64) -> i64> {
+    Some(match name {
+        "epoch" => |days| days * 86_400,
+        "dow" => |days| get_iso_weekday(days) % 7,
+        "isodow" => get_iso_weekday,
+        "doy" => get_day_of_year,
+        "isoyear" => |days| get_period_number(get_iso_week(days).0, 1),
+        "julian" => |days| days - MIN_DATE,
         _ => match TimeUnit::from_name(name)? {
-            TimeUnit::Day => date.day,
-            TimeUnit::Week => get_iso_week(days).1,
-            TimeUnit::Month => date.month,
-            TimeUnit::Quarter => (date.month + 2) / 3,
-            TimeUnit::Year => get_period_number(date.year, 1),
-            TimeUnit::Decade => date.year.div_euclid(10),
-            TimeUnit::Century => get_period_number(date.year, 100),
-            TimeUnit::Millennium => get_period_number(date.year, 1000),
+            TimeUnit::Day => |days| CivilDate::from_days(days).day,
+            TimeUnit::Week => |days| get_iso_week(days).1,
+            TimeUnit::Month => |days| CivilDate::from_days(days).month,
+            TimeUnit::Quarter => |days| (CivilDate::from_days(days).month + 2) / 3,
+            TimeUnit::Year => |days| get_period_number(CivilDate::from_days(days).year, 1),
+            TimeUnit::Decade => |days| CivilDate::from_days(days).year.div_euclid(10),
+            TimeUnit::Century => |days| get_period_number(CivilDate::from_days(days).year, 100),
+            TimeUnit::Millennium => |days| get_period_number(CivilDate::from_days(days).year, 1000),
             _ => return None,
         },
-    }))
+    })
 }
 
 fn extract_from_interval(name: &str, interval: Interval) -> Option<Numeric> {
@@ -139,16 +143,25 @@ fn extract_from_interval(name: &str, interval: Interval) -> Option<Numeric> {
 pub fn truncate_timestamp(unit_name: &str, timestamp: i64) -> Result<i64> {
     let unit = parse_unit(unit_name, &DataType::Timestamp)?;
     let (days, time) = split_timestamp(timestamp);
+    if unit < TimeUnit::Day {
+        return Ok(timestamp - time % unit.to_interval().microseconds);
+    }
+    build_timestamp(truncate_date(unit, days), 0)
+}
+
+/// `unit` is at least a day.
+#[inline]
+pub fn truncate_date(unit: TimeUnit, days: i64) -> i64 {
     match unit {
-        TimeUnit::Day => build_timestamp(days, 0),
-        TimeUnit::Week => build_timestamp(days + 1 - get_iso_weekday(days), 0),
-        _ if unit < TimeUnit::Day => Ok(timestamp - time % unit.to_interval().microseconds),
+        TimeUnit::Day => days,
+        TimeUnit::Week => days + 1 - get_iso_weekday(days),
+        TimeUnit::Month => days + 1 - CivilDate::from_days(days).day,
         _ => {
             let CivilDate { year, month, .. } = CivilDate::from_days(days);
             let first_year = i64::from(unit >= TimeUnit::Century);
             let elapsed_months =
                 (12 * (year - first_year) + month - 1).rem_euclid(unit.to_interval().months.into());
-            build_timestamp(CivilDate { year, month: month - elapsed_months, day: 1 }.to_days(), 0)
+            CivilDate { year, month: month - elapsed_months, day: 1 }.to_days()
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use cutwise_types::{Error, Result, SqlState};
 
+use super::text::find_text;
 use crate::resources::{record_work, reserve_bytes};
 
 const BYTES_PER_WILDCARD: usize = 192;
@@ -35,17 +36,13 @@ impl LikePattern {
         }
         literals.push(literal);
         segments.push(literals);
-        for literal in segments.iter_mut().flatten() {
-            // A `String` without capacity has a dangling pointer, on which the masked load of an
-            // AVX-512 `memcmp` is very slow.
-            literal.reserve(1);
-            if ignores_case {
-                literal.make_ascii_lowercase();
-            }
+        if ignores_case {
+            segments.iter_mut().flatten().for_each(|literal| literal.make_ascii_lowercase());
         }
         Ok(Self { segments })
     }
 
+    #[inline]
     pub fn is_match(&self, text: &str) -> Result<bool> {
         let Some(mut remainder) = strip_segment(text, &self.segments[0]) else { return Ok(false) };
         let Some((last, middle)) = self.segments[1..].split_last() else {
@@ -60,21 +57,40 @@ impl LikePattern {
     }
 }
 
+/// Literals are short or empty, so a loop is faster than a call of `memcmp`.
+#[inline(always)]
+fn strip_prefix<'a>(text: &'a str, literal: &str) -> Option<&'a str> {
+    let (prefix, remainder) = text.split_at_checked(literal.len())?;
+    prefix.bytes().zip(literal.bytes()).all(|(left, right)| left == right).then_some(remainder)
+}
+
+#[inline(always)]
+fn strip_suffix<'a>(text: &'a str, literal: &str) -> Option<&'a str> {
+    let (remainder, suffix) = text.split_at_checked(text.len().checked_sub(literal.len())?)?;
+    strip_prefix(suffix, literal).map(|_| remainder)
+}
+
+#[inline(always)]
 fn strip_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str> {
-    let text = text.strip_prefix(&literals[0])?;
+    let text = strip_prefix(text, &literals[0])?;
     literals[1..]
         .iter()
-        .try_fold(text, |text, literal| text.strip_prefix(|_| true)?.strip_prefix(literal))
+        .try_fold(text, |text, literal| strip_prefix(text.strip_prefix(|_| true)?, literal))
 }
 
+#[inline(always)]
 fn strip_final_segment<'a>(text: &'a str, literals: &[String]) -> Option<&'a str> {
     let strip_literal =
-        |text: &'a str, literal: &String| text.strip_suffix(literal)?.strip_suffix(|_| true);
-    literals[1..].iter().try_rfold(text, strip_literal)?.strip_suffix(&literals[0])
+        |text: &'a str, literal: &String| strip_suffix(text, literal)?.strip_suffix(|_| true);
+    strip_suffix(literals[1..].iter().try_rfold(text, strip_literal)?, &literals[0])
 }
 
+#[inline]
 fn skip_past_segment<'a>(mut text: &'a str, literals: &[String]) -> Result<Option<&'a str>> {
-    while let Some(start) = text.find(&literals[0]) {
+    while let Some(start) = find_text(text, &literals[0]) {
+        if let [literal] = literals {
+            return Ok(Some(&text[start + literal.len()..]));
+        }
         if let Some(remainder) = strip_segment(&text[start..], literals) {
             return Ok(Some(remainder));
         }

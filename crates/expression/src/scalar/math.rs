@@ -56,35 +56,43 @@ pub fn apply_math(function: MathFunction, call: &Call<'_>, values: &[Value]) -> 
     result.ok_or_else(|| call.create_mismatch_error(values))
 }
 
+/// Returns the function without its checks, none of which fails if the result is a normal float.
+pub fn get_float_function(function: MathFunction) -> Option<fn(f64) -> f64> {
+    Some(match function {
+        Abs => f64::abs,
+        Sign => |value| f64::from(value > 0.0) - f64::from(value < 0.0),
+        Ceil => f64::ceil,
+        Floor => f64::floor,
+        Round => f64::round_ties_even,
+        Trunc => f64::trunc,
+        Sqrt => f64::sqrt,
+        Exp => f64::exp,
+        Ln => f64::ln,
+        Log => f64::log10,
+        Degrees => |value| value / (PI / 180.0),
+        Radians => f64::to_radians,
+        Sin => f64::sin,
+        Cos => f64::cos,
+        Tan => f64::tan,
+        Cot => |value| 1.0 / value.tan(),
+        Asin => f64::asin,
+        Acos => f64::acos,
+        Atan => f64::atan,
+        Sinh => f64::sinh,
+        Cosh => f64::cosh,
+        Tanh => f64::tanh,
+        _ => return None,
+    })
+}
+
 fn apply_to_float(function: MathFunction, value: f64) -> Result<Option<Value>> {
     if matches!(function, Ln | Log) {
         check_logarithm_argument(value == 0.0, value < 0.0)?;
     }
-    let result = match function {
-        Abs => value.abs(),
-        Sign => f64::from(value > 0.0) - f64::from(value < 0.0),
-        Ceil => value.ceil(),
-        Floor => value.floor(),
-        Round => value.round_ties_even(),
-        Trunc => value.trunc(),
-        Sqrt if value < 0.0 => return Err(create_negative_root_error()),
-        Sqrt => value.sqrt(),
-        Cbrt => compute_cube_root(value)?,
-        Exp => value.exp(),
-        Ln => value.ln(),
-        Log => value.log10(),
-        Degrees => value / (PI / 180.0),
-        Radians => value.to_radians(),
-        Sin => value.sin(),
-        Cos => value.cos(),
-        Tan => value.tan(),
-        Cot => 1.0 / value.tan(),
-        Asin => value.asin(),
-        Acos => value.acos(),
-        Atan => value.atan(),
-        Sinh => value.sinh(),
-        Cosh => value.cosh(),
-        Tanh => value.tanh(),
+    let result = match (function, get_float_function(function)) {
+        (Sqrt, _) if value < 0.0 => return Err(create_negative_root_error()),
+        (Cbrt, _) => compute_cube_root(value)?,
+        (_, Some(compute)) => compute(value),
         _ => return Ok(None),
     };
     if result.is_nan() && !value.is_nan() {

@@ -1,21 +1,22 @@
 //! The result of every function for one row.
 
-mod arithmetic;
+pub mod arithmetic;
 mod array;
-mod cast;
+pub mod cast;
 mod datetime;
+pub mod datetime_format;
 mod datetime_template;
-mod extract;
+pub mod extract;
 mod finalize;
 mod like;
-mod math;
+pub mod math;
 mod number_template;
 mod numeric_math;
-mod pattern;
+pub mod pattern;
 mod regex;
 mod regex_groups;
 mod regex_search;
-mod text;
+pub mod text;
 mod zoned;
 
 use std::cell::OnceCell;
@@ -31,20 +32,14 @@ pub struct Call<'a> {
     pub function: Function,
     pub arguments: &'a [Expr],
     pub result_type: &'a DataType,
-    patterns: pattern::PatternCache,
+
     /// The last argument of a [`Function::Zoned`].
     zone: OnceCell<Result<TimeZone>>,
 }
 
 impl<'a> Call<'a> {
     pub fn new(function: Function, arguments: &'a [Expr], result_type: &'a DataType) -> Self {
-        Self {
-            function,
-            arguments,
-            result_type,
-            patterns: pattern::PatternCache::default(),
-            zone: OnceCell::new(),
-        }
+        Self { function, arguments, result_type, zone: OnceCell::new() }
     }
 
     pub fn get_argument_type(&self, index: usize) -> &DataType {

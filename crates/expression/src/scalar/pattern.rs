@@ -1,7 +1,8 @@
 //! The functions that match text against a pattern.
 
 use std::cell::RefCell;
-use std::collections::hash_map::Entry;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use cutwise_types::{Error, Result, SqlState, Value};
 use foldhash::HashMap;
@@ -12,18 +13,70 @@ use super::regex::Regex;
 use super::regex_groups::Match;
 use super::text::{check_text_length, reserve_text};
 use crate::PatternFunction::{self, *};
+use crate::memoize::get_evaluation_state;
 use crate::resources::record_work;
 
 const MAX_CACHED_PATTERNS: usize = 32;
 const MAX_CACHED_PATTERN_BYTES: usize = 4096;
 
-/// The compiled patterns of one call, by the pattern and its escape or flags.
+/// The function, the pattern, and its escape or flags.
+type PatternKey = (PatternFunction, Arc<str>, Option<Value>);
+
 #[derive(Default)]
-pub struct PatternCache(RefCell<HashMap<(Value, Option<Value>), Matcher>>);
+pub struct PatternCache(RefCell<HashMap<PatternKey, Rc<Matcher>>>);
 
 enum Matcher {
     Like(LikePattern),
     Regex(Box<Regex>),
+}
+
+/// Applies a function with a Boolean result to each of `texts`, with the arguments `others`.
+pub fn match_texts(
+    function: PatternFunction,
+    call: &Call<'_>,
+    texts: &[&str],
+    others: &[Value],
+) -> Result<Vec<bool>> {
+    let (matcher, mut results) = (get_matcher(function, call, others)?, vec![false; texts.len()]);
+    let mut lowercase = String::new();
+    for (result, text) in results.iter_mut().zip(texts) {
+        *result = match &*matcher {
+            Matcher::Like(pattern) if function == Like => pattern.is_match(text)?,
+            Matcher::Like(pattern) => {
+                lowercase.clear();
+                lowercase.push_str(text);
+                lowercase.make_ascii_lowercase();
+                pattern.is_match(&lowercase)?
+            }
+            Matcher::Regex(regex) => regex.is_match(text)?,
+        };
+    }
+    Ok(results)
+}
+
+/// `arguments` are those after the text.
+fn get_matcher(
+    function: PatternFunction,
+    call: &Call<'_>,
+    arguments: &[Value],
+) -> Result<Rc<Matcher>> {
+    let [Value::Text(pattern), others @ ..] = arguments else {
+        return Err(call.create_mismatch_error(arguments));
+    };
+    let option_value = others.get(usize::from(function == RegexReplace));
+    let option = option_value.and_then(Value::as_text);
+    let state = get_evaluation_state();
+    let mut matchers = state.patterns.0.borrow_mut();
+    let key = (function, pattern.clone(), option_value.cloned());
+    if let Some(matcher) = matchers.get(&key) {
+        return Ok(matcher.clone());
+    }
+    if matchers.len() == MAX_CACHED_PATTERNS || pattern.len() > MAX_CACHED_PATTERN_BYTES {
+        matchers.clear();
+    }
+    let matcher = Rc::new(compile_matcher(function, pattern, option)?);
+    matchers.insert(key, matcher.clone());
+    Ok(matcher)
 }
 
 pub fn apply_pattern(
@@ -31,29 +84,14 @@ pub fn apply_pattern(
     call: &Call<'_>,
     values: &[Value],
 ) -> Result<Value> {
-    let [Value::Text(text), Value::Text(pattern), others @ ..] = values else {
+    let [Value::Text(text), _, others @ ..] = values else {
         return Err(call.create_mismatch_error(values));
     };
-    let option_value = others.get(usize::from(function == RegexReplace));
-    let option = option_value.and_then(Value::as_text);
-    let mut matchers = call.patterns.0.borrow_mut();
-    let is_large = |(key, _): &(Value, _)| key.estimate_bytes() > MAX_CACHED_PATTERN_BYTES;
-    if matchers.len() > MAX_CACHED_PATTERNS || matchers.len() > 1 && matchers.keys().any(is_large) {
-        matchers.clear();
-    }
-    let matcher = match matchers.entry((values[1].clone(), option_value.cloned())) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert(compile_matcher(function, pattern, option)?),
+    let matcher = get_matcher(function, call, &values[1..])?;
+    let Matcher::Regex(regex) = &*matcher else {
+        return Ok(Value::Boolean(match_texts(function, call, &[text], &values[1..])?[0]));
     };
-    let regex = match matcher {
-        Matcher::Like(pattern) if function == Like => {
-            return Ok(Value::Boolean(pattern.is_match(text)?));
-        }
-        Matcher::Like(pattern) => {
-            return Ok(Value::Boolean(pattern.is_match(&text.to_ascii_lowercase())?));
-        }
-        Matcher::Regex(regex) => &**regex,
-    };
+    let option = others.get(1).and_then(Value::as_text);
     let find_groups = || {
         Ok::<_, Error>(regex.find_matches(text, 1)?.first().map(|found| get_groups(text, found)))
     };

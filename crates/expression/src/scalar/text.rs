@@ -1,6 +1,8 @@
 //! Text functions. Positions count characters from one, and only ASCII letters have a case.
 
-use cutwise_types::{Error, Result, SqlState, TimeZone, Value, format_value, truncate_text};
+use cutwise_types::{
+    Column, ColumnData, Error, Result, SqlState, TimeZone, Value, format_value, truncate_text,
+};
 
 use foldhash::{HashMap, HashSet};
 
@@ -8,6 +10,7 @@ use super::Call;
 use super::cast::convert_to_text;
 use crate::TextFunction::{self, *};
 use crate::resources::{ELEMENT_BYTES, record_work, reserve_bytes};
+use crate::text_buffer::{TextBuilder, append_text};
 
 /// Bounds the results of the functions whose output can be far larger than their input.
 const MAX_TEXT_BYTES: usize = 64 << 20;
@@ -42,98 +45,219 @@ pub fn apply_text(function: TextFunction, call: &Call<'_>, values: &[Value]) -> 
             cutwise_types::DataType::BigInt => format!("{value:x}").into(),
             _ => format!("{:x}", *value as i32).into(),
         },
-        (_, [Value::Text(text), others @ ..]) => match inspect_text(function, text, others) {
-            Some(result) => result,
-            None => transform_text(function, text, others)?
-                .ok_or_else(|| call.create_mismatch_error(values))?,
-        },
+        (_, [Value::Text(text), others @ ..]) => {
+            let mut output = TextBuilder::default();
+            match inspect_texts(function, &[text], others) {
+                Some(results) => Column::from(results).get_value(0),
+                None if transform_texts(function, &[text], others, &mut output)? => {
+                    output.finish(None).text.into()
+                }
+                None => return Err(call.create_mismatch_error(values)),
+            }
+        }
         _ => return Err(call.create_mismatch_error(values)),
     })
 }
 
-/// The functions whose result is not text.
-fn inspect_text(function: TextFunction, text: &str, others: &[Value]) -> Option<Value> {
-    let find_position = |text: &str, target: &str| {
-        text.find(target).map_or(0, |offset| count_characters(&text[..offset]) + 1)
-    };
-    Some(match (function, others) {
-        (Length, []) => Value::Integer(count_characters(text)),
-        (OctetLength, []) => Value::Integer(text.len() as i64),
-        (BitLength, []) => Value::Integer(8 * text.len() as i64),
-        (Ascii, []) => Value::Integer(text.chars().next().map_or(0, |character| character as i64)),
-        (Strpos, [Value::Text(target)]) => Value::Integer(find_position(text, target)),
-        (StartsWith, [Value::Text(prefix)]) => Value::Boolean(text.starts_with(&**prefix)),
+/// Applies a function whose result is not text to each of `texts`, with the arguments `others`.
+pub fn inspect_texts(
+    function: TextFunction,
+    texts: &[&str],
+    others: &[Value],
+) -> Option<ColumnData> {
+    let texts = texts.iter();
+    Some(ColumnData::Integer(match (function, others) {
+        (Length, []) => texts.map(|text| count_characters(text)).collect(),
+        (OctetLength, []) => texts.map(|text| text.len() as i64).collect(),
+        (BitLength, []) => texts.map(|text| 8 * text.len() as i64).collect(),
+        (Ascii, []) => {
+            texts.map(|text| text.chars().next().map_or(0, |first| first as i64)).collect()
+        }
+        (Strpos, [Value::Text(target)]) => {
+            let find_position =
+                |text: &str| Some(count_characters(&text[..find_text(text, target)?]) + 1);
+            texts.map(|text| find_position(text).unwrap_or(0)).collect()
+        }
+        (StartsWith, [Value::Text(prefix)]) => {
+            return Some(ColumnData::Boolean(
+                texts.map(|text| text.starts_with(&**prefix)).collect(),
+            ));
+        }
         _ => return None,
-    })
+    }))
 }
 
-fn transform_text(function: TextFunction, text: &str, others: &[Value]) -> Result<Option<Value>> {
+/// Adds the result for each of `texts`, with the arguments `others`, to `output`. Returns false for
+/// a function that is defined elsewhere.
+pub fn transform_texts(
+    function: TextFunction,
+    texts: &[&str],
+    others: &[Value],
+    output: &mut TextBuilder,
+) -> Result<bool> {
     use Value::{Integer, Text};
     let characters = others.last().and_then(Value::as_text).unwrap_or(" ");
-    let character_set = std::cell::LazyCell::new(|| HashSet::from_iter(characters.chars()));
-    let is_trimmed = |character: char| match characters.len() {
-        ..64 => characters.contains(character),
-        _ => character_set.contains(&character),
-    };
-    Ok(Some(match (function, others) {
-        (Lower, []) => text.to_ascii_lowercase().into(),
-        (Upper, []) => text.to_ascii_uppercase().into(),
-        (Initcap, []) => capitalize_words(text).into(),
-        (Reverse, []) => text.chars().rev().collect::<String>().into(),
-        (Md5, []) => format!("{:x}", md5::compute(text)).into(),
-        (Trim, _) => text.trim_matches(is_trimmed).into(),
-        (TrimLeft, _) => text.trim_start_matches(is_trimmed).into(),
-        (TrimRight, _) => text.trim_end_matches(is_trimmed).into(),
-        (Substring, [Integer(start)]) => split_after(text, start - 1).1.into(),
-        (Substring, [Integer(start), Integer(length)]) => {
-            take_substring(text, *start, *length)?.into()
+    macro_rules! select {
+        (|$text:ident| $part:expr) => {{
+            output.add_parts(texts, |$text| $part)?;
+        }};
+    }
+    macro_rules! write_rows {
+        (|$output:ident, $text:ident| $body:expr) => {
+            output.add_rows(texts.iter(), |$output, &$text| {
+                $body;
+                Ok(())
+            })?
+        };
+    }
+    match (function, others) {
+        (Lower, []) => output.add_parts(texts, |text| text)?.make_ascii_lowercase(),
+        (Upper, []) => output.add_parts(texts, |text| text)?.make_ascii_uppercase(),
+        (Initcap, []) => write_rows!(|output, text| capitalize_words(output, text)),
+        (Reverse, []) => write_rows!(|output, text| match text.is_ascii() {
+            true => output.extend(text.bytes().rev()),
+            false => append_text(output, &text.chars().rev().collect::<String>()),
+        }),
+        (Md5, []) => write_rows!(|output, text| {
+            let digits = md5::compute(text).0.map(|byte| [byte >> 4, byte & 15]);
+            output.extend(
+                digits.as_flattened().iter().map(|&digit| b"0123456789abcdef"[usize::from(digit)]),
+            )
+        }),
+        (Trim | TrimLeft | TrimRight, _) => {
+            let character_set = std::cell::LazyCell::new(|| HashSet::from_iter(characters.chars()));
+            let is_trimmed = |character: char| match characters.as_bytes() {
+                &[byte] => character == char::from(byte),
+                bytes if bytes.len() < 64 => characters.contains(character),
+                _ => character_set.contains(&character),
+            };
+            select!(|text| {
+                let text =
+                    if function == TrimRight { text } else { text.trim_start_matches(is_trimmed) };
+                if function == TrimLeft { text } else { text.trim_end_matches(is_trimmed) }
+            })
         }
-        (Left, [Integer(count @ 0..)]) => split_after(text, *count).0.into(),
-        (Left, [Integer(count)]) => split_after(text, count_characters(text) + count).0.into(),
+        (Substring, [_, Integer(..0)]) | (Overlay, [_, Integer(..1), ..]) => {
+            return Err(Error::new(
+                SqlState::SUBSTRING_ERROR,
+                "negative substring length not allowed",
+            ));
+        }
+        (Substring, [Integer(start)]) => select!(|text| split_after(text, start - 1).1),
+        (Substring, [Integer(start), Integer(length)]) => {
+            select!(|text| split_after(split_after(text, start - 1 + length).0, start - 1).1)
+        }
+        (Left, [Integer(count @ 0..)]) => select!(|text| split_after(text, *count).0),
+        (Left, [Integer(count)]) => {
+            select!(|text| split_after(text, count_characters(text) + count).0)
+        }
         (Right, [Integer(count @ 0..)]) => {
-            split_after(text, count_characters(text) - count).1.into()
+            select!(|text| split_after(text, count_characters(text) - count).1)
         }
         // PostgreSQL's negation wraps around.
         (Right, [Integer(count)]) => {
-            split_after(text, (*count as i32).wrapping_neg().into()).1.into()
+            select!(|text| split_after(text, (*count as i32).wrapping_neg().into()).1)
         }
         (Overlay, [Text(inserted), Integer(start), length @ ..]) => {
             let length =
                 length.first().and_then(Value::as_integer).unwrap_or(count_characters(inserted));
-            [take_substring(text, 1, start - 1)?, inserted, split_after(text, start + length - 1).1]
-                .concat()
-                .into()
+            write_rows!(|output, text| {
+                append_text(output, split_after(text, start - 1).0);
+                append_text(output, inserted);
+                append_text(output, split_after(text, start + length - 1).1)
+            })
         }
-        (Replace, [Text(target), _]) if target.is_empty() => text.into(),
+        (Replace, [Text(target), _]) if target.is_empty() => select!(|text| text),
         (Replace, [Text(target), Text(replacement)]) => {
-            reserve_text(text.matches(&**target).count().saturating_mul(replacement.len()))?;
-            text.replace(&**target, replacement).into()
+            write_rows!(|output, text| replace_text(output, text, target, replacement)?)
         }
         (Translate, [Text(sources), Text(targets)]) => {
-            let (mut replacements, mut targets) = (HashMap::default(), targets.chars());
+            let (mut replacements, mut targets) =
+                (HashMap::default(), targets.split_inclusive(|_| true));
+            let mut is_source_byte = [false; 256];
+            sources.bytes().for_each(|byte| is_source_byte[usize::from(byte)] = true);
             for source in sources.chars() {
-                replacements.entry(source).or_insert(targets.next());
+                replacements.entry(source).or_insert(targets.next().unwrap_or_default());
             }
-            let translate = |character| *replacements.get(&character).unwrap_or(&Some(character));
-            text.chars().filter_map(translate).collect::<String>().into()
+            write_rows!(|output, text| for (offset, character) in text.char_indices() {
+                let is_source = is_source_byte[usize::from(text.as_bytes()[offset])];
+                match is_source.then(|| replacements.get(&character)).flatten() {
+                    Some(replacement) => append_text(output, replacement),
+                    None if character.is_ascii() => output.push(character as u8),
+                    None => append_text(output, character.encode_utf8(&mut [0; 4])),
+                }
+            })
         }
-        (PadLeft | PadRight, [Integer(length), ..]) => {
+        (PadLeft | PadRight, [Integer(length), ..]) => write_rows!(|output, text| {
             let padding_length = (length - count_characters(text)).max(0) as usize;
-            reserve_text(padding_length * if characters.is_ascii() { 1 } else { 4 })?;
-            let padding: String = characters.chars().cycle().take(padding_length).collect();
             let text = split_after(text, *length).0;
-            if function == PadLeft { [&padding, text] } else { [text, &padding] }.concat().into()
-        }
-        (Repeat, [Integer(count)]) => {
-            let count = (*count).max(0) as usize;
-            reserve_text(text.len().saturating_mul(count))?;
-            text.repeat(count).into()
+            append_text(output, if function == PadRight { text } else { "" });
+            if let &[byte] = characters.as_bytes() {
+                reserve_text(padding_length)?;
+                output.resize(output.len() + padding_length, byte);
+            } else {
+                reserve_text(padding_length * if characters.is_ascii() { 1 } else { 4 })?;
+                let padding = characters.split_inclusive(|_| true).cycle().take(padding_length);
+                padding.for_each(|character| append_text(output, character));
+            }
+            append_text(output, if function == PadLeft { text } else { "" })
+        }),
+        (Repeat, [Integer(count)]) => write_rows!(|output, text| {
+            let (start, length) =
+                (output.len(), text.len().saturating_mul((*count).max(0) as usize));
+            reserve_text(length)?;
+            output.reserve(length);
+            append_text(output, if length > 0 { text } else { "" });
+            while let missing @ 1.. = start + length - output.len() {
+                output.extend_from_within(start..output.len().min(start + missing));
+            }
+        }),
+        (SplitPart, [_, Integer(0)]) => {
+            return Err(Error::invalid_parameter("field position must not be zero"));
         }
         (SplitPart, [Text(delimiter), Integer(position)]) => {
-            select_part(text, delimiter, *position)?.into()
+            select!(|text| select_part(text, delimiter, *position).unwrap_or(""))
         }
-        _ => return Ok(None),
-    }))
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Returns the byte offset of the first `target` in `text`. A searcher's setup would cost more than
+/// scanning a short text.
+#[inline]
+pub fn find_text(text: &str, target: &str) -> Option<usize> {
+    let (text, target) = (text.as_bytes(), target.as_bytes());
+    match *target {
+        [] => Some(0),
+        _ if text.len() > 48 => memchr::memmem::find(text, target),
+        [byte] => text.iter().position(|&other| other == byte),
+        [first, .., last] => text.windows(target.len()).position(|window| {
+            (window[0] == first) & (window[target.len() - 1] == last) && window.iter().eq(target)
+        }),
+    }
+}
+
+#[inline]
+fn replace_text(
+    output: &mut Vec<u8>,
+    mut text: &str,
+    target: &str,
+    replacement: &str,
+) -> Result<()> {
+    let mut growth = 0;
+    while let Some(offset) = find_text(text, target) {
+        if replacement.len() > target.len() {
+            growth += replacement.len();
+            check_text_length(growth)?;
+            reserve_text(replacement.len())?;
+        }
+        append_text(output, &text[..offset]);
+        append_text(output, replacement);
+        text = &text[offset + target.len()..];
+    }
+    append_text(output, text);
+    Ok(())
 }
 
 /// Prepares to add `byte_count` bytes to a text, which is copied once when it becomes a value.
@@ -151,32 +275,25 @@ pub fn check_text_length(byte_count: usize) -> Result<()> {
     Ok(())
 }
 
+#[inline]
 fn count_characters(text: &str) -> i64 {
-    text.chars().count() as i64
+    (if text.is_ascii() { text.len() } else { text.chars().count() }) as i64
 }
 
 /// Clamps `character_count` to the length of `text`.
+#[inline]
 fn split_after(text: &str, character_count: i64) -> (&str, &str) {
     text.split_at(truncate_text(text, character_count.max(0) as usize).len())
 }
 
-fn take_substring(text: &str, start: i64, length: i64) -> Result<&str> {
-    if length < 0 {
-        return Err(Error::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed"));
-    }
-    Ok(split_after(split_after(text, start - 1 + length).0, start - 1).1)
-}
-
-fn capitalize_words(text: &str) -> String {
+fn capitalize_words(output: &mut Vec<u8>, text: &str) {
     let mut is_in_word = false;
-    let convert_case = |character: char| match std::mem::replace(
-        &mut is_in_word,
-        character.is_ascii_alphanumeric(),
-    ) {
-        true => character.to_ascii_lowercase(),
-        false => character.to_ascii_uppercase(),
-    };
-    text.chars().map(convert_case).collect()
+    output.extend(text.bytes().map(|byte| {
+        match std::mem::replace(&mut is_in_word, byte.is_ascii_alphanumeric()) {
+            true => byte.to_ascii_lowercase(),
+            false => byte.to_ascii_uppercase(),
+        }
+    }));
 }
 
 fn convert_code_point(code: i64) -> Result<char> {
@@ -186,14 +303,17 @@ fn convert_code_point(code: i64) -> Result<char> {
         .ok_or_else(|| Error::new(state, format!("code point {code} is not a valid character")))
 }
 
-fn select_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a str> {
+#[inline]
+fn select_part<'a>(mut text: &'a str, delimiter: &str, position: i64) -> Option<&'a str> {
     let index = match position {
-        0 => return Err(Error::invalid_parameter("field position must not be zero")),
-        _ if delimiter.is_empty() => return Ok(if position.abs() == 1 { text } else { "" }),
+        _ if delimiter.is_empty() => return (position.abs() == 1).then_some(text),
         1.. => position - 1,
         _ => text.matches(delimiter).count() as i64 + 1 + position,
     };
-    Ok(usize::try_from(index).ok().and_then(|index| text.split(delimiter).nth(index)).unwrap_or(""))
+    for _ in 0..usize::try_from(index).ok()? {
+        text = &text[find_text(text, delimiter)? + delimiter.len()..];
+    }
+    Some(&text[..find_text(text, delimiter).unwrap_or(text.len())])
 }
 
 /// Without a `delimiter`, each character is an element.

@@ -1,10 +1,13 @@
 //! Kernels for arithmetic on integers, decimals, floats and datetimes.
 
 use cutwise_types::calendar::{MAX_DATE, MIN_DATE, MIN_TIMESTAMP};
+use cutwise_types::simd::{map_slice, test_any};
 use cutwise_types::{ColumnData, DataType};
 
+use super::datetime::add_constant_interval;
 use super::datum::{Datum, Primitives, align_decimals, map_checked};
 use crate::scalar::Call;
+use crate::scalar::math::get_float_function;
 use crate::{Function, MathFunction};
 
 pub fn compute_binary(call: &Call<'_>, left: &Datum, right: &Datum) -> Option<ColumnData> {
@@ -18,12 +21,8 @@ pub fn compute_binary(call: &Call<'_>, left: &Datum, right: &Datum) -> Option<Co
         DataType::SmallInt | DataType::Integer | DataType::BigInt | DataType::Date => {
             right.as_integers()?
         }
-        DataType::Timestamp | DataType::TimestampTz
-            if *call.get_argument_type(0) != DataType::Date =>
-        {
-            let interval =
-                right.as_scalar()?.as_interval().filter(|interval| interval.months == 0)?;
-            Primitives::Scalar(interval.get_total_microseconds().try_into().ok()?)
+        DataType::Timestamp | DataType::TimestampTz => {
+            return add_constant_interval(call, left, right);
         }
         _ => return None,
     };
@@ -46,16 +45,73 @@ pub fn compute_unary(call: &Call<'_>, data: &ColumnData) -> Option<ColumnData> {
             ColumnData::Decimal { scale: *scale, mantissas: map_integers(mantissas)? }
         }
         ColumnData::Float(values) => ColumnData::Float(match call.function {
-            Function::Negate => values.iter().map(|value| -value).collect(),
-            Function::Math(Abs) => values.iter().map(|value| value.abs()).collect(),
-            Function::Math(Ceil) => values.iter().map(|value| value.ceil()).collect(),
-            Function::Math(Floor) => values.iter().map(|value| value.floor()).collect(),
-            Function::Math(Round) => values.iter().map(|value| value.round_ties_even()).collect(),
-            Function::Math(Trunc) => values.iter().map(|value| value.trunc()).collect(),
+            Function::Negate => map_slice(values, |value| -value),
+            Function::Math(Abs) => map_slice(values, |value| value.abs()),
+            Function::Math(Ceil) => map_slice(values, |value| value.ceil()),
+            Function::Math(Floor) => map_slice(values, |value| value.floor()),
+            Function::Math(Round) => map_slice(values, |value| value.round_ties_even()),
+            Function::Math(Trunc) => map_slice(values, |value| value.trunc()),
             Function::Math(Sqrt) => map_checked(values, |value| (value.sqrt(), value < 0.0))?,
+            Function::Math(function) => {
+                let compute = get_float_function(function)?;
+                let is_zero_allowed =
+                    !matches!(function, MathFunction::Exp | MathFunction::Radians);
+                let results: Vec<f64> = values.iter().map(|&value| compute(value)).collect();
+                let has_failed = test_any(&results, |result| {
+                    !result.is_finite() | (result == 0.0) & !is_zero_allowed
+                });
+                (!has_failed).then_some(results)?
+            }
             _ => return None,
         }),
         _ => return None,
+    })
+}
+
+pub fn compute_binary_math(
+    function: MathFunction,
+    left: &Datum,
+    right: &Datum,
+) -> Option<ColumnData> {
+    if function == MathFunction::Power {
+        let results = left.as_floats()?.zip_checked(&right.as_floats()?, |base, exponent| {
+            let power = base.powf(exponent);
+            (power, !power.is_finite() | (power == 0.0) & (base != 0.0))
+        });
+        return results.map(ColumnData::Float);
+    }
+    let (left, right) = (left.as_integers()?, right.as_integers()?);
+    Some(ColumnData::Integer(match function {
+        MathFunction::BitAnd => left.zip_with(&right, |left, right| left & right),
+        MathFunction::BitOr => left.zip_with(&right, |left, right| left | right),
+        MathFunction::BitXor => left.zip_with(&right, |left, right| left ^ right),
+        _ => return None,
+    }))
+}
+
+/// Below this magnitude, a quotient of doubles has the integer part of the exact quotient.
+pub const SMALL_LIMIT: u64 = 1 << 51;
+/// The doubles within [`SMALL_LIMIT`] of this one are the integers, with consecutive bit patterns.
+const ROUNDING_BIAS: f64 = (3 * SMALL_LIMIT) as f64;
+
+/// Rounds ties to even. Unlike a cast, it has a vector form. `value` is below [`SMALL_LIMIT`].
+#[inline(always)]
+pub fn round_small_float(value: f64) -> i64 {
+    (value + ROUNDING_BIAS).to_bits().wrapping_sub(ROUNDING_BIAS.to_bits()) as i64
+}
+
+/// Passes each dividend and its truncated quotient to `finish`. `divisor` is positive.
+#[inline(always)]
+pub fn divide_by_constant(
+    dividends: &[i64],
+    divisor: i64,
+    finish: impl Fn(i64, i64) -> i64,
+) -> Vec<i64> {
+    if test_any(dividends, |dividend| dividend.unsigned_abs() >= SMALL_LIMIT) {
+        return dividends.iter().map(|&dividend| finish(dividend, dividend / divisor)).collect();
+    }
+    map_slice(dividends, |dividend| {
+        finish(dividend, round_small_float((dividend as f64 / divisor as f64).trunc()))
     })
 }
 
@@ -67,7 +123,9 @@ pub fn check_range(values: Vec<i64>, data_type: &DataType) -> Option<ColumnData>
         DataType::Timestamp | DataType::TimestampTz => MIN_TIMESTAMP..=i64::MAX,
         _ => data_type.get_integer_range(),
     };
-    values.iter().all(|value| range.contains(value)).then_some(ColumnData::Integer(values))
+    let (min, max) = range.into_inner();
+    (!test_any(&values, |value| (value < min) | (value > max)))
+        .then_some(ColumnData::Integer(values))
 }
 
 fn compute_integers<'a>(
@@ -76,9 +134,36 @@ fn compute_integers<'a>(
     right: &Primitives<'a, i64>,
 ) -> Option<Vec<i64>> {
     let flag_failure = |result: Option<i64>| (result.unwrap_or(0), result.is_none());
+    if let (Primitives::Vector(dividends), &Primitives::Scalar(divisor @ 1..)) = (left, right) {
+        match operator {
+            Function::Divide => {
+                return Some(divide_by_constant(dividends, divisor, |_, quotient| quotient));
+            }
+            Function::Modulo => {
+                return Some(divide_by_constant(dividends, divisor, |dividend, quotient| {
+                    dividend - quotient * divisor
+                }));
+            }
+            _ => {}
+        }
+    }
+    let is_narrow = |values: &Primitives<'_, i64>| match values {
+        Primitives::Scalar(value) => i32::try_from(*value).is_ok(),
+        Primitives::Vector(values) => !test_any(values, |value| i32::try_from(value).is_err()),
+    };
+    // The overflow flag of the hardware has no vector form, but these tests of the signs do.
     match operator {
-        Function::Add => left.zip_checked(right, i64::overflowing_add),
-        Function::Subtract => left.zip_checked(right, i64::overflowing_sub),
+        Function::Add => left.zip_checked(right, |left, right| {
+            let sum = left.wrapping_add(right);
+            (sum, (left ^ sum) & (right ^ sum) < 0)
+        }),
+        Function::Subtract => left.zip_checked(right, |left, right| {
+            let difference = left.wrapping_sub(right);
+            (difference, (left ^ right) & (left ^ difference) < 0)
+        }),
+        Function::Multiply if is_narrow(left) && is_narrow(right) => {
+            Some(left.zip_with(right, i64::wrapping_mul))
+        }
         Function::Multiply => left.zip_checked(right, i64::overflowing_mul),
         Function::Divide => {
             left.zip_checked(right, |left, right| flag_failure(left.checked_div(right)))

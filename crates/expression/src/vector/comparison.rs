@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use cutwise_types::{Column, ColumnData, Value, compare_floats};
+use cutwise_types::{Column, ColumnData, Value};
 use foldhash::HashSet;
 
 use super::datum::{Datum, Primitives, align_decimals};
@@ -25,21 +25,19 @@ pub fn compare_inputs(comparison: Function, left: &Datum, right: &Datum) -> Opti
         ));
     }
     if let Some((left, right)) = left.as_floats().zip(right.as_floats()) {
-        let is_equal = |left: f64, right: f64| compare_floats(left, right).is_eq();
+        let is_equal = |left: f64, right: f64| (left == right) | (left.is_nan() & right.is_nan());
         let is_less = |left: f64, right: f64| (left < right) | (right.is_nan() & !left.is_nan());
         return Some(compare_primitives(comparison, &left, &right, is_equal, is_less));
     }
     match (left, right) {
-        (Datum::Column(left), Datum::Column(right)) => Some(
-            (0..left.len())
-                .map(|row| comparison.accepts_ordering(left.compare_at(row, right, row)))
-                .collect(),
-        ),
-        (Datum::Column(column), Datum::Scalar(Value::Text(constant))) => {
-            test_text(&column.data, |text| comparison.accepts_ordering(text.cmp(constant)))
-        }
-        (Datum::Scalar(_), Datum::Column(_)) => {
-            compare_inputs(comparison.commute_comparison()?, right, left)
+        (Datum::Column(left), Datum::Column(right))
+            if !matches!(left.data, ColumnData::Text { .. }) =>
+        {
+            Some(
+                (0..left.len())
+                    .map(|row| comparison.accepts_ordering(left.compare_at(row, right, row)))
+                    .collect(),
+            )
         }
         _ => None,
     }
@@ -66,12 +64,23 @@ fn compare_primitives<'a, T: Copy>(
 
 /// Selects `right` where its order relative to `left` is `direction`. Neither has a NULL.
 pub fn select_extremes(direction: Ordering, left: &Datum, right: &Datum) -> Option<ColumnData> {
+    let is_greatest = direction.is_gt();
+    let select_integer =
+        move |left: i64, right: i64| if is_greatest { left.max(right) } else { left.min(right) };
     if let Some((left, right)) = left.as_integers().zip(right.as_integers()) {
-        let select =
-            |left: i64, right: i64| if right.cmp(&left) == direction { right } else { left };
-        return Some(ColumnData::Integer(left.zip_with(&right, select)));
+        return Some(ColumnData::Integer(left.zip_with(&right, select_integer)));
     }
-    let select = |left, right| if compare_floats(right, left) == direction { right } else { left };
+    if let Some(((left, scale), (right, right_scale))) = left.as_decimals().zip(right.as_decimals())
+    {
+        return (scale == right_scale).then(|| ColumnData::Decimal {
+            scale,
+            mantissas: left.zip_with(&right, select_integer),
+        });
+    }
+    let select = move |left: f64, right: f64| {
+        let (lower, upper) = if is_greatest { (left, right) } else { (right, left) };
+        if (lower < upper) | (upper.is_nan() & !lower.is_nan()) { right } else { left }
+    };
     Some(ColumnData::Float(left.as_floats()?.zip_with(&right.as_floats()?, select)))
 }
 

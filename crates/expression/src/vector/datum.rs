@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use cutwise_types::simd::{map_pairs, map_slice};
+use cutwise_types::simd::{map_checked_pairs, map_pairs, map_slice};
 use cutwise_types::{Column, ColumnData, Value};
 
 #[derive(Clone, Debug)]
@@ -112,6 +112,11 @@ impl Datum {
     }
 }
 
+pub(super) fn merge_nulls<'a>(mut masks: impl Iterator<Item = &'a [bool]>) -> Option<Vec<bool>> {
+    let first = masks.next()?.to_vec();
+    Some(masks.fold(first, |union, mask| map_pairs(&union, mask, |left, right| left | right)))
+}
+
 /// The unboxed values of a [`Datum`], with arbitrary values in NULL rows.
 pub(super) enum Primitives<'a, T: Copy> {
     Scalar(T),
@@ -141,24 +146,28 @@ impl<T: Copy> Primitives<'_, T> {
         other: &Self,
         combine: impl Fn(T, T) -> (U, bool),
     ) -> Option<Vec<U>> {
-        let mut has_failed = false;
-        let results = self.zip_with(other, |left, right| {
-            let (result, is_failure) = combine(left, right);
-            has_failed |= is_failure;
-            result
-        });
-        (!has_failed).then_some(results)
+        match (self, other) {
+            (Self::Vector(left), Self::Vector(right)) => map_checked_pairs(left, right, combine),
+            (Self::Vector(left), &Self::Scalar(right)) => {
+                map_checked(left, move |left| combine(left, right))
+            }
+            (&Self::Scalar(left), Self::Vector(right)) => {
+                map_checked(right, move |right| combine(left, right))
+            }
+            (&Self::Scalar(left), &Self::Scalar(right)) => {
+                map_checked_pairs(&[left], &[right], combine)
+            }
+        }
     }
 }
 
 /// The unary form of [`Primitives::zip_checked`].
 #[inline]
-pub(super) fn map_checked<T: Copy + Default, U>(
+pub(super) fn map_checked<T: Copy, U>(
     values: &[T],
     map: impl Fn(T) -> (U, bool),
 ) -> Option<Vec<U>> {
-    Primitives::Vector(values.into())
-        .zip_checked(&Primitives::Scalar(T::default()), |value, _| map(value))
+    map_checked_pairs(values, values, move |value, _| map(value))
 }
 
 /// Returns both inputs' mantissas at the larger scale, and that scale.

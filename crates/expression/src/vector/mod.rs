@@ -9,18 +9,38 @@ mod cast;
 mod comparison;
 mod datetime;
 mod datum;
+mod numeric;
+mod text;
 
 use std::cmp::Ordering;
 
-use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value};
+use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value, find_set_indexes};
 
 pub use self::datum::Datum;
-use crate::resources::reserve_bytes;
+use self::datum::merge_nulls;
+pub use self::text::Intermediate;
+use crate::resources::{MemoryScope, reserve_bytes};
 use crate::scalar::{Call, select_bucket};
 use crate::splitting::check_result_size;
-use crate::{Function, MathFunction, is_identity_cast};
+use crate::{Function, is_identity_cast};
 
-pub fn evaluate_call(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {
+pub fn evaluate_call(
+    call: &Call<'_>,
+    inputs: Vec<Intermediate>,
+    row_count: usize,
+) -> Result<Intermediate> {
+    if !inputs.iter().all(|input| matches!(input, Intermediate::Datum(Datum::Scalar(_)))) {
+        let _scope = MemoryScope::open();
+        if let Some(result) = text::run_text_kernel(call, &inputs, row_count) {
+            return Ok(result);
+        }
+        cutwise_runtime::check_cancellation()?;
+    }
+    let inputs: Vec<Datum> = inputs.into_iter().map(Intermediate::into_datum).collect();
+    apply_to_inputs(call, &inputs, row_count).map(Intermediate::Datum)
+}
+
+fn apply_to_inputs(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {
     if let Some(values) =
         inputs.iter().map(|input| input.as_scalar().cloned()).collect::<Option<Vec<_>>>()
     {
@@ -39,13 +59,37 @@ pub fn evaluate_call(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Res
     if let Some(column) = run_kernel(call, inputs, row_count) {
         return Ok(column.into());
     }
+    // A kernel may have declined because of the arbitrary value in a NULL row.
+    if let Some(nulls) =
+        find_null_rows(inputs).filter(|nulls| call.function.is_strict() && nulls.contains(&true))
+    {
+        return apply_to_non_null_rows(call, inputs, &nulls);
+    }
     let mut columns = inputs.iter().filter_map(Datum::as_column);
     if let (Some(column), None) = (columns.next(), columns.next())
-        && let Some((classes, class_count)) = classify_rows(call, column)
+        && let Some((classes, class_count)) = classify_rows(column)
     {
         return Ok(apply_to_classes(call, inputs, classes, class_count)?.into());
     }
     Ok(apply_to_rows(call, inputs, 0..row_count)?.into())
+}
+
+fn find_null_rows(inputs: &[Datum]) -> Option<Vec<bool>> {
+    merge_nulls(inputs.iter().filter_map(|input| input.as_column()?.nulls.as_deref()))
+}
+
+fn apply_to_non_null_rows(call: &Call<'_>, inputs: &[Datum], nulls: &[bool]) -> Result<Datum> {
+    let rows = find_set_indexes(&Vec::from_iter(nulls.iter().map(|is_null| !is_null)));
+    if rows.is_empty() {
+        return Ok(Datum::Scalar(Value::Null));
+    }
+    let take_rows = |input: &Datum| {
+        input.as_column().map_or_else(|| input.clone(), |column| column.take(&rows).into())
+    };
+    let results = apply_to_inputs(call, &Vec::from_iter(inputs.iter().map(take_rows)), rows.len())?;
+    let mut indexes = vec![NULL_INDEX; nulls.len()];
+    rows.iter().zip(0..).for_each(|(&row, index)| indexes[row as usize] = index);
+    Ok(results.into_column(rows.len()).take_or_null(&indexes).into())
 }
 
 fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Column> {
@@ -69,17 +113,16 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         }
         (Not, [input]) => ColumnData::Boolean(input.find_equal(false, row_count).into_owned()),
         (function, [left, right]) if function.is_comparison() => {
-            ColumnData::Boolean(comparison::compare_inputs(function, left, right)?)
+            (comparison::compare_inputs(function, left, right).map(ColumnData::Boolean))
+                .or_else(|| numeric::combine_numerics(function, left, right, row_count))?
         }
         (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
-            arithmetic::compute_binary(call, left, right)?
-        }
-        (
-            Math(MathFunction::Round),
-            [Datum::Column(column), Datum::Scalar(Value::Integer(scale))],
-        ) => {
-            let target = DataType::Numeric(Some((u16::MAX, u8::try_from(*scale).ok()?.into())));
-            cast::cast_data(&column.data, call.get_argument_type(0), &target)?
+            match arithmetic::compute_binary(call, left, right) {
+                None if matches!(call.result_type, DataType::Numeric(_)) => {
+                    numeric::combine_numerics(call.function, left, right, row_count)?
+                }
+                data => data?,
+            }
         }
         (Greatest | Least, [left, right])
             if inputs.iter().all(|input| input.get_nulls(row_count).is_none()) =>
@@ -90,22 +133,23 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
                 right,
             )?
         }
-        (Negate | Math(_), [Datum::Column(column)]) => {
-            arithmetic::compute_unary(call, &column.data)?
+        (Negate, [Datum::Column(column)]) => arithmetic::compute_unary(call, &column.data)?,
+        (Math(function), _) => {
+            numeric::round_numerics(function, inputs, row_count).or_else(|| match inputs {
+                [Datum::Column(column)] => arithmetic::compute_unary(call, &column.data),
+                [left, right] => arithmetic::compute_binary_math(function, left, right),
+                _ => None,
+            })?
         }
         (Cast, [Datum::Column(column)]) => {
-            cast::cast_data(&column.data, call.get_argument_type(0), call.result_type)?
+            let (source, target) = (call.get_argument_type(0), call.result_type);
+            cast::cast_data(&column.data, source, target)
+                .or_else(|| numeric::cast_numerics(&column.data, source, target, row_count))?
         }
-        (Datetime(function), _) => datetime::compute_datetime(function, call, inputs)?,
+        (Datetime(_) | Zoned(_), _) => datetime::compute_datetime(call, inputs)?,
         _ => return None,
     };
-    let mut masks = inputs.iter().filter_map(|input| input.get_nulls(row_count));
-    let nulls = masks.next().map(|first| {
-        masks.fold(first.into_owned(), |union, mask| {
-            union.iter().zip(&*mask).map(|(left, right)| left | right).collect()
-        })
-    });
-    Some(Column { data, nulls })
+    Some(Column { data, nulls: find_null_rows(inputs) })
 }
 
 fn apply_to_rows(
@@ -135,16 +179,13 @@ fn apply_to_rows(
 
 /// Numbers the rows so that rows with one number have one result, if that takes few numbers.
 /// Returns the numbers and their exclusive upper bound.
-fn classify_rows(call: &Call<'_>, column: &Column) -> Option<(Vec<u32>, usize)> {
+fn classify_rows(column: &Column) -> Option<(Vec<u32>, usize)> {
     let (mut classes, null_class) = match &column.data {
         ColumnData::Text { dictionary, codes } if dictionary.len() <= 4 * codes.len() => {
             (codes.clone(), dictionary.len())
         }
         ColumnData::Boolean(values) => (values.iter().map(|&value| value.into()).collect(), 2),
-        ColumnData::Integer(values) => match datetime::convert_to_periods(call, values) {
-            Some(periods) => classify_integers(&periods)?,
-            None => classify_integers(values)?,
-        },
+        ColumnData::Integer(values) => classify_integers(values)?,
         ColumnData::Decimal { mantissas, .. } => classify_integers(mantissas)?,
         _ => return None,
     };

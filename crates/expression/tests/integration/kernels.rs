@@ -3,7 +3,7 @@
 use cutwise_expression::{
     ColumnId, Expr, Resolver, evaluate, evaluate_constant, evaluate_predicate, fold_constants,
 };
-use cutwise_types::{Batch, Result, TimeZone, Value, parse_value};
+use cutwise_types::{Batch, DataType, Numeric, Result, TimeZone, Value, parse_value};
 use itertools::Itertools;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -80,4 +80,75 @@ fn every_call_has_the_same_result_for_columns_and_constants() {
         rows.push(rows[0].clone());
         check_rows(&expr, &rows, shape.types.len());
     }
+}
+
+/// Returns a value near `sample`, so that a column has many values that kernels accept.
+fn vary_value(sample: &Value, data_type: &DataType, rng: &mut ChaCha8Rng) -> Value {
+    const QUARTER_HOUR: i64 = 900_000_000;
+    let offset: i64 = rng.random_range(-99_999..99_999) >> rng.random_range(0..17);
+    match (sample, data_type) {
+        // The spring and autumn of 2024 have changes of offset in every tested zone.
+        (_, DataType::Timestamp | DataType::TimestampTz) => {
+            let day = [19_792, 19_813, 19_820, 20_002, 20_023, 20_030][rng.random_range(0..6)];
+            Value::Integer((96 * day + offset) * QUARTER_HOUR + rng.random_range(-1..=1))
+        }
+        (_, DataType::Date) => Value::Integer(offset),
+        (Value::Integer(_), _) if data_type.is_integer() => Value::Integer(offset % 50),
+        (_, DataType::Double) => Value::Float(offset as f64 / 40.0),
+        (Value::Numeric(numeric), _) => Value::Numeric(Numeric::new(offset, numeric.scale)),
+        _ => sample.clone(),
+    }
+}
+
+#[test]
+fn long_batches_with_repeated_values_have_the_results_of_single_rows() {
+    let (rng, mut batch_count) = (&mut ChaCha8Rng::seed_from_u64(2), 0);
+    let shapes = list_shapes()
+        .into_iter()
+        .filter(|shape| !shape.types.contains(&None) && shape.name != "generate_series");
+    for shape in shapes {
+        let types = shape.types.iter().flatten().collect_vec();
+        let has_unit =
+            ["extract", "date_part", "date_trunc", "timezone", "to_char"].contains(&shape.name);
+        for _ in 0..if has_unit { 40 } else { 2 } {
+            let resolver = Resolver::new(TimeZone::from_setting(shape.draw_zone(rng)).unwrap());
+            let samples = [draw_row(&shape, rng), draw_row(&shape, rng)];
+            let operands = (0..types.len()).map(|index| match rng.random_bool(0.5) {
+                true => Expr::column(ColumnId(index as u32), types[index].clone()).into(),
+                false => Expr::literal(samples[0][index].clone(), types[index].clone()).into(),
+            });
+            let Ok(mut expr) = shape.build_expr(operands.collect(), &resolver) else { continue };
+            if rng.random_bool(0.3) {
+                expr = resolver.resolve_call("concat", vec![expr, Expr::text("!")]).unwrap();
+            }
+            let sample_count = rng.random_range(1..=2);
+            let rows = (0..24).map(|index| {
+                let sample = samples[index % sample_count].iter().zip(&types);
+                sample.map(|(value, data_type)| vary_value(value, data_type, rng)).collect_vec()
+            });
+            let cases =
+                rows.filter_map(|row| Some((evaluate_row(&expr, &row).ok()?, row))).collect_vec();
+            if cases.is_empty() {
+                continue;
+            }
+            // Later batches have values that earlier ones lack, and the last has two long runs.
+            let indexes = (0..512)
+                .map(|row| if row < 384 { rng.random_range(0..=row / 16) } else { row / 64 });
+            let (expected, rows): (Vec<_>, Vec<_>) =
+                indexes.map(|index| cases[index % cases.len()].clone()).unzip();
+            let (batch, ids) = (
+                Batch::from_rows(types.len(), &rows),
+                (0..types.len() as u32).map(ColumnId).collect_vec(),
+            );
+            cutwise_runtime::replace_computation_state(None);
+            for range in (0..512).step_by(128).map(|start| start..start + 128) {
+                let actual = evaluate(&expr, &ids, &batch.slice(range.clone())).unwrap();
+                for (actual, row) in actual.iter().zip_eq(range) {
+                    assert_eq!(actual, expected[row], "{expr} on {:?}", rows[row]);
+                }
+                batch_count += 1;
+            }
+        }
+    }
+    assert!(batch_count > 10_000, "{batch_count}");
 }

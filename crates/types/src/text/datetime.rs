@@ -1,39 +1,66 @@
 //! The text form of dates and timestamps.
 
-use super::create_syntax_error;
+use super::{create_syntax_error, write_digits};
 use crate::calendar::{
     CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, WEEKDAY_NAMES,
     build_timestamp, split_timestamp,
 };
 use crate::time_zone::is_postgresql_abbreviation;
-use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone, format_offset};
+use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone};
 
 const UNSUPPORTED_WORDS: [&str; 6] =
     ["infinity", "-infinity", "now", "today", "tomorrow", "yesterday"];
 
-pub fn format_datetime(value: i64, data_type: &DataType, zone: &TimeZone) -> String {
-    let (days, time) =
-        if *data_type == DataType::Date { (value, 0) } else { split_timestamp(value) };
-    let offset_seconds =
-        if *data_type == DataType::TimestampTz { zone.get_offset_seconds(value) } else { 0 };
+pub fn write_datetime(output: &mut Vec<u8>, value: i64, data_type: &DataType, zone: &TimeZone) {
+    let (is_date, has_zone) =
+        (matches!(data_type, DataType::Date), matches!(data_type, DataType::TimestampTz));
+    let (days, time) = if is_date { (value, 0) } else { split_timestamp(value) };
+    let offset_seconds = if has_zone { zone.get_offset_seconds(value) } else { 0 };
     let (carried_days, time) = split_timestamp(time + offset_seconds * MICROSECONDS_PER_SECOND);
     let date = CivilDate::from_days(days + carried_days);
-    let time = match data_type {
-        DataType::Date => String::new(),
-        DataType::Timestamp => format!(" {}", format_time(time as u64)),
-        _ => format!(" {}{}", format_time(time as u64), format_offset(offset_seconds)),
-    };
-    let era = if date.year > 0 { "" } else { " BC" };
-    format!("{:04}-{:02}-{:02}{time}{era}", date.get_era_year(), date.month, date.day)
+    write_digits(output, date.get_era_year() as u64, 4);
+    for field in [date.month, date.day] {
+        output.push(b'-');
+        write_digits(output, field as u64, 2);
+    }
+    if !is_date {
+        output.push(b' ');
+        write_time(output, time as u64);
+    }
+    if has_zone {
+        write_offset(output, offset_seconds);
+    }
+    if date.year <= 0 {
+        output.extend_from_slice(b" BC");
+    }
 }
 
 /// Writes `hh:mm:ss` and any nonzero fractional digits.
-pub fn format_time(microseconds: u64) -> String {
+pub fn write_time(output: &mut Vec<u8>, microseconds: u64) {
     let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
-    let mut text =
-        format!("{:02}:{:02}:{:02}.{fraction:06}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-    text.truncate(text.trim_end_matches('0').trim_end_matches('.').len());
-    text
+    write_digits(output, seconds / 3600, 2);
+    for field in [seconds / 60 % 60, seconds % 60] {
+        output.push(b':');
+        write_digits(output, field, 2);
+    }
+    if fraction > 0 {
+        output.push(b'.');
+        write_digits(output, fraction, 6);
+        while output.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+/// Writes `+hh`, and the minutes and seconds unless they are zero.
+pub fn write_offset(output: &mut Vec<u8>, offset_seconds: i64) {
+    let total = offset_seconds.unsigned_abs();
+    output.push(if offset_seconds < 0 { b'-' } else { b'+' });
+    write_digits(output, total / 3600, 2);
+    for (remainder, field) in [(total % 3600, total / 60 % 60), (total % 60, total % 60)] {
+        if remainder > 0 {
+            output.push(b':');
+            write_digits(output, field, 2);
+        }
+    }
 }
 
 /// Why a field of a date, time or interval is invalid.
@@ -47,6 +74,16 @@ pub type FieldResult<T> = Result<T, FieldError>;
 
 /// `default_zone` applies to a `TIMESTAMPTZ` whose text has no zone.
 pub fn parse_datetime(text: &str, data_type: &DataType, default_zone: &TimeZone) -> Result<i64> {
+    if let Some((days, time)) = parse_plain_datetime(text.as_bytes()) {
+        match data_type {
+            DataType::Date => return Ok(days),
+            DataType::Timestamp => return build_timestamp(days, time),
+            DataType::TimestampTz => {
+                return default_zone.convert_to_utc(build_timestamp(days, time)?);
+            }
+            _ => {}
+        }
+    }
     let lowercase = text.trim_ascii().to_ascii_lowercase();
     if lowercase == "epoch" && *data_type != DataType::Time {
         return Ok(0);
@@ -75,6 +112,26 @@ fn is_unsupported_word(word: &str) -> bool {
         .any(|prefix| shape.starts_with(prefix))
         || matches!(shape.as_str(), "9999.999" | "allballs")
         || is_postgresql_abbreviation(word) && TimeZone::from_name(word).is_err()
+}
+
+/// Returns the day number and the time of a valid `yyyy-mm-dd` or `yyyy-mm-dd hh:mm:ss`.
+fn parse_plain_datetime(text: &[u8]) -> Option<(i64, i64)> {
+    let read_pair = |index: usize, limit: u8| {
+        let (tens, ones) = (text[index].wrapping_sub(b'0'), text[index + 1].wrapping_sub(b'0'));
+        (tens < 10 && ones < 10 && 10 * tens + ones < limit).then(|| i64::from(10 * tens + ones))
+    };
+    let [_, _, _, _, b'-', _, _, b'-', _, _, time @ ..] = text else { return None };
+    let seconds = match time {
+        [] => 0,
+        [b' ' | b'T', _, _, b':', _, _, b':', _, _] => {
+            (read_pair(11, 24)? * 60 + read_pair(14, 60)?) * 60 + read_pair(17, 60)?
+        }
+        _ => return None,
+    };
+    let year = Some(100 * read_pair(0, 100)? + read_pair(2, 100)?).filter(|&year| year > 0)?;
+    let days =
+        CivilDate { year, month: read_pair(5, 13)?, day: read_pair(8, 32)? }.to_valid_days()?;
+    Some((days, seconds * MICROSECONDS_PER_SECOND))
 }
 
 enum Zone {

@@ -21,7 +21,18 @@ pub fn parse_float(text: &str, data_type: &DataType) -> Result<f64> {
     Ok(if value.is_nan() { f64::NAN } else { value })
 }
 
-pub fn format_float(value: f64, is_real: bool) -> String {
+pub fn write_float(output: &mut Vec<u8>, value: f64, is_real: bool) {
+    // In this range, neither `zmij` nor PostgreSQL writes an exponent.
+    if value != 0.0 && !(1.001e-4..if is_real { 1e6 } else { 1e15 }).contains(&value.abs()) {
+        return output.extend(format_float(value, is_real).into_bytes());
+    }
+    let mut buffer = zmij::Buffer::new();
+    let text =
+        if is_real { buffer.format_finite(value as f32) } else { buffer.format_finite(value) };
+    output.extend_from_slice(text.strip_suffix(".0").unwrap_or(text).as_bytes());
+}
+
+fn format_float(value: f64, is_real: bool) -> String {
     if value.is_nan() {
         return "NaN".into();
     }
@@ -68,4 +79,27 @@ fn find_shortest_digits(magnitude: f64, is_real: bool) -> String {
     };
     let mut candidates = (precision..=17).map(|precision| format!("{magnitude:.precision$e}"));
     candidates.find(identifies_magnitude).unwrap_or(shortest)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::text::collect_text;
+
+    #[test]
+    fn the_fast_path_writes_the_same_digits() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..50_000 {
+            // Short significands cause the ties between decimals.
+            let significand = rng.random::<i64>() >> rng.random_range(10..64);
+            let value = significand as f64 / 2f64.powi(rng.random_range(0..50));
+            for (value, is_real) in [(value, false), (f64::from(value as f32), true)] {
+                let actual = collect_text(|output| write_float(output, value, is_real));
+                assert_eq!(actual, format_float(value, is_real));
+            }
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::create_syntax_error;
 use super::datetime::{
-    FieldError, FieldResult, format_time, parse_digits, parse_time, split_fraction, split_prefix,
+    FieldError, FieldResult, parse_digits, parse_time, split_fraction, split_prefix, write_time,
 };
 use crate::calendar::TimeUnit;
 use crate::{DataType, Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState};
@@ -20,7 +20,9 @@ pub fn format_interval(interval: Interval) -> String {
     if interval.microseconds != 0 || parts.is_empty() {
         let positive_sign = if follows_negative { "+" } else { "" };
         let sign = if interval.microseconds < 0 { "-" } else { positive_sign };
-        parts.push(format!("{sign}{}", format_time(interval.microseconds.unsigned_abs())));
+        let time =
+            super::collect_text(|output| write_time(output, interval.microseconds.unsigned_abs()));
+        parts.push(format!("{sign}{time}"));
     }
     parts.join(" ")
 }

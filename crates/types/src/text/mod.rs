@@ -2,12 +2,15 @@
 
 mod array;
 mod datetime;
+mod digits;
 mod float;
 mod interval;
 
 use std::num::IntErrorKind;
 
-use crate::{DataType, Error, Numeric, Result, SqlState, TimeZone, Value};
+pub use self::datetime::write_offset;
+pub use self::digits::{write_digits, write_numeric};
+use crate::{Column, ColumnData, DataType, Error, Numeric, Result, SqlState, TimeZone, Value};
 
 /// [`parse_value_in_zone`] in UTC.
 pub fn parse_value(text: &str, data_type: &DataType) -> Result<Value> {
@@ -44,30 +47,79 @@ pub fn parse_value_in_zone(text: &str, data_type: &DataType, zone: &TimeZone) ->
 
 /// The output function of `data_type`. NULL, which has no text form, gives `NULL`.
 pub fn format_value_in_zone(value: &Value, data_type: &DataType, zone: &TimeZone) -> String {
+    collect_text(|output| write_value(output, value, data_type, zone))
+}
+
+pub fn collect_text(write: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut output = Vec::new();
+    write(&mut output);
+    String::from_utf8(output).expect("output functions write UTF-8")
+}
+
+/// Appends the result of [`format_value_in_zone`].
+pub fn write_value(output: &mut Vec<u8>, value: &Value, data_type: &DataType, zone: &TimeZone) {
     match value {
-        Value::Null => "NULL".into(),
-        Value::Boolean(value) => if *value { "t" } else { "f" }.into(),
-        Value::Integer(value) if data_type.is_datetime() => {
-            datetime::format_datetime(*value, data_type, zone)
-        }
-        Value::Integer(value) if *data_type == DataType::Time => {
-            datetime::format_time(*value as u64)
-        }
-        Value::Integer(value) => value.to_string(),
-        Value::Float(value) => float::format_float(*value, *data_type == DataType::Real),
-        Value::ExactFloat(value) => float::format_float(value.round_to_double(), false),
-        Value::Numeric(value) => value.to_string(),
-        Value::Text(value) => value.to_string(),
-        Value::Interval(value) => interval::format_interval(*value),
+        Value::Null => output.extend_from_slice(b"NULL"),
+        Value::Boolean(value) => output.push(if *value { b't' } else { b'f' }),
+        Value::Integer(value) => write_integer(output, *value, data_type, zone),
+        Value::Float(value) => float::write_float(output, *value, *data_type == DataType::Real),
+        Value::ExactFloat(value) => float::write_float(output, value.round_to_double(), false),
+        Value::Numeric(value) => write_numeric(output, value),
+        Value::Text(value) => output.extend_from_slice(value.as_bytes()),
+        Value::Interval(value) => output.extend(interval::format_interval(*value).into_bytes()),
         Value::Array(elements) => {
-            array::format_array(elements, data_type.get_element_type().unwrap_or(data_type), zone)
+            let element_type = data_type.get_element_type().unwrap_or(data_type);
+            output.extend(array::format_array(elements, element_type, zone).into_bytes())
         }
     }
 }
 
+/// [`write_value`] for a row that is not NULL.
+#[inline]
+pub fn write_cell(
+    output: &mut Vec<u8>,
+    column: &Column,
+    row: usize,
+    data_type: &DataType,
+    zone: &TimeZone,
+) {
+    match &column.data {
+        ColumnData::Integer(values) => write_integer(output, values[row], data_type, zone),
+        ColumnData::Float(values) => {
+            float::write_float(output, values[row], matches!(data_type, DataType::Real))
+        }
+        ColumnData::Decimal { scale, mantissas } => {
+            digits::write_decimal(output, mantissas[row], *scale)
+        }
+        ColumnData::Text { dictionary, codes } => {
+            output.extend_from_slice(dictionary[codes[row] as usize].as_bytes())
+        }
+        ColumnData::Boolean(values) => {
+            write_value(output, &Value::Boolean(values[row]), data_type, zone)
+        }
+        ColumnData::Generic(values) => write_value(output, &values[row], data_type, zone),
+    }
+}
+
+#[inline]
+fn write_integer(output: &mut Vec<u8>, value: i64, data_type: &DataType, zone: &TimeZone) {
+    match data_type {
+        DataType::Date | DataType::Timestamp | DataType::TimestampTz => {
+            datetime::write_datetime(output, value, data_type, zone)
+        }
+        DataType::Time => datetime::write_time(output, value as u64),
+        _ => output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
+    }
+}
+
 /// Returns the first `character_count` characters, or all of a shorter `text`.
+#[inline]
 pub fn truncate_text(text: &str, character_count: usize) -> &str {
-    text.char_indices().nth(character_count).map_or(text, |(offset, _)| &text[..offset])
+    match text.as_bytes().get(..character_count) {
+        None => text,
+        Some(prefix) if prefix.is_ascii() => &text[..character_count],
+        _ => text.char_indices().nth(character_count).map_or(text, |(offset, _)| &text[..offset]),
+    }
 }
 
 fn create_syntax_error(text: &str, data_type: &DataType) -> Error {
