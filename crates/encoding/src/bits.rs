@@ -220,7 +220,11 @@ impl<'a> BitReader<'a> {
 
     pub fn read_bytes(&mut self, byte_count: usize) -> Result<Vec<u8>> {
         self.check_remaining_bits(byte_count.saturating_mul(8))?;
-        Ok((0..byte_count).map(|_| self.read_bits(8) as u8).collect())
+        let mut bytes = vec![0; byte_count];
+        let (words, remainder) = bytes.as_chunks_mut();
+        words.fill_with(|| self.read_bits(64).to_le_bytes());
+        remainder.fill_with(|| self.read_bits(8) as u8);
+        Ok(bytes)
     }
 
     /// Checks that only padding remains.

@@ -3,10 +3,9 @@
 //! Identifiers such as `meter_004217` are split into a stem and a number, so they cost what
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
-use std::fmt::Write;
 use std::sync::Arc;
 
-use cutwise_types::{ColumnData, Result};
+use cutwise_types::{ColumnData, Result, write_digits};
 
 use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
 use crate::integers::{read_integers, write_collected, write_integers};
@@ -95,16 +94,17 @@ fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str
         .zip(run_lengths)
         .flat_map(|(stem, length)| std::iter::repeat_n(stem, length as usize));
     let mut texts = Vec::with_capacity(count);
-    let mut text = String::new();
+    let mut text = Vec::new();
     for ((number, padded_width), stem) in numbers.zip(stems) {
         reader.charge_values(stem.len())?;
         text.clear();
-        text.push_str(stem);
+        text.extend_from_slice(stem.as_bytes());
         if number >= 0 {
             let width = (padded_width as usize).min(MAX_DIGIT_COUNT);
-            write!(text, "{number:0width$}").expect("writing to a string cannot fail");
+            write_digits(&mut text, number as u64, width);
         }
-        texts.push(text.as_str().into());
+        // SAFETY: `text` is a string followed by ASCII digits.
+        texts.push(unsafe { std::str::from_utf8_unchecked(&text) }.into());
     }
     Ok(texts)
 }
@@ -143,11 +143,15 @@ fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<
         part_lengths.push((prefix_length as usize, suffix_length.ok_or_else(create_error)?));
     }
     let suffixes = read_suffixes(reader, part_lengths.iter().map(|lengths| lengths.1).sum())?;
-    let mut suffixes = suffixes.as_slice();
+    let (is_ascii, mut suffixes) = (suffixes.is_ascii(), suffixes.as_slice());
     let mut text = Vec::new();
     let restore_text = |(prefix_length, suffix_length)| {
         text.truncate(prefix_length);
         text.extend_from_slice(suffixes.split_off(..suffix_length)?);
+        if is_ascii {
+            // SAFETY: every byte of `text` is from `suffixes`, and ASCII is UTF-8.
+            return Some(unsafe { std::str::from_utf8_unchecked(&text) }.into());
+        }
         Some(std::str::from_utf8(&text).ok()?.into())
     };
     part_lengths.into_iter().map(restore_text).collect::<Option<_>>().ok_or_else(create_error)
