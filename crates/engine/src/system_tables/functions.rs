@@ -92,6 +92,14 @@ fn build_type_name(context: &SessionContext, oid: &Expr, modifier: &Expr) -> Res
             .iter()
             .flat_map(|entry| [entry.data_type.clone(), entry.data_type.to_array()]),
     );
+    if modifier.is_constant()
+        && let Some(bits @ 1..) = evaluate_constant(modifier)?.as_integer().map(|value| value - 4)
+    {
+        let numeric = DataType::Numeric(Some(((bits >> 16) as u16, bits as u16)));
+        for data_type in [DataType::Varchar(Some(bits as u32)), numeric] {
+            data_types.extend([data_type.to_array(), data_type]);
+        }
+    }
     let modifier = vec![modifier.clone(), Expr::bigint(-1)];
     let modifier = Expr::call(Function::Coalesce, modifier, DataType::BigInt);
     let entries = data_types.into_iter().map(|data_type| {

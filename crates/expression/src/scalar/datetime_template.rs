@@ -97,6 +97,18 @@ pub(super) fn get_fraction_width(pattern: &str) -> Option<usize> {
 /// `text` has an offset.
 pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64, Option<i64>)> {
     let tokens = tokenize_template(template);
+    // The width of a field depends on the next one, so that must be known even if `text` ends first.
+    for token in &tokens {
+        if let Token::Field(field) = token
+            && get_input_width(field.pattern).is_none()
+            && !matches!(
+                field.pattern,
+                "MONTH" | "MON" | "DAY" | "DY" | "AM" | "PM" | "A.M." | "P.M."
+            )
+        {
+            return Err(field.create_unsupported_error("input"));
+        }
+    }
     let mut parser = TemplateParser { remainder: text, fields: BTreeMap::new() };
     for (index, token) in tokens.iter().enumerate() {
         let next_field = if let Some(Token::Field(field)) = tokens.get(index + 1) {
@@ -108,12 +120,7 @@ pub fn parse_with_template(text: &str, template: &str) -> Result<(i64, i64, Opti
             _ if parser.remainder.is_empty() => break,
             Token::Field(field) => {
                 let next_unsigned_field = next_field.filter(|&pattern| pattern != "TZH");
-                parser.read_field(
-                    field,
-                    next_unsigned_field
-                        .and_then(|next| get_input_width(next).or(get_fraction_width(next)))
-                        .is_some(),
-                )?
+                parser.read_field(field, next_unsigned_field.and_then(get_input_width).is_some())?
             }
             Token::Literal(_) if next_field == Some("TZH") && parser.remainder.starts_with('-') => {
                 return Err(Error::unsupported(format_args!(
@@ -163,8 +170,7 @@ impl TemplateParser<'_> {
             "AM" | "PM" => ("PM", self.read_name(&["AM", "PM"])),
             "A.M." | "P.M." => ("PM", self.read_name(&["A.M.", "P.M."])),
             pattern => {
-                let width = get_input_width(pattern)
-                    .ok_or_else(|| field.create_unsupported_error("input"))?;
+                let width = get_input_width(pattern).expect("the caller checked the patterns");
                 if pattern == "TZH" && self.read_name(&["+", "-"]) == Some(1) {
                     self.fields.insert("OF", -1);
                 }

@@ -249,6 +249,9 @@ impl Binder<'_> {
 fn create_missing_object_error(kind: ObjectKind, name: Arc<str>) -> Error {
     let (state, noun) = match kind {
         ObjectKind::Relation => (SqlState::UNDEFINED_TABLE, "relation"),
+        ObjectKind::Type if super::unsupported::is_postgresql_type(&name) => {
+            return Error::unsupported(format_args!("type {name}"));
+        }
         ObjectKind::Type => (SqlState::UNDEFINED_OBJECT, "type"),
         ObjectKind::Schema => (SqlState::UNDEFINED_OBJECT, "schema"),
         ObjectKind::Role => (SqlState::UNDEFINED_OBJECT, "role"),

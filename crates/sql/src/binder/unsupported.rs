@@ -11,14 +11,15 @@ const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "
 pub fn classify_function_error(error: Error, name: &str, argument_count: usize) -> Error {
     let exists_in_postgresql = || match (name, argument_count) {
         ("row" | "~<~" | "~<=~" | "~>=~" | "~>~" | "@@", _)
+        | (
+            "regoper" | "regoperator" | "regproc" | "regprocedure" | "regtype" | "regcollation",
+            1,
+        )
         | ("regexp_count", 3..=4)
         | ("regexp_replace", 4..=6)
         | ("regexp_substr", 3..=6)
         | ("timestamptz" | "width_bucket", 2) => true,
-        _ => {
-            POSTGRESQL_FUNCTIONS.split_ascii_whitespace().any(|other| other == name)
-                && !list_function_names().contains(name)
-        }
+        _ => is_postgresql_function(name) && !list_function_names().contains(name),
     };
     // The error may also be that of an argument.
     let subject = error.message.replacen(" does not exist", "", 1);
@@ -27,6 +28,15 @@ pub fn classify_function_error(error: Error, name: &str, argument_count: usize) 
         return Error::unsupported(subject.replacen(':', "", 1));
     }
     error
+}
+
+fn is_postgresql_function(name: &str) -> bool {
+    POSTGRESQL_FUNCTIONS.split_ascii_whitespace().any(|other| other == name)
+}
+
+/// A base type has a function for its binary output.
+pub fn is_postgresql_type(name: &str) -> bool {
+    ["send", "_send"].iter().any(|suffix| is_postgresql_function(&format!("{name}{suffix}")))
 }
 
 pub fn create_column_error(names: &[String], is_relation: bool) -> Error {

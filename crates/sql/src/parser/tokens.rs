@@ -172,6 +172,7 @@ pub(super) fn find_unparsed_feature(tokens: &[TokenWithSpan]) -> Option<&'static
                 "a function that returns records"
             }
             (_, "IS" | "NOT", "DOCUMENT") => "XML",
+            (_, "TABLESAMPLE", _) => "TABLESAMPLE",
             (_, "UESCAPE", _) => "UESCAPE",
             ("U", "&", name) if name.starts_with('"') => "an identifier with Unicode escapes",
             _ => return None,
