@@ -13,13 +13,14 @@ mod plot;
 mod query;
 mod rounds;
 mod testbed;
+mod write_latency;
 
 use anyhow::{Result, bail};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | cuts SEED | availability SEED NODE_COUNT SECONDS";
+const USAGE: &str = "usage: cutwise-experiments rounds SEED NODE_COUNT SVG_FILE | ablation SEED NODE_COUNT | cuts SEED | writes SEED NODE_COUNT | availability SEED NODE_COUNT SECONDS";
 
 /// Stamps a log line with the simulated seconds since this instant.
 struct SimulatedTime(Instant);
@@ -44,6 +45,9 @@ async fn main() -> Result<()> {
         }
         ["ablation", seed, node_count] => {
             ablation::measure_techniques(seed.parse()?, node_count.parse()?).await
+        }
+        ["writes", seed, node_count] => {
+            write_latency::measure_write_latency(seed.parse()?, node_count.parse()?).await
         }
         ["cuts", seed] => cuts::measure_cuts(seed.parse()?).await.map(drop),
         ["availability", seed, node_count, seconds] => {

@@ -1,0 +1,139 @@
+//! The latency of writes, and what a crash or an isolation costs them.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cutwise_engine::TestCluster;
+use cutwise_runtime::set_simulated_disk_latency;
+use cutwise_topology::{Topology, TopologyKind};
+use cutwise_types::NodeId;
+use futures::future::try_join_all;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const SCHEMA: &str = "CREATE TABLE readings (amount BIGINT)";
+const INSERT: &str = "INSERT INTO readings SELECT * FROM generate_series(1, 30)";
+const COUNT: &str = "SELECT count(*) FROM readings";
+const SECOND: Duration = Duration::from_secs(1);
+const SECOND_COUNT: u32 = 20;
+const ISOLATION_COUNT: u32 = 50;
+/// Equally likely. The disk in journal/monotonic-reads.md had a median of 3.9 ms and a p99 of 8.8 ms.
+const SYNC_MILLISECONDS: [u64; 10] = [2, 2, 4, 4, 4, 4, 4, 6, 6, 8];
+
+/// Runs one 30-row `INSERT` a node a second.
+pub async fn measure_write_latency(seed: u64, node_count: usize) -> Result<()> {
+    let measurements = async {
+        println!("| Queries a second | Median | p99 | Link bytes a write |");
+        println!("| ---: | ---: | ---: | ---: |");
+        for query_rate in [0, 5] {
+            measure_steady_state(seed, node_count, query_rate).await?;
+        }
+        println!("\nA write after a silent crash of a candidate: {:?}", measure_crash(seed).await?);
+        let refusal_count = count_refusals_after_isolations(seed).await?;
+        println!("Isolations that leave a write in doubt: {refusal_count} of {ISOLATION_COUNT}");
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        never = vary_disk_latency(seed) => match never {},
+        result = measurements => result,
+    }
+}
+
+async fn vary_disk_latency(seed: u64) -> Infallible {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    loop {
+        let milliseconds = SYNC_MILLISECONDS[random.random_range(0..SYNC_MILLISECONDS.len())];
+        set_simulated_disk_latency(Duration::from_millis(milliseconds));
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Links differ by a millisecond, so that the syncs of two candidates draw different latencies.
+async fn start_cluster(kind: TopologyKind, node_count: usize, seed: u64) -> Result<TestCluster> {
+    let mut file = Topology::generate(kind, node_count, seed)?.to_file();
+    for (index, link) in file.links.iter_mut().enumerate() {
+        link.latency_ms = [5.0, 4.0, 6.0][index % 3];
+    }
+    let cluster = TestCluster::start(file.build_topology()?, SCHEMA, seed).await?;
+    sleep(10 * SECOND).await;
+    Ok(cluster)
+}
+
+async fn time_statement(
+    cluster: &TestCluster,
+    node: NodeId,
+    text: &str,
+    time: Instant,
+) -> Result<Duration> {
+    sleep_until(time).await;
+    cluster.run_sql(node, text).await?;
+    Ok(time.elapsed())
+}
+
+async fn measure_steady_state(seed: u64, node_count: usize, query_rate: u32) -> Result<()> {
+    let cluster = &start_cluster(TopologyKind::Mesh, node_count, seed).await?;
+    let (nodes, start_time) = (cluster.genesis.topology.list_nodes(), Instant::now());
+    let count_bytes = || -> u64 {
+        let running_nodes = nodes.iter().filter_map(|node| cluster.get_node(node));
+        running_nodes
+            .flat_map(|node| node.mesh.list_link_statistics())
+            .map(|link| link.sent_bytes)
+            .sum()
+    };
+    let (mut random, mut writes, start_bytes) =
+        (ChaCha8Rng::seed_from_u64(seed), Vec::new(), count_bytes());
+    for node in nodes.iter() {
+        let first_time = start_time + SECOND.mul_f64(random.random());
+        writes.extend(
+            (0..SECOND_COUNT)
+                .map(|index| time_statement(cluster, node, INSERT, first_time + index * SECOND)),
+        );
+    }
+    let queries = (0..query_rate * SECOND_COUNT).map(|_| {
+        time_statement(
+            cluster,
+            NodeId(0),
+            COUNT,
+            start_time + (SECOND_COUNT * SECOND).mul_f64(random.random()),
+        )
+    });
+    let (mut latencies, _) = tokio::try_join!(biased; try_join_all(writes), try_join_all(queries))?;
+    let (count, byte_count) = (latencies.len(), count_bytes() - start_bytes);
+    let rows = cluster.run_sql(NodeId(0), COUNT).await?.format_rows();
+    ensure!(rows == [(30 * count).to_string()], "{count} writes left {rows:?} rows");
+    latencies.sort();
+    let [median, p99] = [count / 2, count * 99 / 100].map(|index| latencies[index]);
+    println!("| {query_rate} | {median:.1?} | {p99:.1?} | {} |", byte_count / count as u64);
+    Ok(())
+}
+
+/// Returns the latency after the crash of the first candidate, and after that of the second.
+async fn measure_crash(seed: u64) -> Result<Vec<Duration>> {
+    let mut latencies = Vec::new();
+    for index in 0..2 {
+        let cluster = start_cluster(TopologyKind::Clique, 5, seed).await?;
+        cluster.network.isolate_node(cluster.genesis.get_candidates(NodeId(0))[index]);
+        latencies.push(time_statement(&cluster, NodeId(0), INSERT, Instant::now()).await?);
+    }
+    Ok(latencies)
+}
+
+/// Isolates a home at evenly spaced times between two writes, and then reads its own table there.
+async fn count_refusals_after_isolations(seed: u64) -> Result<usize> {
+    let mut refusal_count = 0;
+    for index in 0..ISOLATION_COUNT {
+        let (cluster, home) = (start_cluster(TopologyKind::Clique, 3, seed).await?, NodeId(0));
+        cluster.run_sql(home, INSERT).await?;
+        let next_time = Instant::now() + SECOND;
+        sleep(SECOND * index / ISOLATION_COUNT).await;
+        cluster.network.isolate_node(home);
+        let result = time_statement(&cluster, home, INSERT, next_time).await;
+        ensure!(result.is_err(), "an isolated home acknowledged a write");
+        let query = format!("SET cutwise.scope = 'local'; {COUNT}");
+        refusal_count += usize::from(cluster.run_sql(home, &query).await.is_err());
+    }
+    Ok(refusal_count)
+}
