@@ -133,7 +133,7 @@ impl WriteGuard {
             if entry.inserts_rows() {
                 check_space(&context, state)?;
             }
-            Ok(state.append_pending(Arc::new(entry)))
+            Ok(state.handle_write(entry))
         })?;
         writes
             .values_mut()

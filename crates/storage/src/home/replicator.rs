@@ -153,8 +153,8 @@ impl Replicator<'_> {
     }
 
     fn needs_ping(&self, state: &CopyState, session: &Session) -> bool {
-        let is_fenced =
-            state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
+        let is_fenced = crate::write_policy::has_policy("rare-ping")
+            || state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
         let is_link_silent =
             || self.context.get_link_silence(self.node).is_none_or(|time| time > MAX_LINK_SILENCE);
         session.reply_time.elapsed() > MAX_IDLE_TIME && (!is_fenced || is_link_silent())
@@ -190,7 +190,7 @@ impl Replicator<'_> {
         let batch_time = *session.lag_start_time.get_or_insert(now) + MAX_LAG_TIME;
         let acknowledged = state.get_home().peers.iter().map(|peer| peer.acknowledged).max()?;
         let waiting = state.pending.iter().find(|pending| pending.position > acknowledged);
-        let hedge_time = waiting.and_then(|pending| Some(pending.sync_time? + HEDGE_DELAY));
+        let hedge_time = waiting.and_then(|pending| Some(pending.release_time? + HEDGE_DELAY));
         Some(hedge_time.map_or(batch_time, |time| time.min(batch_time)))
     }
 
@@ -202,6 +202,7 @@ impl Replicator<'_> {
                 && self.context.mesh.is_neighbour_up(peer.node)
         };
         state.get_home().peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
+            || ["live", "listed"].into_iter().any(crate::write_policy::has_policy)
             || state.has_pending_configuration()
             || list_pending_segments(state).next().is_some()
             || state.count_lag_bytes(session.position).is_none_or(|bytes| bytes > MAX_LAG_BYTES)

@@ -163,6 +163,24 @@ impl CopyState {
         self.append_configuration(self.fragment.position.incarnation, candidates);
     }
 
+    /// Appends `entry`. Whatever a query reads on a candidate must be on two disks. Two candidates
+    /// can see to that by themselves, so they get the entry during the home's sync.
+    pub fn handle_write(&mut self, entry: Entry) -> Position {
+        let is_released = crate::write_policy::has_policy("parallel")
+            && self.fragment.candidates.len() > 1
+            && self.pending.back().is_none_or(|previous| previous.release_time.is_some());
+        let position = self.append_pending(Arc::new(entry));
+        if let Some(pending) = self.pending.back_mut() {
+            pending.release_time = is_released.then(Instant::now);
+        }
+        position
+    }
+
+    pub fn handle_sync(&mut self) {
+        self.mark_synced_entries();
+        self.advance_confirmation();
+    }
+
     /// Ends the incarnation.
     pub fn handle_seal(&mut self) {
         let home = self.get_home_mut();
@@ -187,6 +205,7 @@ impl CopyState {
         self.get_home_mut().update_peer(node, |peer| {
             (peer.is_connected, peer.last_error) = (false, Some(error));
         });
+        self.advance_confirmation();
     }
 
     pub fn handle_probe_request(&mut self, node: NodeId) {
@@ -235,9 +254,20 @@ impl CopyState {
     }
 
     fn advance_confirmation(&mut self) {
-        let acknowledged = self.get_home().peers.iter().map(|peer| peer.acknowledged).max();
-        let confirmable =
-            self.pending.iter().take_while(|pending| Some(pending.position) <= acknowledged);
+        let peers = self.get_home().peers.iter();
+        let needs_all =
+            |name| crate::write_policy::has_policy(name) && !self.has_pending_configuration();
+        let acknowledged = if needs_all("listed") {
+            peers.map(|peer| peer.acknowledged).min()
+        } else if needs_all("live") {
+            peers.filter(|peer| peer.is_connected).map(|peer| peer.acknowledged).min()
+        } else {
+            peers.map(|peer| peer.acknowledged).max()
+        };
+        let confirmable = self
+            .pending
+            .iter()
+            .take_while(|pending| pending.is_synced && Some(pending.position) <= acknowledged);
         let Some(last) = confirmable.last() else { return };
         let (position, is_configuration) = (last.position, last.entry.is_configuration());
         match self.confirm_entries(position.sequence) {

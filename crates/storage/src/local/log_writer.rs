@@ -11,7 +11,7 @@ use cutwise_types::{Error, Position, Result, SqlState};
 
 use super::LocalCopy;
 use super::log_format::{Evidence, Record, append_record, encode_checkpoint, get_log_name};
-use super::state::CopyState;
+use super::state::{CopyState, Role};
 use crate::context::Context;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
@@ -122,7 +122,9 @@ pub(crate) async fn run_log_writer(context: Arc<Context>, copy: Arc<LocalCopy>) 
         let has_failed = result.is_err();
         copy.update_state(|state| {
             record_result(&mut state.log, &batch, result);
-            state.mark_synced_entries();
+            if let Role::Home(_) = state.role {
+                state.handle_sync();
+            }
         });
         if has_failed {
             tokio::time::sleep(RETRY_INTERVAL).await;

@@ -48,9 +48,10 @@ pub(crate) enum Role {
 pub(crate) struct PendingEntry {
     pub entry: Arc<Entry>,
     pub position: Position,
-    /// When the entry became durable on the home. Only then is it sent, so that whatever a query
-    /// reads on a candidate is on two disks.
-    pub sync_time: Option<Instant>,
+    /// Whether the entry is durable on the home. Only then can it be confirmed.
+    pub is_synced: bool,
+    /// Since when the entry may be sent.
+    pub release_time: Option<Instant>,
     /// Runs since the entry was first sent to a candidate.
     pub send_stopwatch: Option<Stopwatch>,
 }
@@ -134,7 +135,8 @@ impl CopyState {
         self.pending.push_back(PendingEntry {
             entry,
             position,
-            sync_time: None,
+            is_synced: false,
+            release_time: None,
             send_stopwatch: None,
         });
         position
@@ -148,16 +150,18 @@ impl CopyState {
             {
                 break;
             }
-            pending.sync_time.get_or_insert_with(Instant::now);
+            pending.is_synced = true;
+            pending.release_time.get_or_insert_with(Instant::now);
         }
     }
 
     pub fn list_sendable_entries(&self) -> impl Iterator<Item = &PendingEntry> {
-        self.pending.iter().take_while(|pending| pending.sync_time.is_some())
+        self.pending.iter().take_while(|pending| pending.release_time.is_some())
     }
 
     pub fn mark_sent_entries(&mut self) {
-        for pending in self.pending.iter_mut().take_while(|pending| pending.sync_time.is_some()) {
+        for pending in self.pending.iter_mut().take_while(|pending| pending.release_time.is_some())
+        {
             pending.send_stopwatch.get_or_insert_with(Stopwatch::start);
         }
     }
