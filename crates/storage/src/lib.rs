@@ -24,7 +24,6 @@ mod status;
 mod store;
 mod survey;
 mod write;
-mod write_policy;
 
 pub use bulk::{BulkLoad, StagedRows};
 pub use configuration::{HandoverState, SealState, StoreConfiguration};

@@ -27,7 +27,13 @@ pub(crate) enum Request {
         needs_quorum_read: bool,
     },
     /// From the home. Returns an [`AppendReply`] once the entries are durable and unfenced.
-    Append { session: SessionId, previous: Position, transfer: Transfer },
+    Append {
+        session: SessionId,
+        previous: Position,
+        transfer: Transfer,
+        /// Whether the home has synced all entries of `transfer`.
+        is_synced: bool,
+    },
     /// From the home. Returns at once.
     Ping,
     /// From the home: download a segment that an entry will name. Returns whether it is complete.
@@ -39,6 +45,8 @@ pub(crate) enum Request {
     ReleaseFence(FenceId),
     /// Returns the [`Transfer`] from `position`, unless the copy is behind `minimum`.
     Pull { position: Position, minimum: Position },
+    /// From the other candidate: pull its entries up to this one. Returns once they are durable.
+    CatchUp(Position),
     /// Returns a part image.
     ReadRows(RowRequest),
     /// Returns a segment chunk.
@@ -58,6 +66,8 @@ pub(crate) struct CandidateReport {
     pub position: Position,
     pub is_reconciled: bool,
     pub is_synced: bool,
+    /// The last entry that is known to be durable on the home.
+    pub home_synced_position: Position,
     pub catalog_version: u64,
     pub has_seal: bool,
     /// The version of the current seal, if the copy was reconciled when that seal became durable.

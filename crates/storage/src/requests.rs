@@ -63,9 +63,12 @@ impl Store {
                 }
                 encode_reply(handlers::open_session(context, copy, session, is_first).await?)
             }
-            Request::Append { session, previous, transfer } if is_from_home => encode_reply(
-                handlers::append_entries(context, copy, session, previous, transfer).await?,
-            ),
+            Request::Append { session, previous, transfer, is_synced } if is_from_home => {
+                encode_reply(
+                    handlers::append_entries(context, copy, session, previous, transfer, is_synced)
+                        .await?,
+                )
+            }
             Request::Ping => encode_reply(()),
             Request::Stage { id } if is_from_home => {
                 encode_reply(handlers::stage_segment(context, copy, id).await?)
@@ -79,6 +82,9 @@ impl Store {
             }
             Request::Pull { position, minimum } if !is_to_home => {
                 encode_reply(handlers::create_transfer(copy, position, minimum)?)
+            }
+            Request::CatchUp(position) if !is_to_home => {
+                encode_reply(handlers::catch_up(context, copy, source, position).await?)
             }
             Request::ReadRows(request) => encode_reply(read_rows(copy, request).await?),
             Request::ReadSegment { id, offset } => {

@@ -153,8 +153,8 @@ impl Replicator<'_> {
     }
 
     fn needs_ping(&self, state: &CopyState, session: &Session) -> bool {
-        let is_fenced = crate::write_policy::has_policy("rare-ping")
-            || state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
+        let is_fenced =
+            state.get_home().fence_wait_time.is_some_and(|time| time.elapsed() < FENCED_PERIOD);
         let is_link_silent =
             || self.context.get_link_silence(self.node).is_none_or(|time| time > MAX_LINK_SILENCE);
         session.reply_time.elapsed() > MAX_IDLE_TIME && (!is_fenced || is_link_silent())
@@ -202,7 +202,6 @@ impl Replicator<'_> {
                 && self.context.mesh.is_neighbour_up(peer.node)
         };
         state.get_home().peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
-            || ["live", "listed"].into_iter().any(crate::write_policy::has_policy)
             || state.has_pending_configuration()
             || list_pending_segments(state).next().is_some()
             || state.count_lag_bytes(session.position).is_none_or(|bytes| bytes > MAX_LAG_BYTES)
@@ -234,7 +233,14 @@ impl Replicator<'_> {
         });
         let Some((transfer, last_position)) = start else { return Ok(()) };
         self.has_sent_entries = true;
-        let request = Request::Append { session: session.id, previous: session.position, transfer };
+        let is_synced =
+            self.copy.read_state().list_sendable_entries().all(|pending| pending.is_synced);
+        let request = Request::Append {
+            session: session.id,
+            previous: session.position,
+            transfer,
+            is_synced,
+        };
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
         let reply: AppendReply = self
             .context

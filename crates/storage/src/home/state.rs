@@ -18,6 +18,9 @@ use crate::fragment::entry::{Change, Entry};
 use crate::local::state::{CopyState, Role, Transfer};
 use crate::protocol::{AppendReply, SessionId};
 
+/// So few entries stay in a candidate's history, from which it passes them on with their values.
+const MAX_UNSYNCED_SENT_BYTES: usize = 32 << 10;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum HomePhase {
     /// The copy may be arbitrarily old.
@@ -164,10 +167,11 @@ impl CopyState {
     }
 
     /// Appends `entry`. Whatever a query reads on a candidate must be on two disks. Two candidates
-    /// can see to that by themselves, so they get the entry during the home's sync.
+    /// can ensure that by themselves, so they get the entry during the home's sync.
     pub fn handle_write(&mut self, entry: Entry) -> Position {
-        let is_released = crate::write_policy::has_policy("parallel")
-            && self.fragment.candidates.len() > 1
+        let peers = self.get_home().peers.iter();
+        let is_released = peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1
+            && self.count_pending_bytes() + entry.encoded_bytes <= MAX_UNSYNCED_SENT_BYTES
             && self.pending.back().is_none_or(|previous| previous.release_time.is_some());
         let position = self.append_pending(Arc::new(entry));
         if let Some(pending) = self.pending.back_mut() {
@@ -202,10 +206,12 @@ impl CopyState {
     }
 
     pub fn handle_session_end(&mut self, node: NodeId, error: Error) {
-        self.get_home_mut().update_peer(node, |peer| {
-            (peer.is_connected, peer.last_error) = (false, Some(error));
-        });
-        self.advance_confirmation();
+        let home = self.get_home_mut();
+        // The probe tells the other candidate that it needs no second copy of its last entries.
+        if home.find_peer(node).is_some_and(|peer| peer.is_connected) {
+            home.peers.iter_mut().for_each(|peer| peer.needs_probe = true);
+        }
+        home.update_peer(node, |peer| (peer.is_connected, peer.last_error) = (false, Some(error)));
     }
 
     pub fn handle_probe_request(&mut self, node: NodeId) {
@@ -218,7 +224,7 @@ impl CopyState {
         node: NodeId,
         position: Position,
     ) -> (Transfer, Position) {
-        // The first transfer of a session is a probe, and must end at the last synced entry.
+        // The first transfer of a session is a probe, and must end at the last sendable entry.
         let home = self.get_home();
         if home.find_peer(node).is_some_and(|peer| home.is_bypassed(peer) && !peer.needs_probe)
             && position < self.fragment.position
@@ -254,16 +260,7 @@ impl CopyState {
     }
 
     fn advance_confirmation(&mut self) {
-        let peers = self.get_home().peers.iter();
-        let needs_all =
-            |name| crate::write_policy::has_policy(name) && !self.has_pending_configuration();
-        let acknowledged = if needs_all("listed") {
-            peers.map(|peer| peer.acknowledged).min()
-        } else if needs_all("live") {
-            peers.filter(|peer| peer.is_connected).map(|peer| peer.acknowledged).min()
-        } else {
-            peers.map(|peer| peer.acknowledged).max()
-        };
+        let acknowledged = self.get_home().peers.iter().map(|peer| peer.acknowledged).max();
         let confirmable = self
             .pending
             .iter()

@@ -7,11 +7,12 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Result};
 use tokio::time::{Instant, timeout};
 
+use super::pull_entries;
 use crate::Position;
 use crate::context::{Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::fences::{FenceId, Fences};
-use crate::local::fetcher::download_segment;
+use crate::local::fetcher::{download_segment, prepare_tables};
 use crate::local::state::{CopyState, Transfer};
 use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, CandidateReport, SessionId};
@@ -54,7 +55,7 @@ pub(crate) async fn wait_for_quorum_read(context: &Context, copy: &LocalCopy) ->
     })
 }
 
-/// Applies a transfer, which always ends at the home's last synced entry. The reply waits for the
+/// Applies a transfer, which always ends at the home's last sendable entry. The reply waits for the
 /// fences, because a query may be reading this copy although the home is alive.
 pub(crate) async fn append_entries(
     context: &Context,
@@ -62,10 +63,13 @@ pub(crate) async fn append_entries(
     session: SessionId,
     previous: Position,
     transfer: Transfer,
+    is_synced: bool,
 ) -> Result<AppendReply> {
     let position = copy.update_state(|state| {
         check_accepting(context, copy.home, state)?;
-        state.handle_append(session, previous, transfer).map(|()| state.fragment.position)
+        state
+            .handle_append(session, previous, transfer, is_synced)
+            .map(|()| state.fragment.position)
     })?;
     copy.wait_for_sync().await?;
     let check_fences = |fences: &Fences| match fences.find_blocking_expiry(position, None) {
@@ -78,6 +82,20 @@ pub(crate) async fn append_entries(
         is_disk_full: context.space.is_full(),
         missing_row_count: copy.read_state().count_undurable_rows(),
     })
+}
+
+/// Makes the entries of the candidate `source` up to `position` durable on this node.
+pub(crate) async fn catch_up(
+    context: &Context,
+    copy: &LocalCopy,
+    source: NodeId,
+    position: Position,
+) -> Result<()> {
+    pull_entries(context, copy, source, position).await?;
+    // A copy that was far behind has received only the ids of the new rows.
+    let tables: Vec<_> = copy.read_state().fragment.tables.keys().copied().collect();
+    prepare_tables(copy, &tables).await;
+    copy.wait_for_sync().await
 }
 
 async fn wait_for_catalog(context: &Context, copy: &LocalCopy) {
@@ -160,6 +178,7 @@ fn create_report(
         position: state.fragment.position,
         is_reconciled: state.is_reconciled(),
         is_synced: state.log.is_synced(),
+        home_synced_position: state.get_replica().home_synced_position,
         catalog_version: configuration.version,
         has_seal: seal.is_some(),
         seal_version: seal

@@ -14,7 +14,7 @@ use tokio::time::{sleep_until, timeout};
 
 use super::handlers::inspect_copy;
 use super::pull_entries;
-use crate::context::{Backoff, Context, create_refusal};
+use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::fetcher::prepare_tables;
@@ -45,17 +45,16 @@ pub(crate) async fn pin_replica(
     check_read_lease(&configuration, copy)
         .map_err(|cause| describe_refusal(context, copy, cause))?;
     let mut fence = Fence::new(context, copy);
-    let mut durable_position = find_matching_seal(context, &configuration, copy);
-    if let Some(position) = durable_position {
+    let (sealed_position, mut reports) =
+        (find_matching_seal(context, &configuration, copy), Vec::new());
+    if let Some(position) = sealed_position {
         let id = lease.map(|lease| {
             copy.fences.update_value(|fences| fences.add_fence(None, None, position, lease))
         });
         fence.add_holder(context.node, id);
     } else if !is_fault_planted(PlantedFault::StaleReplicaRead) {
-        let reports =
+        reports =
             merge_candidates(context, copy, Requirement::Reconciled { lease }, &mut fence).await?;
-        let synced_reports = reports.iter().filter(|report| report.is_synced);
-        durable_position = synced_reports.map(|report| report.position).max();
     }
     prepare_tables(copy, tables).await;
 
@@ -64,11 +63,12 @@ pub(crate) async fn pin_replica(
         (state.fragment.clone(), state.transfer_time)
     };
     let mut pin = Pin::from_fragment(&fragment, tables, fence)?;
-    // What a query has read must survive a crash.
-    if durable_position < Some(fragment.position) {
-        copy.wait_for_sync()
+    if sealed_position.is_none() {
+        make_entries_durable(context, copy, &reports, fragment.position)
             .await
             .map_err(|error| describe_refusal(context, copy, &error.message))?;
+    } else if sealed_position != Some(fragment.position) {
+        return Err(describe_refusal(context, copy, "the seal was lifted during the read"));
     }
     if let Some(time) = transfer_time.filter(|time| time.elapsed() < REPLICA_READ_DELAY) {
         sleep_until(time + REPLICA_READ_DELAY).await;
@@ -86,16 +86,37 @@ pub(crate) async fn find_final_position(
     let (requirement, mut fence) =
         (Requirement::Sealed { version: seal_version }, Fence::new(context, copy));
     let mut backoff = Backoff::new(Duration::MAX);
-    for retry_count in 0.. {
+    let mut retry_count = 0;
+    let reports = loop {
         match merge_candidates(context, copy, requirement, &mut fence).await {
-            Ok(_) => break,
-            Err(error) if retry_count == SEAL_RETRY_COUNT => return Err(error),
-            Err(_) => backoff.wait_for_retry().await,
+            Err(_) if retry_count < SEAL_RETRY_COUNT => backoff.wait_for_retry().await,
+            result => break result?,
         }
-    }
+        retry_count += 1;
+    };
     let position = copy.read_state().fragment.position;
-    copy.wait_for_sync().await?;
+    make_entries_durable(context, copy, &reports, position).await?;
     Ok(position)
+}
+
+/// Puts the entries up to `position`, which this copy has, on two disks. What a query reads or a
+/// seal names must survive the loss of one, and the home may have crashed before its own sync.
+async fn make_entries_durable(
+    context: &Context,
+    copy: &LocalCopy,
+    reports: &[(NodeId, CandidateReport)],
+    position: Position,
+) -> Result<()> {
+    let has_entries = |report: &CandidateReport| report.is_synced && report.position >= position;
+    if !reports.iter().any(|(_, report)| report.home_synced_position >= position) {
+        for &(node, _) in reports.iter().filter(|(_, report)| !has_entries(report)) {
+            let request = Request::CatchUp(position);
+            context.call_peer::<()>(node, copy.home, request, Class::Write, CALL_TIMEOUT).await?;
+        }
+    } else if !reports.iter().any(|(_, report)| has_entries(report)) {
+        copy.wait_for_sync().await?;
+    }
+    Ok(())
 }
 
 fn check_read_lease(
@@ -135,7 +156,7 @@ async fn merge_candidates(
     copy: &LocalCopy,
     requirement: Requirement,
     fence: &mut Fence,
-) -> Result<Vec<CandidateReport>> {
+) -> Result<Vec<(NodeId, CandidateReport)>> {
     let merge = async {
         loop {
             let Fragment { position, candidates, .. } = copy.read_state().fragment.clone();
@@ -149,7 +170,7 @@ async fn merge_candidates(
             }
             // Entries after a change of the list may be on nodes that were not inspected.
             if copy.read_state().fragment.candidates == candidates {
-                return Ok(reports.into_iter().map(|(_, report)| report).collect());
+                return Ok(reports);
             }
         }
     };

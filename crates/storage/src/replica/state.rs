@@ -1,6 +1,6 @@
 //! The state machine of a copy on another node than its home. This module performs no I/O.
 //!
-//! A copy starts unreconciled. The first transfer of a session ends at the home's last synced entry,
+//! A copy starts unreconciled. The first transfer of a session ends at the home's last sendable entry,
 //! so it reconciles the copy for the rest of the process.
 
 use std::collections::BTreeMap;
@@ -36,6 +36,8 @@ enum ReplicaPhase {
 pub(crate) struct ReplicaState {
     phase: ReplicaPhase,
     session: Option<SessionId>,
+    /// The last entry that is known to be durable on the home.
+    pub home_synced_position: Position,
     /// Runs since the request of the last read lease that the home granted.
     pub read_lease: Option<Stopwatch>,
     /// `None` while the download is in progress.
@@ -78,12 +80,13 @@ impl CopyState {
         self.get_replica_mut().session = session;
     }
 
-    /// Applies a transfer that follows the position `previous`.
+    /// Applies a transfer that follows the position `previous`. The home has synced it if `is_synced`.
     pub fn handle_append(
         &mut self,
         session: SessionId,
         previous: Position,
         transfer: Transfer,
+        is_synced: bool,
     ) -> Result<()> {
         if self.get_replica().session != Some(session) || self.fragment.position != previous {
             return Err(create_refusal("the replication session has ended"));
@@ -92,6 +95,9 @@ impl CopyState {
         self.apply_transfer(transfer)?;
         let position = self.fragment.position;
         let replica = self.get_replica_mut();
+        if is_synced {
+            replica.home_synced_position = position;
+        }
         replica.staged.retain(|id, _| !committed_ids.contains(id));
         // An earlier process may have served any entry that the home has sent.
         let max_read_position = replica.get_max_read_position().unwrap_or(position);

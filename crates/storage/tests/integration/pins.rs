@@ -161,3 +161,30 @@ async fn home_answers_without_a_write_that_its_only_candidate_cannot_store() {
     assert_state(cluster.read_home(FIRST).await, SqlState::UNAVAILABLE);
     cluster.assert_keys(HOME, []).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_that_the_home_could_not_sync_is_on_both_candidates_once_it_is_read() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.get_disk(HOME).set_sync_failure(true);
+    assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
+    sleep_milliseconds(50).await;
+    cluster.assert_keys(HOME, []).await;
+    cluster.crash_node(HOME).await;
+    assert!(cluster.get_status(SECOND).position < cluster.get_status(FIRST).position);
+    cluster.assert_keys(FIRST, [0]).await;
+
+    cluster.restart_with_image(FIRST, Default::default()).await;
+    cluster.get_disk(HOME).set_sync_failure(false);
+    cluster.start_node(HOME).await;
+    cluster.assert_keys(HOME, [0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_answers_although_the_other_has_had_a_failing_disk() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.get_disk(SECOND).set_sync_failure(true);
+    cluster.insert_keys(0..1).await.unwrap();
+    sleep_milliseconds(5000).await;
+    cluster.crash_node(HOME).await;
+    cluster.assert_keys(FIRST, [0]).await;
+}
