@@ -66,7 +66,7 @@ waits for all, and `FORCE` is the operator's statement that the unreachable ones
 ## Writes when both candidates are across a partition
 
 In the fault test, four of 64 homes could not write during a partition although each had a neighbour
-on its side. That stays so. The candidates cannot tell this from a crash of the home, and serve the
+on its side. The candidates cannot tell this from a crash of the home, and serve the
 fragment; a write acknowledged through a third neighbour would be missing from their answers.
 
 | Safe option | Why not |
@@ -74,4 +74,4 @@ fragment; a write acknowledged through a third neighbour would be missing from t
 | Every neighbour is a candidate | A read on replicas then needs all neighbours, so any two adjacent crashes block grid-wide queries |
 | Candidates serve only under a lease from the catalog, and a home with a quorum replaces both after it | It helps only the quorum's side, only after the lease, and takes replica reads from the other side. No old candidate would know the new list, so a home with an old disk could fork its log |
 
-Neither was built.
+The second was built later; see healing.md.

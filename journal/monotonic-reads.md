@@ -52,7 +52,8 @@ loss on the home opens the same window.
 
 Entries are now sent after the home's sync, so whatever a query can read is on two disks. The price
 is one more `fdatasync` in sequence: 3.9 ms at the median and 8.8 ms at p99, on a shared and busy
-machine. Single-row inserts over a 5 ms link took 18 ms at the median before the change.
+machine. Single-row inserts over a 5 ms link took 18 ms at the median before the change. write-confirmation.md
+has the design that overlaps the syncs safely.
 
 ## A suspended machine
 
