@@ -87,7 +87,7 @@ impl SectionFile {
         chunks.push(writer.append_extent(&chunk)?);
         let spill = SpilledRuns { content: writer.finish_file()?, chunks };
 
-        let graph = builder.into_graph();
+        let graph = builder.finish_graph()?;
         reservation.resize(graph.estimate_bytes())?;
         let partition = partition_factors(&graph, section_row_count, memory)?;
         let _partition_reservation = memory.reserve(size_of_val(&partition.factor_sections[..]))?;

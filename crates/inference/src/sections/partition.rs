@@ -8,12 +8,13 @@
 use cutwise_runtime::{MemoryBudget, check_cancellation};
 use cutwise_types::Result;
 
-use super::graph::{FactorGraph, IndexLists};
+use super::graph::{FactorGraph, IndexLists, prefetch_items};
 
 /// A variable in more factors, such as a storm, would bring distant parts of the graph into one
 /// level of the search. It is eliminated last, and the search does not pass through it.
 const MAX_SEARCHED_DEGREE: usize = 256;
-const STEPS_PER_CANCELLATION_CHECK: usize = 1 << 14;
+/// The variables whose data is prefetched together.
+const BATCH_LENGTH: usize = 256;
 const UNSET: u32 = u32::MAX;
 /// Marks a destination that is a section and not a variable.
 const SECTION_FLAG: u32 = 1 << 31;
@@ -57,8 +58,16 @@ pub fn partition_factors(
     // A factor's owner is the first of its variables to be eliminated.
     let (mut owners, mut children) = (vec![UNSET; factor_count], Vec::new());
     for (step, &variable) in order.iter().rev().enumerate() {
-        if step % STEPS_PER_CANCELLATION_CHECK == 0 {
+        if step % BATCH_LENGTH == 0 {
             check_cancellation()?;
+            let batch = &order[order.len().saturating_sub(step + BATCH_LENGTH)..order.len() - step];
+            let factors = occurrences.gather_lists(batch).into_iter();
+            prefetch_items(
+                &packer.vertices,
+                &factors.clone().map(|factor| owners[factor as usize]).collect::<Vec<_>>(),
+            );
+            prefetch_items(&packer.vertices, batch);
+            prefetch_items(&graph.row_counts, factors.as_slice());
         }
         let mut row_count = 0u32;
         for &factor in occurrences.get_list(variable) {
@@ -111,13 +120,11 @@ fn search_breadth_first(scopes: &IndexLists, occurrences: &IndexLists) -> Result
     };
     for start in variables {
         visit_variable(start, &mut order);
-        while let Some(&variable) = order.get(next_index) {
-            if next_index % STEPS_PER_CANCELLATION_CHECK == 0 {
-                check_cancellation()?;
-            }
-            next_index += 1;
-            for &factor in occurrences.get_list(variable) {
-                scopes.get_list(factor).iter().for_each(|&other| visit_variable(other, &mut order));
+        while let Some(batch) = order[next_index..].chunks(BATCH_LENGTH).next() {
+            check_cancellation()?;
+            next_index += batch.len();
+            for other in scopes.gather_lists(&occurrences.gather_lists(batch)) {
+                visit_variable(other, &mut order);
             }
         }
     }
