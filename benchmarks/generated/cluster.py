@@ -12,21 +12,28 @@ from pathlib import Path
 
 import psycopg
 import pyarrow.parquet as pq
+from reference import Record
 
 # A node is large if it has at least this fraction of the largest node's rows.
 LARGE_NODE_FRACTION = 1 / 30
+TIMEOUT_REFERENCE_FACTOR = 3
 
 
 class Cluster:
-    def __init__(self, manifest_path: Path, settings: list[str]) -> None:
+    def __init__(
+        self, manifest_path: Path, settings: list[str], timeout_seconds: float
+    ) -> None:
         self.nodes = {
             node["id"]: node for node in json.loads(manifest_path.read_text())["nodes"]
         }
-        self.settings = settings
+        self.settings, self.timeout_seconds = settings, timeout_seconds
 
-    def connect_to_node(self, node: str) -> psycopg.Connection:
-        connection = psycopg.connect(self.nodes[node]["dsn"], autocommit=True)
-        for setting in self.settings:
+    def open_session(self, query: Record) -> psycopg.Connection:
+        connection = psycopg.connect(self.nodes[query["node"]]["dsn"], autocommit=True)
+        seconds = self.timeout_seconds + TIMEOUT_REFERENCE_FACTOR * query.get(
+            "reference_seconds", 0
+        )
+        for setting in [f"statement_timeout = {round(1000 * seconds)}", *self.settings]:
             connection.execute(f"SET {setting}")
         return connection
 

@@ -72,7 +72,7 @@ def find_number(pattern: str, text: str) -> float:
 
 
 def measure_alone(cluster: Cluster, query: Record) -> Measurement:
-    with cluster.connect_to_node(query["node"]) as connection:
+    with cluster.open_session(query) as connection:
         # EXPLAIN builds the plan's missing indexes, and runs no part of the query.
         start_time = time.monotonic()
         plan = fetch_plan(connection, "EXPLAIN", query)
@@ -107,8 +107,7 @@ def measure_schedule(
         ThreadPoolExecutor(max(1, len(queries))) as threads,
     ):
         connections = [
-            stack.enter_context(cluster.connect_to_node(query["node"]))
-            for query in queries
+            stack.enter_context(cluster.open_session(query)) for query in queries
         ]
         start_time = time.monotonic() + 0.1
         results = list(
@@ -126,7 +125,7 @@ def measure_schedule(
 
 
 def analyze_query(cluster: Cluster, query: Record) -> str:
-    with cluster.connect_to_node(query["node"]) as connection:
+    with cluster.open_session(query) as connection:
         # Otherwise an exact repeat shows only cache hits. Older releases lack the setting.
         with contextlib.suppress(psycopg.Error):
             connection.execute("SET cutwise.content_cache = off")

@@ -72,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
         default=MAX_REFERENCE_SECONDS,
         help="skip queries with more reference seconds",
     )
-    add("--timeout", type=int, default=100, help="statement_timeout in seconds")
+    add("--timeout", type=int, default=60, help="seconds beyond three reference times")
     add("--worst", type=int, default=3, help="the number of plans to print")
     add("--output", type=Path, help="receives results.json and every plan")
     return parser.parse_args()
@@ -137,10 +137,7 @@ def main() -> None:
         manifest_path = arguments.cluster or stack.enter_context(
             start_cluster(arguments.binary, bundle, data_directory, arguments.base_port)
         )
-        cluster = Cluster(
-            manifest_path,
-            [f"statement_timeout = '{arguments.timeout}s'", *arguments.set],
-        )
+        cluster = Cluster(manifest_path, arguments.set, arguments.timeout)
         if not arguments.no_bind:
             cluster.bind_large_nodes(bundle)
         measurements = []
