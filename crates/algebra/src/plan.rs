@@ -1,7 +1,7 @@
 //! Relational operators.
 
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, NodeSet, TableId, Value};
+use cutwise_types::{DataType, NodeSet, TableId, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{AggregateCall, Exchange, Lookup, Window};
@@ -170,6 +170,17 @@ pub struct Marginals {
 }
 
 impl Marginals {
+    /// Returns the indexes of [`Self::list_model_columns`], if the table is a factor model.
+    pub fn find_model_columns(schema: &TableSchema) -> Option<[usize; 4]> {
+        let indexes = Self::list_model_columns().into_iter().filter_map(|(name, data_type)| {
+            schema.columns.iter().position(|column| {
+                column.name == name
+                    && cutwise_expression::is_identity_cast(&column.data_type, &data_type)
+            })
+        });
+        indexes.collect::<Vec<_>>().try_into().ok()
+    }
+
     pub fn list_model_columns() -> [(&'static str, DataType); 4] {
         [
             ("factor_id", DataType::BigInt),

@@ -5,7 +5,7 @@ mod memory;
 mod private_file;
 
 use bytes::Bytes;
-use cutwise_types::Result;
+use cutwise_types::{Error, Result, SqlState};
 
 pub use file_system::FileSystemDisk;
 pub use memory::{DiskImage, MemoryDisk};
@@ -32,6 +32,18 @@ pub trait Disk: Send + Sync + 'static {
     /// of that method. This saves one sync.
     fn stage_file(&self, name: &str, content: &[u8]) -> Result<()> {
         self.replace_file(name, content)
+    }
+
+    /// Like [`stage_file`](Self::stage_file), for data that can be recomputed. Fails unless the file
+    /// leaves ample space for rows: 16 times its size, within 1 to 256 MiB.
+    fn stage_derived_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let byte_count = content.len() as u64;
+        let required_bytes = byte_count + (16 * byte_count).clamp(1 << 20, 256 << 20);
+        if self.get_available_bytes().is_ok_and(|available| available < required_bytes) {
+            let message = format!("{name} is written only if {required_bytes} bytes are free");
+            return Err(Error::new(SqlState::DISK_FULL, message));
+        }
+        self.stage_file(name, content)
     }
 
     /// Appends to an existing file. After an error, any prefix of `content` may have been appended.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwise_algebra::Marginals;
 use cutwise_inference::{InferenceCache, ModelFragment};
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_types::{NodeId, Result, TableId, TableSchema};
+use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -27,7 +27,7 @@ pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
         for schema in node.catalog.get_snapshot().tables.values() {
             let (home, table) = (node.get_id(), schema.id);
             if !next_build_times.contains_key(&table)
-                && let Some(column_indexes) = find_model_columns(schema)
+                && let Some(column_indexes) = Marginals::find_model_columns(schema)
                 && needs_sections(&node, &cache, home, table)
                 && let Ok(pin) = node.store.pin(home, &[table], None).await
             {
@@ -48,16 +48,6 @@ pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
             }
         }
     }
-}
-
-fn find_model_columns(schema: &TableSchema) -> Option<[usize; 4]> {
-    let indexes = Marginals::list_model_columns().into_iter().filter_map(|(name, data_type)| {
-        schema.columns.iter().position(|column| {
-            column.name == name
-                && cutwise_expression::is_identity_cast(&column.data_type, &data_type)
-        })
-    });
-    indexes.collect::<Vec<_>>().try_into().ok()
 }
 
 fn needs_sections(node: &Node, cache: &InferenceCache, home: NodeId, table: TableId) -> bool {

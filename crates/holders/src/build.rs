@@ -5,48 +5,14 @@
 //! keys that pass every filter travel with their full codes and holders.
 
 use cutwise_collective::Communicator;
-use cutwise_encoding::encode_integer_set;
+use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Tree;
-use cutwise_types::{Result, mix_bits};
+use cutwise_types::{NodeId, Result};
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 
-use crate::shared_buckets::find_shared_buckets;
-use crate::{HolderMap, Holders, KeyCode, KeySet, Sides};
-
-/// The most keys to hash, and then to resolve. Either takes about 20 s on 2 Mbit/s links.
-const MAX_HASHED_KEY_COUNT: u64 = 40_000_000;
-const MAX_RESOLVED_KEY_COUNT: u64 = 6_000_000;
-/// One private key in this many passes a hash filter, which costs about 5.5 bits a key.
-const BUCKETS_PER_KEY: u64 = 16;
-const KEYS_PER_RANGE: usize = 32;
-const MAX_STRIPE_COUNT: u64 = 32;
-const STRIPE_BYTES: u64 = 8_000;
-const RESOLVED_KEY_BYTES: u64 = 7;
-
-type Keys = Vec<(KeyCode, Sides)>;
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Step {
-    /// The bucket is the code without its low `shift` bits.
-    FilterByRange {
-        shift: u32,
-    },
-    FilterByHash {
-        bucket_count: u64,
-    },
-    Resolve,
-    Refuse,
-}
-
-/// The remaining keys of a set of ranks.
-#[derive(Serialize, Deserialize)]
-struct Census {
-    key_count: u64,
-    encoded_bytes: u64,
-    /// The sum over keys of the shift that suits the key's rank.
-    shift_sum: u64,
-}
+use crate::census::{Census, Decision, Step};
+use crate::shared_buckets::{MAX_INLINE_KEY_COUNT, find_shared_buckets};
+use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet};
 
 /// Returns this rank's map, or `None` on every rank if the index is too large to build.
 ///
@@ -57,136 +23,127 @@ pub async fn build_index(
     trees: &[Tree],
     keys: &KeySet,
     direct_key_count: u64,
+    memory: &IndexMemory,
 ) -> Result<Option<HolderMap>> {
-    let mut candidates: Keys = keys.iter().collect();
-    let mut history = Vec::new();
+    let (mut keys, mut history) = (keys.clone(), Vec::new());
     loop {
-        let level = communicator.open_channel(history.len());
-        let census = level.reduce(&trees[0], take_census(&candidates), Census::add).await?;
-        let decision = census.map(|census| {
-            let (step, step_bytes) = choose_step(&census, &history, direct_key_count);
-            (step, census.key_count, step_bytes.div_ceil(STRIPE_BYTES).clamp(1, MAX_STRIPE_COUNT))
-        });
-        let (step, key_count, stripe_count) = level.broadcast(&trees[0], decision).await?;
-        let salt = mix_bits(history.len() as u64 + 1);
-        history.push((step, key_count));
-
-        let assign_bucket = |code| assign_bucket(step, code, salt, stripe_count);
-        let mut stripes = vec![Keys::new(); stripe_count as usize];
-        candidates.drain(..).for_each(|key| stripes[assign_bucket(key.0).0].push(key));
-        let stripes = stripes
-            .into_iter()
-            .enumerate()
-            .map(|(index, keys)| (level.open_channel(index), &trees[index % trees.len()], keys));
-        match step {
+        let channel = communicator.open_channel(history.len());
+        let census = Census::new(channel.rank(), &keys);
+        let census = channel.reduce(&trees[0], census, Census::merge).await?;
+        let decision = census.map(|census| census.choose_step(&history, direct_key_count));
+        let decision = channel.broadcast(&trees[0], decision).await?;
+        history.push(decision);
+        let root_tree = |tree: &Tree| move_root(tree, decision.dominant_rank.unwrap_or(tree.root));
+        let level =
+            Level { channel, trees: trees.iter().map(root_tree).collect(), decision, memory };
+        match decision.step {
             Step::Refuse => return Ok(None),
-            Step::Resolve => {
-                let maps =
-                    stripes.map(|(channel, tree, keys)| resolve_holders(channel, tree, keys));
-                let mut holders = HolderMap::default();
-                try_join_all(maps).await?.into_iter().for_each(|map| holders.overwrite(map));
-                return Ok(Some(holders));
-            }
+            Step::Resolve => return level.resolve_keys(&keys).await.map(Some),
             Step::FilterByRange { .. } | Step::FilterByHash { .. } => {
-                let filters = stripes.map(|(channel, tree, keys)| {
-                    filter_keys(channel, tree, keys, move |code| assign_bucket(code).1)
-                });
-                candidates = try_join_all(filters).await?.concat();
-                candidates.sort();
+                keys = level.filter_keys(keys).await?;
             }
         }
     }
 }
 
-impl Census {
-    fn add(&mut self, other: Self) {
-        self.key_count += other.key_count;
-        self.encoded_bytes += other.encoded_bytes;
-        self.shift_sum += other.shift_sum;
+/// Returns the tree with the same edges whose root is the member `root`.
+fn move_root(tree: &Tree, root: NodeId) -> Tree {
+    let (mut parents, mut new_parent) = (tree.parents.clone(), None);
+    for node in std::iter::successors(Some(root), |&node| tree.get_parent(node)) {
+        parents[node.index()] = new_parent.replace(node);
     }
+    Tree { root, parents }
 }
 
-fn take_census(keys: &Keys) -> Census {
-    let codes: Vec<KeyCode> = keys.iter().map(|key| key.0).collect();
-    // Two consecutive codes are in different ranges until the shift passes their highest
-    // differing bit.
-    let find_shift = |pair: &[KeyCode]| u64::BITS - (pair[0] ^ pair[1]).leading_zeros();
-    let mut shifts: Vec<u32> = codes.windows(2).map(find_shift).chain([0]).collect();
-    let boundary_index = (shifts.len() - 1).saturating_sub(codes.len() / KEYS_PER_RANGE);
-    let shift = *shifts.select_nth_unstable(boundary_index).1;
-    Census {
-        key_count: codes.len() as u64,
-        encoded_bytes: encode_integer_set(&codes).len() as u64,
-        shift_sum: u64::from(shift.min(63)) * codes.len() as u64,
-    }
+/// One step of a build. Its stripes run concurrently, each on one of the trees.
+struct Level<'a> {
+    channel: Communicator,
+    trees: Vec<Tree>,
+    decision: Decision,
+    memory: &'a IndexMemory,
 }
 
-/// Returns the next step and its approximate bytes. `history` has each earlier step with the number
-/// of keys that entered it.
-fn choose_step(census: &Census, history: &[(Step, u64)], direct_key_count: u64) -> (Step, u64) {
-    const EXACT_FILTER: Step = Step::FilterByRange { shift: 0 };
-    let key_count = census.key_count;
-    let is_mostly_shared = match history.last() {
-        Some((EXACT_FILTER, _)) => true,
-        Some((Step::FilterByHash { .. }, entered_count)) => {
-            key_count > 3 * entered_count / BUCKETS_PER_KEY
+impl Level<'_> {
+    fn open_stripe(&self, index: usize) -> (Communicator, &Tree) {
+        (self.channel.open_channel(index), &self.trees[index % self.trees.len()])
+    }
+
+    async fn filter_keys(&self, keys: KeySet) -> Result<KeySet> {
+        let (decision, is_short) = (self.decision, keys.len() <= MAX_INLINE_KEY_COUNT);
+        let _reservation = self.memory.reserve(keys.len() * size_of::<i64>())?;
+        let (stripes, keys) = run_compute_unless(is_short, move || {
+            let mut stripes = split_buckets(decision, &keys);
+            for buckets in &mut stripes {
+                buckets.sort_unstable();
+                buckets.dedup();
+            }
+            Ok((stripes, keys))
+        })
+        .await?;
+        let filters = stripes.into_iter().enumerate().map(|(index, buckets)| async move {
+            let (channel, tree) = self.open_stripe(index);
+            find_shared_buckets(&channel, tree, buckets, self.memory).await
+        });
+        let shared_buckets = try_join_all(filters).await?;
+        let select_shared = move || {
+            Ok(KeySet::from_sorted(keys.iter().filter(|key| {
+                let (stripe, bucket) = decision.assign_bucket(key.0);
+                shared_buckets[stripe].binary_search(&bucket).is_ok()
+            })))
+        };
+        run_compute_unless(is_short, select_shared).await?.charge_memory(self.memory)
+    }
+
+    async fn resolve_keys(&self, keys: &KeySet) -> Result<HolderMap> {
+        let is_dominant = self.decision.dominant_rank == Some(self.channel.rank());
+        let sent_keys = if is_dominant { KeySet::default() } else { keys.clone() };
+        let stripes = split_buckets(self.decision, &sent_keys).into_iter().enumerate();
+        let maps = stripes.map(|(index, codes)| self.resolve_stripe(index, codes, keys));
+        let mut holders = HolderMap::default();
+        try_join_all(maps).await?.into_iter().for_each(|map| holders.overwrite(map));
+        Ok(holders)
+    }
+
+    /// Merges holder lists up the stripe's tree, and sends down the lists that grew above each
+    /// link. The root ignores `codes`, and looks up those of its children in `keys` instead.
+    async fn resolve_stripe(
+        &self,
+        index: usize,
+        codes: Vec<KeyCode>,
+        keys: &KeySet,
+    ) -> Result<HolderMap> {
+        let (channel, tree) = self.open_stripe(index);
+        let rank = channel.rank();
+        let child_maps = channel.receive_from_children::<HolderMap>(tree).await?;
+        let mut merged = HolderMap::default();
+        child_maps.iter().for_each(|(_, map)| merged.merge(map.clone()));
+        let codes = if rank == tree.root { merged.list_codes() } else { codes };
+        let own_entries = codes.into_iter().filter_map(|code| {
+            let sides = Some(keys.get_sides(code)).filter(|sides| !sides.is_empty())?;
+            Some((code, Holders::single(rank, sides)))
+        });
+        merged.merge(own_entries.collect());
+        let _reservation = self.memory.reserve(2 * merged.estimate_bytes())?;
+        if let Some(parent) = tree.get_parent(rank) {
+            channel.send(parent, &merged);
+            merged.overwrite(channel.receive(parent).await?);
         }
-        _ => false,
-    };
-    if key_count <= direct_key_count || is_mostly_shared {
-        let step = if key_count <= MAX_RESOLVED_KEY_COUNT { Step::Resolve } else { Step::Refuse };
-        (step, key_count * RESOLVED_KEY_BYTES)
-    } else if census.encoded_bytes < key_count.min(MAX_HASHED_KEY_COUNT) {
-        (EXACT_FILTER, census.encoded_bytes)
-    } else if history.is_empty() && key_count / KEYS_PER_RANGE as u64 <= MAX_HASHED_KEY_COUNT {
-        let shift = (census.shift_sum / key_count) as u32;
-        (Step::FilterByRange { shift }, key_count / KEYS_PER_RANGE as u64)
-    } else if key_count <= MAX_HASHED_KEY_COUNT {
-        (Step::FilterByHash { bucket_count: key_count * BUCKETS_PER_KEY }, key_count)
-    } else {
-        (Step::Refuse, 0)
+        for (child, reported) in child_maps {
+            let has_grown =
+                |code, holders: &Holders| reported.get(code).is_some_and(|old| old != holders);
+            channel.send(child, &merged.select_entries(has_grown));
+        }
+        Ok(merged.select_entries(|code, holders| {
+            holders.is_shared() && !keys.get_sides(code).is_empty()
+        }))
     }
 }
 
-/// Returns the stripe of `code` and its bucket within that stripe.
-fn assign_bucket(step: Step, code: KeyCode, salt: u64, stripe_count: u64) -> (usize, i64) {
-    if let Step::FilterByHash { bucket_count } = step {
-        let bucket = mix_bits(code as u64 ^ salt) % bucket_count;
-        return ((bucket % stripe_count) as usize, (bucket / stripe_count) as i64);
+/// Returns the buckets of `keys` in each stripe. Without a filter, a bucket is a code.
+fn split_buckets(decision: Decision, keys: &KeySet) -> Vec<Vec<i64>> {
+    let mut stripes = vec![Vec::new(); decision.stripe_count as usize];
+    for (stripe, bucket) in keys.iter().map(|key| decision.assign_bucket(key.0)) {
+        stripes[stripe].push(bucket);
     }
-    let bucket = if let Step::FilterByRange { shift } = step { code >> shift } else { code };
-    // Neighbouring buckets share a stripe, so that their runs still compress.
-    ((mix_bits((bucket >> 10) as u64) % stripe_count) as usize, bucket)
-}
-
-async fn filter_keys(
-    communicator: Communicator,
-    tree: &Tree,
-    mut keys: Keys,
-    find_bucket: impl Fn(KeyCode) -> i64,
-) -> Result<Keys> {
-    let buckets = keys.iter().map(|key| find_bucket(key.0)).collect();
-    let shared_buckets = find_shared_buckets(&communicator, tree, buckets).await?;
-    keys.retain(|key| shared_buckets.binary_search(&find_bucket(key.0)).is_ok());
-    Ok(keys)
-}
-
-/// Merges holder lists up `tree`, and sends down the lists that grew above each link.
-async fn resolve_holders(communicator: Communicator, tree: &Tree, keys: Keys) -> Result<HolderMap> {
-    let rank = communicator.rank();
-    let own_map: HolderMap =
-        keys.into_iter().map(|(code, sides)| (code, Holders::single(rank, sides))).collect();
-    let child_maps = communicator.receive_from_children::<HolderMap>(tree).await?;
-    let mut merged = own_map.clone();
-    child_maps.iter().for_each(|(_, map)| merged.merge(map.clone()));
-    if let Some(parent) = tree.get_parent(rank) {
-        communicator.send(parent, &merged);
-        merged.overwrite(communicator.receive(parent).await?);
-    }
-    for (child, reported) in child_maps {
-        let has_grown =
-            |code, holders: &Holders| reported.get(code).is_some_and(|old| old != holders);
-        communicator.send(child, &merged.select_entries(has_grown));
-    }
-    Ok(merged.select_entries(|code, holders| holders.is_shared() && own_map.get(code).is_some()))
+    stripes
 }

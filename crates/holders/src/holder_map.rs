@@ -12,6 +12,8 @@ use crate::{KeyCode, NULL_CODE, Side, Sides};
 
 /// Above this many holders, messages between each pair cost more than a trip through the tree.
 const MAX_LISTED_HOLDERS: usize = 16;
+/// An entry in a half-full B-tree node, and the allocation of a short list.
+const ENTRY_BYTES: usize = 96;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Holders {
@@ -108,6 +110,10 @@ impl HolderMap {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.len() * ENTRY_BYTES
     }
 
     /// Iterates in ascending order of codes.

@@ -1,8 +1,6 @@
-//! Key codes and the sets of them that a rank holds.
+//! Key codes, and the sides of an index.
 
-use std::sync::Arc;
-
-use cutwise_types::{Batch, ColumnData, Value, hash_rows, hash_text};
+use cutwise_types::{Batch, ColumnData, Value, hash_rows, hash_text, hash_value};
 use serde::{Deserialize, Serialize};
 
 /// Stands for a key in the index. Keys that are equal in SQL have equal codes. Unequal keys with
@@ -22,15 +20,11 @@ fn truncate_hash(hash: u64) -> KeyCode {
 /// Returns the code of each row of `keys`. A single integer is its own code, so that the ranges of
 /// a node's keys compress.
 pub fn compute_codes(keys: &Batch) -> Vec<KeyCode> {
-    let hash_keys = || hash_rows(&keys.columns, keys.row_count).into_iter().map(truncate_hash);
     let single_column = keys.columns.first().filter(|_| keys.columns.len() == 1);
     let mut codes: Vec<KeyCode> = match single_column.map(|column| &column.data) {
         Some(ColumnData::Integer(integers)) => integers.clone(),
-        Some(ColumnData::Generic(values)) => {
-            let integers = values.iter().map(Value::as_integer);
-            integers.zip(hash_keys()).map(|(integer, hash)| integer.unwrap_or(hash)).collect()
-        }
-        _ => hash_keys().collect(),
+        Some(ColumnData::Generic(values)) => values.iter().map(compute_value_code).collect(),
+        _ => hash_rows(&keys.columns, keys.row_count).into_iter().map(truncate_hash).collect(),
     };
     for nulls in keys.columns.iter().filter_map(|column| column.nulls.as_ref()) {
         for (code, _) in codes.iter_mut().zip(nulls).filter(|(_, is_null)| **is_null) {
@@ -38,6 +32,15 @@ pub fn compute_codes(keys: &Batch) -> Vec<KeyCode> {
         }
     }
     codes
+}
+
+/// Returns the code of a key that is a single value.
+pub fn compute_value_code(value: &Value) -> KeyCode {
+    match value {
+        Value::Null => NULL_CODE,
+        Value::Integer(integer) => *integer,
+        _ => truncate_hash(hash_value(value)),
+    }
 }
 
 /// Returns the code of a key that is a single text.
@@ -66,96 +69,6 @@ impl Sides {
     }
 }
 
-/// Distinct codes in ascending order, each with its sides.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct KeySet(Vec<(KeyCode, Sides)>);
-
-impl KeySet {
-    /// Takes the codes of the first side and, if there is one, of the second.
-    pub fn from_sides(sides: Vec<Vec<KeyCode>>) -> Self {
-        let tag_codes = |(index, codes): (usize, Vec<KeyCode>)| {
-            codes.into_iter().map(move |code| (code, Sides(1 << index)))
-        };
-        sides.into_iter().enumerate().flat_map(tag_codes).collect()
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (KeyCode, Sides)> + '_ {
-        self.0.iter().copied()
-    }
-
-    pub fn get_sides(&self, code: KeyCode) -> Sides {
-        let position = self.0.binary_search_by_key(&code, |entry| entry.0);
-        position.map_or_else(|_| Sides::default(), |index| self.0[index].1)
-    }
-
-    pub fn union(&self, other: &Self) -> Self {
-        self.iter().chain(other.iter()).collect()
-    }
-}
-
-impl FromIterator<(KeyCode, Sides)> for KeySet {
-    fn from_iter<I: IntoIterator<Item = (KeyCode, Sides)>>(entries: I) -> Self {
-        let mut entries: Vec<_> = entries.into_iter().collect();
-        entries.sort();
-        entries.dedup_by(|next, kept| {
-            let is_duplicate = next.0 == kept.0;
-            if is_duplicate {
-                kept.1.0 |= next.1.0;
-            }
-            is_duplicate
-        });
-        entries.shrink_to_fit();
-        Self(entries)
-    }
-}
-
-/// The exact keys that a rank has published up to an epoch. Successive epochs share layers.
-#[derive(Clone, Debug, Default)]
-pub struct KnownKeys {
-    /// Disjoint on each side. Each is less than half the size of the one before it.
-    layers: Vec<Arc<KeySet>>,
-    side_counts: [u64; 2],
-}
-
-impl KnownKeys {
-    pub fn get_sides(&self, code: KeyCode) -> Sides {
-        Sides(self.layers.iter().fold(0, |sides, layer| sides | layer.get_sides(code).0))
-    }
-
-    pub fn count_keys(&self, side: Side) -> u64 {
-        self.side_counts[side as usize]
-    }
-
-    /// Returns those of `keys` that are unknown, each with the sides on which it is.
-    pub fn find_unknown(&self, keys: &KeySet) -> KeySet {
-        keys.iter()
-            .map(|(code, sides)| (code, Sides(sides.0 & !self.get_sides(code).0)))
-            .filter(|(_, sides)| !sides.is_empty())
-            .collect()
-    }
-
-    /// Adds keys that [`Self::find_unknown`] returned.
-    pub fn with_keys(mut self, mut layer: Arc<KeySet>) -> Self {
-        for side in [Side::First, Side::Second] {
-            let added_count = layer.iter().filter(|(_, sides)| sides.contains(side)).count();
-            self.side_counts[side as usize] += added_count as u64;
-        }
-        while let Some(last) = self.layers.pop_if(|last| last.len() <= 2 * layer.len()) {
-            layer = Arc::new(last.union(&layer));
-        }
-        self.layers.push(layer);
-        self
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use cutwise_types::Column;
@@ -171,12 +84,5 @@ mod tests {
             assert_eq!(compute_codes(&typed), compute_codes(&generic));
             assert_eq!(compute_codes(&typed)[1], NULL_CODE);
         }
-    }
-
-    #[test]
-    fn known_key_on_a_new_side_is_pending() {
-        let known = KnownKeys::default().with_keys(KeySet::from_sides(vec![vec![1, 3]]).into());
-        let unknown = known.find_unknown(&KeySet::from_sides(vec![vec![1, 2], vec![3]]));
-        assert_eq!(unknown, KeySet::from_sides(vec![vec![2], vec![3]]));
     }
 }

@@ -9,16 +9,21 @@
 //! a rank that has since deleted the key, which costs a message and changes no answer.
 
 mod build;
+mod census;
 mod holder_map;
+mod key_set;
 mod keys;
+mod memory;
 mod shared_buckets;
 mod summary;
 mod synchronize;
 
 pub use build::build_index;
 pub use holder_map::{HolderChanges, HolderMap, Holders};
+pub use key_set::{KeyLayer, KeySet, KnownKeys};
 pub use keys::{
-    KeyCode, KeySet, KnownKeys, NULL_CODE, Side, Sides, compute_codes, compute_text_code,
+    KeyCode, NULL_CODE, Side, Sides, compute_codes, compute_text_code, compute_value_code,
 };
+pub use memory::IndexMemory;
 pub use summary::{IndexSummary, WidespreadKeys, summarize_index};
 pub use synchronize::{Patch, RankKeys, Synchronization, synchronize_keys};

@@ -2,11 +2,17 @@
 
 use cutwise_collective::Communicator;
 use cutwise_encoding::{decode_integer_set, encode_integer_set};
+use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Tree;
 use cutwise_types::{Error, Result};
 
+use crate::IndexMemory;
+
+/// Work on more keys leaves the thread that serves the links.
+pub(crate) const MAX_INLINE_KEY_COUNT: usize = 20_000;
+
 /// Returns, in ascending order, a superset of those of `buckets` that another rank holds too, with
-/// no other member of `buckets`.
+/// no other member of `buckets`, which must be strictly ascending.
 ///
 /// Each link carries the union of its subtree's buckets up, and the positions of the shared ones
 /// down. A collision is noticed where the two holders meet, so it need not be reported upward.
@@ -14,20 +20,25 @@ pub(crate) async fn find_shared_buckets(
     communicator: &Communicator,
     tree: &Tree,
     mut buckets: Vec<i64>,
+    memory: &IndexMemory,
 ) -> Result<Vec<i64>> {
-    buckets.sort_unstable();
-    buckets.dedup();
-    let mut child_sets = Vec::new();
+    let (mut child_sets, mut reservations) = (Vec::new(), Vec::new());
     for child in tree.list_children(communicator.rank()) {
         let child_buckets = decode_integer_set(&communicator.receive_bytes(child).await)?;
+        reservations.push(memory.reserve(2 * size_of_val(child_buckets.as_slice()))?);
         buckets.extend_from_slice(&child_buckets);
         child_sets.push((child, child_buckets));
     }
-    // The stable sort merges the sorted runs in linear time.
-    buckets.sort();
-    let duplicates = buckets.windows(2).filter(|pair| pair[0] == pair[1]);
-    let mut shared: Vec<i64> = duplicates.map(|pair| pair[0]).collect();
-    buckets.dedup();
+    let (buckets, mut shared) =
+        run_compute_unless(buckets.len() <= MAX_INLINE_KEY_COUNT, move || {
+            // The stable sort merges the sorted runs in linear time.
+            buckets.sort();
+            let duplicates = buckets.windows(2).filter(|pair| pair[0] == pair[1]);
+            let shared: Vec<i64> = duplicates.map(|pair| pair[0]).collect();
+            buckets.dedup();
+            Ok((buckets, shared))
+        })
+        .await?;
 
     if let Some(parent) = tree.get_parent(communicator.rank()) {
         communicator.send_bytes(parent, encode_integer_set(&buckets).into());

@@ -22,7 +22,7 @@ pub struct RankKeys {
     /// Keys that the rank has published up to the epoch.
     pub known: KnownKeys,
     /// Includes every key of the snapshot that is not in `known`.
-    pub pending: Arc<KeySet>,
+    pub pending: KeySet,
     /// Whether the rank lacks the epoch. Then `holders` and `known` are empty.
     pub is_reset: bool,
 }

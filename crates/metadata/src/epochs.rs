@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_holders::{HolderChanges, HolderMap, KeySet, KnownKeys, RankKeys};
+use cutwise_holders::{HolderChanges, HolderMap, IndexMemory, KeySet, RankKeys};
 use cutwise_job::Rank;
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{EvictableCache, MemoryBudget, run_compute};
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::epoch::{ChargedHolders, Epoch, PublishedKeys};
 use crate::index_definition::Watermarks;
 use crate::requests::MetadataRequest;
 use crate::{IndexDefinition, Metadata, Subject, SubjectId, Version};
@@ -22,6 +23,8 @@ use crate::{IndexDefinition, Metadata, Subject, SubjectId, Version};
 /// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
 const RETAINED_EPOCH_COUNT: usize = 3;
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Evicting fewer bytes of keys would cost more than it frees.
+const MIN_EVICTED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct EpochCopy {
@@ -36,32 +39,41 @@ enum CopiedHolders {
     Changed { base: Version, changes: HolderChanges },
 }
 
-pub(crate) struct Epoch {
-    version: Version,
-    /// The keys of all live rows below these row ids were published.
-    watermarks: Watermarks,
-    holders: Arc<HolderMap>,
-    latest_scan: Mutex<Option<KeyScan>>,
-}
-
-/// The keys of one snapshot. A later snapshot has no other keys below `watermarks`, but an earlier
-/// one may: its rows can have been deleted since.
-#[derive(Clone)]
-struct KeyScan {
-    snapshot_sequence: u64,
-    watermarks: Watermarks,
-    known: KnownKeys,
-    pending: Arc<KeySet>,
-}
-
 type EpochHistory = VecDeque<Arc<Epoch>>;
 
-#[derive(Default)]
 pub struct EpochStore {
     histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
+    pub(crate) memory: IndexMemory,
+}
+
+/// Known keys can be read again, from their files or from the fragment. Holder maps cannot.
+impl EvictableCache for EpochStore {
+    fn evict_entry(&self) -> bool {
+        let count_bytes = |history: &&EpochHistory| {
+            let scans = history.iter().filter_map(|epoch| epoch.keys.lock().latest_scan.clone());
+            scans
+                .map(|scan| scan.published.known.count_bytes() + scan.pending.as_bytes().len())
+                .max()
+        };
+        let histories = self.histories.lock();
+        let largest = histories.values().max_by_key(count_bytes);
+        let evicted = largest.filter(|history| count_bytes(history) >= Some(MIN_EVICTED_BYTES));
+        for epoch in evicted.into_iter().flatten() {
+            let mut keys = epoch.keys.lock();
+            (keys.latest_scan, keys.is_evicted) = (None, true);
+        }
+        evicted.is_some()
+    }
 }
 
 impl EpochStore {
+    pub(crate) fn new(budget: &MemoryBudget) -> Arc<Self> {
+        let store =
+            Arc::new(Self { histories: Mutex::default(), memory: IndexMemory::new(budget) });
+        budget.register_cache(Arc::<Self>::downgrade(&store));
+        store
+    }
+
     pub(crate) fn find_epoch(
         &self,
         subject: SubjectId,
@@ -75,11 +87,30 @@ impl EpochStore {
         Some(epoch)
     }
 
-    fn insert_epoch(&self, subject: SubjectId, rank: NodeId, epoch: Epoch) {
+    /// Replaces any epoch with the same version.
+    pub(crate) fn insert_epoch(
+        &self,
+        subject: SubjectId,
+        rank: NodeId,
+        version: Version,
+        watermarks: Option<Watermarks>,
+        map: Arc<HolderMap>,
+    ) -> Result<Arc<Epoch>> {
+        let history = self.histories.lock().get(&(subject, rank)).cloned().unwrap_or_default();
+        let holders = match history.iter().find(|epoch| Arc::ptr_eq(&epoch.holders.map, &map)) {
+            Some(epoch) => epoch.holders.clone(),
+            None => {
+                let _reservation = self.memory.reserve(map.estimate_bytes())?;
+                Arc::new(ChargedHolders { map, _reservation })
+            }
+        };
+        let epoch = Arc::new(Epoch::new(version, watermarks, holders));
         let mut histories = self.histories.lock();
         let history = histories.entry((subject, rank)).or_default();
+        history.retain(|epoch| epoch.version != version);
         history.truncate(RETAINED_EPOCH_COUNT - 1);
-        history.push_front(Arc::new(epoch));
+        history.push_front(epoch.clone());
+        Ok(epoch)
     }
 
     pub(crate) fn remove_subject(&self, subject: SubjectId) {
@@ -95,78 +126,28 @@ impl EpochStore {
         let epoch = self.find_epoch(subject, rank, version)?;
         Some(EpochCopy {
             version,
-            watermarks: epoch.watermarks,
-            holders: CopiedHolders::Complete(epoch.holders.clone()),
+            watermarks: epoch.watermarks?,
+            holders: CopiedHolders::Complete(epoch.holders.map.clone()),
         })
     }
 
-    /// Returns `false` if `copy` refers to an epoch that this node lacks.
+    /// Returns `false` if `copy` refers to an epoch that this node lacks. Ignores a copy for
+    /// which there is no memory.
     pub fn store_copy(&self, subject: SubjectId, rank: NodeId, copy: EpochCopy) -> bool {
         let holders = match copy.holders {
             CopiedHolders::Complete(holders) => Some(holders),
-            CopiedHolders::Changed { base, changes } => {
-                self.find_epoch(subject, rank, base).map(|epoch| changes.apply_to(&epoch.holders))
-            }
+            CopiedHolders::Changed { base, changes } => self
+                .find_epoch(subject, rank, base)
+                .map(|epoch| changes.apply_to(&epoch.holders.map)),
         };
         let Some(holders) = holders else { return false };
         let EpochCopy { version, watermarks, .. } = copy;
-        if self.find_epoch(subject, rank, version).is_none() {
-            self.insert_epoch(
-                subject,
-                rank,
-                Epoch { version, watermarks, holders, latest_scan: Mutex::default() },
-            );
+        if self.find_epoch(subject, rank, version).is_none_or(|epoch| epoch.watermarks.is_none())
+            && let Err(error) = self.insert_epoch(subject, rank, version, Some(watermarks), holders)
+        {
+            tracing::debug!(%error, "cannot keep a copy of a holder index");
         }
         true
-    }
-}
-
-impl Epoch {
-    /// Returns the keys of the snapshot in `context`, reading only rows that no earlier call has.
-    pub(crate) async fn scan_keys(
-        &self,
-        definition: &IndexDefinition,
-        context: &cutwise_operators::LocalContext,
-        snapshot_sequence: Option<u64>,
-    ) -> Result<RankKeys> {
-        let watermarks = definition.get_watermarks(context);
-        let is_earlier = |scan: &KeyScan| Some(scan.snapshot_sequence) <= snapshot_sequence;
-        let earlier_scan = self.latest_scan.lock().clone().filter(is_earlier);
-        let (known, pending) = match earlier_scan {
-            Some(scan) if scan.watermarks == watermarks => (scan.known, scan.pending),
-            earlier_scan => {
-                let (definition, context, published) =
-                    (definition.clone(), context.clone(), self.watermarks);
-                run_compute(move || {
-                    let (known, pending, scanned) = match earlier_scan {
-                        Some(scan) => (scan.known, scan.pending, scan.watermarks),
-                        None => {
-                            let keys = definition.read_keys(&context, [0, 0]..published)?;
-                            (KnownKeys::default().with_keys(keys.into()), Arc::default(), published)
-                        }
-                    };
-                    let gained =
-                        known.find_unknown(&definition.read_keys(&context, scanned..watermarks)?);
-                    Ok((
-                        known,
-                        if gained.is_empty() { pending } else { pending.union(&gained).into() },
-                    ))
-                })
-                .await?
-            }
-        };
-        let mut latest_scan = self.latest_scan.lock();
-        if let Some(snapshot_sequence) =
-            snapshot_sequence.filter(|_| latest_scan.as_ref().is_none_or(is_earlier))
-        {
-            *latest_scan = Some(KeyScan {
-                snapshot_sequence,
-                watermarks,
-                known: known.clone(),
-                pending: pending.clone(),
-            });
-        }
-        Ok(RankKeys { holders: self.holders.clone(), known, pending, is_reset: false })
     }
 }
 
@@ -181,22 +162,36 @@ pub async fn load_rank_keys(
     if !holds_fragment(rank, definition) {
         return Ok(Some(RankKeys::default()));
     }
-    if let Some(version) = version
-        && let Some(epoch) =
-            fetch_epoch(metadata, rank, Subject::Index(definition.clone()).compute_id(), version)
-                .await
-    {
-        return epoch.scan_keys(definition, &rank.local, rank.snapshot_sequence).await.map(Some);
+    let Some(version) = version else { return Ok(None) };
+    metadata.persistence.wait_until_restored().await;
+    let (subject, store) = (Subject::Index(definition.clone()).compute_id(), &metadata.epochs);
+    let scan_keys = || async move {
+        let Some(epoch) = store.find_epoch(subject, rank.id(), version) else { return Ok(None) };
+        epoch.scan_keys(metadata, definition, &rank.local, rank.snapshot_sequence).await
+    };
+    if let Some(keys) = scan_keys().await? {
+        return Ok(Some(keys));
     }
-    Ok(None)
+    let request = MetadataRequest::FetchEpochCopy { subject, rank: rank.id(), version };
+    if let Some(copy) = rank.node.ask_nodes(&list_other_hosts(rank), request).await {
+        store.store_copy(subject, rank.id(), copy);
+    }
+    scan_keys().await
 }
 
-/// Returns the keys of a rank that lacks the epoch: all of them are pending.
-pub async fn reset_rank_keys(rank: &Rank, definition: &IndexDefinition) -> Result<RankKeys> {
+/// Returns the keys of a rank that lacks the epoch: all of them are pending. They may be incomplete
+/// if there are more than `max_count`.
+pub async fn reset_rank_keys(
+    metadata: &Metadata,
+    rank: &Rank,
+    definition: &IndexDefinition,
+    max_count: usize,
+) -> Result<RankKeys> {
     tracing::debug!(rank = ?rank.id(), host = ?rank.node.id, "all keys are pending");
     let (definition, context) = (definition.clone(), rank.local.clone());
-    let pending = run_compute(move || definition.read_all_keys(&context)).await?;
-    Ok(RankKeys { pending: pending.into(), is_reset: true, ..RankKeys::default() })
+    let read_keys = move || definition.read_keys(&context, |_, rows| rows.clone(), max_count);
+    let pending = run_compute(read_keys).await?.charge_memory(&metadata.epochs.memory)?;
+    Ok(RankKeys { pending, is_reset: true, ..RankKeys::default() })
 }
 
 /// Stores `keys`, none of them pending, as the rank's part of the epoch `version`.
@@ -207,11 +202,11 @@ pub(crate) fn install_epoch(
     keys: &RankKeys,
     version: Version,
     base: Option<Version>,
-) {
+) -> Result<()> {
     let Some(snapshot_sequence) =
         rank.snapshot_sequence.filter(|_| holds_fragment(rank, definition))
     else {
-        return;
+        return Ok(());
     };
     let (home, store) = (rank.id(), &metadata.epochs);
     let subject = Subject::Index(definition.clone()).compute_id();
@@ -219,22 +214,15 @@ pub(crate) fn install_epoch(
     let holders = keys.holders.clone();
     let changed = base.and_then(|base| {
         let changes =
-            HolderChanges::compute(&store.find_epoch(subject, home, base)?.holders, &holders);
+            HolderChanges::compute(&store.find_epoch(subject, home, base)?.holders.map, &holders);
         Some(CopiedHolders::Changed { base, changes })
     });
-    let scan = KeyScan {
-        snapshot_sequence,
-        watermarks,
-        known: keys.known.clone(),
-        pending: Arc::default(),
-    };
-    store.insert_epoch(
-        subject,
-        home,
-        Epoch { version, watermarks, holders: holders.clone(), latest_scan: Some(scan).into() },
-    );
+    let coverage = definition.compute_coverage(&rank.local);
+    let published = PublishedKeys { known: keys.known.clone(), coverage };
+    let epoch = store.insert_epoch(subject, home, version, Some(watermarks), holders.clone())?;
+    epoch.record_scan(snapshot_sequence, watermarks, published, KeySet::default());
 
-    let Some(keeper) = list_other_hosts(rank).first().copied() else { return };
+    let Some(keeper) = list_other_hosts(rank).first().copied() else { return Ok(()) };
     let node = rank.node.clone();
     rank.node.spawn_task(async move {
         for holders in changed.into_iter().chain([CopiedHolders::Complete(holders)]) {
@@ -248,6 +236,7 @@ pub(crate) fn install_epoch(
             }
         }
     });
+    Ok(())
 }
 
 fn holds_fragment(rank: &Rank, definition: &IndexDefinition) -> bool {
@@ -257,22 +246,6 @@ fn holds_fragment(rank: &Rank, definition: &IndexDefinition) -> bool {
         pinned_nodes.is_none_or(|nodes| nodes.contains(rank.id()))
     };
     rank.is_pinned() && definition.list_tables().into_iter().any(is_home)
-}
-
-async fn fetch_epoch(
-    metadata: &Metadata,
-    rank: &Rank,
-    subject: SubjectId,
-    version: Version,
-) -> Option<Arc<Epoch>> {
-    let store = &metadata.epochs;
-    if let Some(epoch) = store.find_epoch(subject, rank.id(), version) {
-        return Some(epoch);
-    }
-    let request = MetadataRequest::FetchEpochCopy { subject, rank: rank.id(), version };
-    let copy = rank.node.ask_nodes(&list_other_hosts(rank), request).await?;
-    store.store_copy(subject, rank.id(), copy);
-    store.find_epoch(subject, rank.id(), version)
 }
 
 /// Lists the other reachable nodes on which the rank may run.

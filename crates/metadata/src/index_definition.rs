@@ -1,19 +1,18 @@
 //! Which keys a holder index covers, and how a rank reads them.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_algebra::{ExchangeKind, KeySource, Marginals, Plan, Scan, ScanColumn};
-use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_holders::{KeyCode, KeySet, Side, compute_codes};
-use cutwise_operators::{LocalContext, execute_local};
+use cutwise_algebra::{ExchangeKind, KeySource, Marginals, Plan, ScanColumn};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_holders::{KeySet, Side};
+use cutwise_operators::LocalContext;
 use cutwise_runtime::encode_message;
-use cutwise_types::{DataType, NodeSet, Result, TableId};
+use cutwise_segment::TableSnapshot;
+use cutwise_types::{DataType, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-/// Above the index of every stored column.
-const FIRST_DERIVED_COLUMN: u32 = 1 << 20;
+use crate::coverage::Coverage;
+use crate::key_reader::read_codes;
 
 /// A row id for each side.
 pub(crate) type Watermarks = [u64; 2];
@@ -37,12 +36,13 @@ impl IndexDefinition {
     /// Returns the index of the model's variable names, or `None` if the model has a single home.
     pub fn for_marginals(marginals: &Marginals) -> Option<Self> {
         let factors = &marginals.factors;
-        let (ScanColumn::Stored(index), field) = factors.columns.get(1)? else { return None };
-        let keys = vec![Expr::column(ColumnId(*index as u32), field.data_type.clone())];
-        (factors.homes.len() > 1).then(|| Self {
-            sources: vec![KeySource { table: factors.table, keys }],
-            has_element_keys: true,
-        })
+        let (ScanColumn::Stored(column), _) = factors.columns.get(1)? else { return None };
+        (factors.homes.len() > 1).then(|| Self::for_variables(factors.table, *column))
+    }
+
+    pub(crate) fn for_variables(table: TableId, column: usize) -> Self {
+        let keys = vec![Expr::column(ColumnId(column as u32), DataType::Text.to_array())];
+        Self { sources: vec![KeySource { table, keys }], has_element_keys: true }
     }
 
     /// Returns the index that the root operator of `plan` consults.
@@ -83,65 +83,43 @@ impl IndexDefinition {
 
     /// Returns row ids above those of all pinned rows.
     pub(crate) fn get_watermarks(&self, context: &LocalContext) -> Watermarks {
-        [0, 1].map(|side| {
-            let snapshot =
-                self.sources.get(side).and_then(|source| context.tables.get(&source.table));
-            snapshot.map_or(0, |snapshot| snapshot.next_row_id())
-        })
+        self.map_sides(context, TableSnapshot::next_row_id)
+    }
+
+    /// Returns the coverage of all pinned segments.
+    pub(crate) fn compute_coverage(&self, context: &LocalContext) -> Arc<[Coverage; 2]> {
+        Arc::new(self.map_sides(context, Coverage::from_snapshot))
     }
 
     pub fn read_all_keys(&self, context: &LocalContext) -> Result<KeySet> {
-        self.read_keys(context, [0, 0]..[u64::MAX; 2])
+        self.read_keys(context, |_, snapshot| snapshot.clone(), usize::MAX)
     }
 
-    /// Returns the keys of the live pinned rows whose ids are in `rows`.
+    /// Returns the keys of the rows that `select_rows` returns for each side's pinned snapshot. The
+    /// result may be incomplete if it has more than `max_count` keys.
     pub(crate) fn read_keys(
         &self,
         context: &LocalContext,
-        rows: Range<Watermarks>,
+        mut select_rows: impl FnMut(usize, &TableSnapshot) -> TableSnapshot,
+        max_count: usize,
     ) -> Result<KeySet> {
         let sides = self.sources.iter().zip(0..2).map(|(source, side)| {
-            self.read_codes(context, source, rows.start[side]..rows.end[side])
+            let Some(snapshot) = context.tables.get(&source.table) else { return Ok(Vec::new()) };
+            let rows = select_rows(side, snapshot);
+            read_codes(context, source, self.has_element_keys, &rows, max_count)
         });
         Ok(KeySet::from_sides(sides.collect::<Result<_>>()?))
     }
 
-    fn read_codes(
+    fn map_sides<T: Default>(
         &self,
         context: &LocalContext,
-        source: &KeySource,
-        rows: Range<u64>,
-    ) -> Result<Vec<KeyCode>> {
-        let Some(snapshot) = context.tables.get(&source.table).filter(|_| !rows.is_empty()) else {
-            return Ok(Vec::new());
-        };
-        let mut context = context.clone();
-        context.tables.insert(source.table, Arc::new(snapshot.select_row_range(rows)));
-
-        let mut fields = BTreeMap::new();
-        for key in &source.keys {
-            key.visit(&mut |expr| {
-                if let Expr::Column(field) = expr {
-                    fields.insert(field.id, field.clone());
-                }
-            });
-        }
-        let columns =
-            fields.into_values().map(|field| (ScanColumn::Stored(field.id.0 as usize), field));
-        let homes = NodeSet::single(context.rank);
-        let mut plan = Plan::Scan(Scan { table: source.table, columns: columns.collect(), homes });
-        let mut keys = source.keys.clone();
-        if let ([array], true) = (keys.as_mut_slice(), self.has_element_keys)
-            && let DataType::Array(element_type) = array.get_type().clone()
-        {
-            let id = ColumnId(FIRST_DERIVED_COLUMN);
-            let array =
-                std::mem::replace(array, Expr::Column(Field { id, data_type: *element_type }));
-            plan =
-                Plan::Unnest { input: Box::new(plan), arrays: vec![(id, array)], ordinality: None };
-        }
-        let plan = plan
-            .aggregate((FIRST_DERIVED_COLUMN + 1..).map(ColumnId).zip(keys).collect(), Vec::new());
-        Ok(compute_codes(&execute_local(&plan, &context)?.batch))
+        describe: impl Fn(&TableSnapshot) -> T,
+    ) -> [T; 2] {
+        [0, 1].map(|side| {
+            let snapshot =
+                self.sources.get(side).and_then(|source| context.tables.get(&source.table));
+            snapshot.map(|snapshot| describe(snapshot)).unwrap_or_default()
+        })
     }
 }

@@ -107,6 +107,7 @@ impl IndexUse<'_> {
         if publication.is_some_and(|publication| publication.version > version) {
             return Err(Stale::Epoch { index_position: self.index_position }.into());
         }
-        Ok(reset_rank_keys(self.rank, self.definition).await?)
+        Ok(reset_rank_keys(self.metadata, self.rank, self.definition, self.max_pending_count)
+            .await?)
     }
 }

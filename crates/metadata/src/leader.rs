@@ -4,22 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::KeySource;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Retrier, RetryLimits, Stale};
 use cutwise_runtime::{catch_panic, encode_message};
 use cutwise_topology::{Graph, Tree};
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::refresh::Method;
 use crate::requests::MetadataRequest;
-use crate::{
-    Content, IndexDefinition, Metadata, Publication, RefreshProgram, Subject, SubjectId, Version,
-};
+use crate::{Content, Metadata, Publication, RefreshProgram, Subject, SubjectId, Version};
 
 /// The leader answers at least this often, so that a caller notices a new leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -72,6 +68,7 @@ pub async fn request_publication(
 ) -> Result<()> {
     let node = &metadata.node;
     let get_version = || metadata.get_version(subject);
+    metadata.persistence.wait_until_restored().await;
     if get_version().is_none() {
         adopt_publication(metadata, subject, None).await;
     }
@@ -99,7 +96,7 @@ pub async fn request_publication(
 
 /// Takes a neighbour's version of `subject` if it is newer than `stale` and than this node's. A node
 /// misses versions while it is down or cut off.
-async fn adopt_publication(
+pub(crate) async fn adopt_publication(
     metadata: &Metadata,
     subject: &Subject,
     stale: Option<Version>,
@@ -262,39 +259,4 @@ fn list_homes(catalog: &CatalogSnapshot, subject: &Subject) -> Result<NodeSet> {
         Ok(homes
             .union(&schema.pinned_nodes.clone().unwrap_or_else(|| catalog.topology.list_nodes())))
     })
-}
-
-/// Refreshes every table's statistics, and builds the index of each `REFERENCES` clause between
-/// two tables with several homes.
-pub async fn prepare_declared_subjects(metadata: &Arc<Metadata>) -> Result<()> {
-    let catalog = metadata.node.catalog.get_snapshot();
-    let mut subjects = Vec::new();
-    for schema in catalog.tables.values() {
-        let subject = Subject::Table(schema.id);
-        let stale = metadata.get_version(&subject);
-        subjects.push((subject, stale));
-        subjects.extend(schema.foreign_keys.iter().filter_map(|key| {
-            let source = define_key_source(schema, &key.columns)?;
-            let target = define_key_source(
-                catalog.get_table(&key.referenced_table)?,
-                &key.referenced_columns,
-            )?;
-            Some((Subject::Index(IndexDefinition::for_pair(&source, &target)), None))
-        }));
-    }
-    let requests =
-        subjects.iter().map(|(subject, stale)| request_publication(metadata, subject, *stale));
-    futures::future::try_join_all(requests.collect::<Vec<_>>()).await.map(drop)
-}
-
-fn define_key_source(schema: &TableSchema, columns: &[usize]) -> Option<KeySource> {
-    let define_key = |&index: &usize| {
-        Some(Expr::Column(Field {
-            id: ColumnId(index as u32),
-            data_type: schema.columns.get(index)?.data_type.clone(),
-        }))
-    };
-    let keys = columns.iter().map(define_key).collect::<Option<Vec<_>>>()?;
-    let has_several_homes = schema.pinned_nodes.as_ref().is_none_or(|nodes| nodes.len() > 1);
-    (has_several_homes && !keys.is_empty()).then_some(KeySource { table: schema.id, keys })
 }

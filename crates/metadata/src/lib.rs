@@ -1,22 +1,29 @@
 //! Derived data about the whole cluster: table statistics and holder indexes.
 //!
 //! A refresh job computes a new version of one subject and publishes it on every reachable node.
-//! Metadata lives in memory only. A node that lacks it asks its neighbours and then the leader,
-//! which costs time only.
+//! Each node saves its latest versions. A node that lacks one asks its neighbours and then the
+//! leader, which costs time only.
 
+mod coverage;
+mod declared;
+mod epoch;
 mod epochs;
+mod files;
 mod index_definition;
 mod index_use;
+mod key_reader;
 mod leader;
 mod monitor;
+mod persistence;
 mod refresh;
 mod requests;
 mod sample;
+mod statistics;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
+use cutwise_algebra::TableStatistics;
 use cutwise_holders::IndexSummary;
 use cutwise_job::JobNode;
 use cutwise_runtime::encode_message;
@@ -26,13 +33,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::epochs::{EpochCopy, load_rank_keys, reset_rank_keys};
+pub use self::declared::prepare_declared_subjects;
+use self::epochs::{EpochCopy, EpochStore, load_rank_keys, reset_rank_keys};
+use self::files::MetadataFiles;
 pub use self::index_definition::IndexDefinition;
 pub use self::index_use::{HolderView, IndexUse, NamedEpoch};
+pub use self::leader::request_publication;
 use self::leader::{RefreshRequest, refresh_as_leader};
-pub use self::leader::{prepare_declared_subjects, request_publication};
 use self::monitor::{monitor_changes, suggest_refresh};
+use self::persistence::{Persistence, persist_metadata};
 pub use self::refresh::RefreshProgram;
+pub use self::statistics::{IndexPolicy, StatisticsView};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
@@ -89,12 +100,30 @@ struct Entry {
     consecutive_patch_count: u32,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
+    /// Whether the version is from the disk, and has not been compared with a neighbour's.
+    is_restored: bool,
+}
+
+impl Entry {
+    fn new(subject: Subject, publication: Publication, own_row_count: Option<u64>) -> Self {
+        Self {
+            subject: Arc::new(subject),
+            publication,
+            own_row_count,
+            last_use_time: Instant::now(),
+            consecutive_patch_count: 0,
+            last_refresh_time: Instant::now(),
+            is_restored: false,
+        }
+    }
 }
 
 pub struct Metadata {
     node: Arc<JobNode>,
     entries: Mutex<BTreeMap<SubjectId, Entry>>,
-    epochs: epochs::EpochStore,
+    epochs: Arc<EpochStore>,
+    files: MetadataFiles,
+    persistence: Persistence,
     refreshes: leader::RunningRefreshes,
     /// A topology version and its nodes, nearest to the centre first.
     leader_order: Mutex<(u64, Vec<NodeId>)>,
@@ -103,9 +132,19 @@ pub struct Metadata {
 impl Metadata {
     /// Starts to answer other nodes and to watch this node's writes.
     pub fn start(node: Arc<JobNode>) -> Arc<Self> {
-        let (entries, epochs, refreshes, leader_order) = Default::default();
-        let metadata =
-            Arc::new(Self { node: node.clone(), entries, epochs, refreshes, leader_order });
+        let (entries, persistence, refreshes, leader_order) = Default::default();
+        let epochs = EpochStore::new(&node.resources.memory);
+        let files = MetadataFiles::new(node.store.get_disk(), node.id);
+        let metadata = Arc::new(Self {
+            node: node.clone(),
+            entries,
+            epochs,
+            files,
+            persistence,
+            refreshes,
+            leader_order,
+        });
+        node.spawn_task(persist_metadata(metadata.clone()));
         node.spawn_task(monitor_changes(metadata.clone()));
         let server = metadata.clone();
         node.serve_requests(move |request| requests::handle_request(server.clone(), request));
@@ -118,6 +157,13 @@ impl Metadata {
 
     pub fn get_version(&self, subject: &Subject) -> Option<Version> {
         self.get_publication(subject).map(|publication| publication.version)
+    }
+
+    pub fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
+        match self.get_publication(&Subject::Table(table))?.content {
+            Content::Table(statistics) => Some(statistics),
+            Content::Index(_) | Content::OversizeIndex => None,
+        }
     }
 
     pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {
@@ -147,46 +193,14 @@ impl Metadata {
         publication: Publication,
         own_row_count: Option<u64>,
     ) {
-        let (id, now) = (subject.compute_id(), Instant::now());
+        let id = subject.compute_id();
+        let mut entry = Entry::new(subject.clone(), publication, own_row_count);
         let mut entries = self.entries.lock();
-        let (last_use_time, consecutive_patch_count) = entries
-            .get(&id)
-            .map_or((now, 0), |entry| (entry.last_use_time, entry.consecutive_patch_count));
-        let subject = Arc::new(subject.clone());
-        entries.insert(
-            id,
-            Entry {
-                subject,
-                publication,
-                own_row_count,
-                last_use_time,
-                consecutive_patch_count,
-                last_refresh_time: now,
-            },
-        );
-    }
-}
-
-impl Statistics for Metadata {
-    fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>> {
-        match self.get_publication(&Subject::Table(table))?.content {
-            Content::Table(statistics) => Some(statistics),
-            Content::Index(_) | Content::OversizeIndex => None,
+        if let Some(previous) = entries.get(&id) {
+            entry.last_use_time = previous.last_use_time;
+            entry.consecutive_patch_count = previous.consecutive_patch_count;
         }
-    }
-
-    fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
-        let definition = IndexDefinition::for_pair(source, target);
-        let sides = (definition.get_side(source), definition.get_side(target));
-        match self.get_publication(&Subject::Index(definition))?.content {
-            Content::Index(summary) => Some(summary.get_statistics(sides.0, sides.1)),
-            Content::OversizeIndex => Some(HolderStatistics {
-                key_count: 1,
-                transfer_count: u64::MAX / 4,
-                pair_count: u64::MAX / 4,
-                ..HolderStatistics::default()
-            }),
-            Content::Table(_) => None,
-        }
+        entries.insert(id, entry);
+        self.persistence.schedule_save(id);
     }
 }

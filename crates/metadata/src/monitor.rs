@@ -1,4 +1,4 @@
-//! Notices when this node's writes have made metadata stale, and evicts unused indexes.
+//! Notices when metadata is missing or stale for this node's rows, and evicts unused indexes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,8 @@ use cutwise_operators::LocalContext;
 use cutwise_types::Result;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use crate::declared::Preparation;
+use crate::leader::adopt_publication;
 use crate::requests::MetadataRequest;
 use crate::{Content, Entry, Metadata, RefreshRequest, Subject, SubjectId};
 
@@ -39,9 +41,17 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
     let phase = CHECK_INTERVAL.mul_f64(metadata.node.draw_random() as f64 / u64::MAX as f64);
     let mut interval = tokio::time::interval_at(Instant::now() + phase, CHECK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut preparation = Preparation::default();
+    metadata.persistence.wait_until_restored().await;
     loop {
         interval.tick().await;
+        preparation.request_missing_subjects(&metadata).await;
         for (id, entry) in evict_entries(&metadata) {
+            if entry.is_restored && *metadata.node.store.watch_readable().borrow() {
+                adopt_publication(&metadata, &entry.subject, None).await;
+                metadata.entries.lock().entry(id).and_modify(|entry| entry.is_restored = false);
+                continue;
+            }
             // An unreadable fragment has nothing new to publish.
             if entry.last_refresh_time.elapsed() >= CHECK_INTERVAL
                 && is_stale(&metadata, id, &entry).await == Ok(true)
@@ -74,6 +84,7 @@ fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
         if is_evicted {
             entries.remove(id);
             metadata.epochs.remove_subject(*id);
+            metadata.persistence.schedule_save(*id);
         }
         !is_evicted
     });
@@ -91,8 +102,8 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
             Ok(row_count.abs_diff(described_count) > (described_count / 2).max(256))
         }
         (Subject::Index(definition), Content::Index(_)) => {
-            let Some(epoch) = metadata.epochs.find_epoch(id, node.id, entry.publication.version)
-            else {
+            let epoch = metadata.epochs.find_epoch(id, node.id, entry.publication.version);
+            let Some(epoch) = epoch.filter(|epoch| !epoch.keys.lock().is_evicted) else {
                 return Ok(false);
             };
             let mut context = LocalContext::new(node.id, "", node.resources.clone());
@@ -101,11 +112,13 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
                 .into_iter()
                 .map(|(table, snapshot)| (table, Arc::new(snapshot)))
                 .collect();
-            Ok(!epoch
-                .scan_keys(definition, &context, Some(pin.position.sequence))
-                .await?
-                .pending
-                .is_empty())
+            let sequence = Some(pin.position.sequence);
+            let keys = epoch.scan_keys(metadata, definition, &context, sequence).await?;
+            if epoch.has_unsaved_coverage() {
+                metadata.persistence.schedule_save(id);
+            }
+            // Only an epoch with watermarks can be copied to a replica candidate.
+            Ok(epoch.watermarks.is_none() || keys.is_none_or(|keys| !keys.pending.is_empty()))
         }
         _ => Ok(false),
     }

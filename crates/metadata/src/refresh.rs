@@ -7,7 +7,7 @@ use cutwise_collective::Communicator;
 use cutwise_holders::{RankKeys, Synchronization, build_index, summarize_index, synchronize_keys};
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{run_compute, run_compute_unless};
 use cutwise_topology::Tree;
 use cutwise_types::{Result, TableId};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::{
 
 /// Every pending key is broadcast, so above this many a new build moves fewer bytes.
 const MAX_FOLDED_KEY_COUNT: usize = 20_000;
+/// Merging this many bytes of keys takes under a millisecond.
+const MAX_INLINE_MERGE_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct RefreshProgram {
@@ -74,9 +76,11 @@ impl RefreshProgram {
     ) -> JobResult<Content> {
         let tree = &rank.control_tree;
         let base = if let Method::Fold { base } = self.method { Some(base) } else { None };
+        let max_count = if base.is_some() { MAX_FOLDED_KEY_COUNT } else { usize::MAX };
+        let memory = metadata.epochs.memory.clone();
         let mut keys = match load_rank_keys(metadata, rank, definition, base).await? {
             Some(keys) => keys,
-            None => reset_rank_keys(rank, definition).await?,
+            None => reset_rank_keys(metadata, rank, definition, max_count).await?,
         };
         match &self.method {
             Method::Fold { .. } => {
@@ -95,18 +99,19 @@ impl RefreshProgram {
                     extra_trees.iter().map(|bytes| Tree::decode(bytes, &rank.catalog.topology));
                 let trees: Vec<Tree> =
                     [Ok(tree.clone())].into_iter().chain(extra_trees).collect::<Result<_>>()?;
-                match build_index(communicator, &trees, &keys.pending, *direct_key_count).await? {
+                match build_index(communicator, &trees, &keys.pending, *direct_key_count, &memory)
+                    .await?
+                {
                     Some(holders) => keys.holders = Arc::new(holders),
                     None => return Ok(Content::OversizeIndex),
                 }
             }
         }
-        let keys = RankKeys {
-            holders: keys.holders,
-            known: keys.known.with_keys(keys.pending),
-            ..RankKeys::default()
-        };
-        install_epoch(metadata, rank, definition, &keys, self.version, base);
+        let RankKeys { holders, known, pending, .. } = keys;
+        let is_short = known.count_bytes() + pending.as_bytes().len() <= MAX_INLINE_MERGE_BYTES;
+        let known = run_compute_unless(is_short, move || known.with_keys(pending, &memory)).await?;
+        let keys = RankKeys { holders, known, ..RankKeys::default() };
+        install_epoch(metadata, rank, definition, &keys, self.version, base)?;
         // The summary arrives only after every rank has installed the epoch, so a query that names
         // the epoch pins after all the pins that the epoch was computed from.
         let link_state = rank.node.mesh.get_link_state();

@@ -33,6 +33,7 @@ impl Request for MetadataRequest {
 }
 
 pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataRequest) -> Bytes {
+    metadata.persistence.wait_until_restored().await;
     match request {
         MetadataRequest::Refresh(request) => {
             encode_message(&refresh_as_leader(&metadata, request).await)

@@ -74,7 +74,11 @@ impl FragmentSeeder {
                 if segment.has_unordered_keys(&schema.primary_key) {
                     let index = KeyIndex::encode(&segment, &schema.primary_key, || Ok(()))?;
                     for disk in &self.disks {
-                        write_index(&**disk, self.home, &segment, &schema.primary_key, &index)?;
+                        if let Err(error) =
+                            write_index(&**disk, self.home, &segment, &schema.primary_key, &index)
+                        {
+                            tracing::warn!(%error, "cannot write a key index");
+                        }
                     }
                 }
                 let rows = ResolvedRows::Present(PartRows::Segment(segment));

@@ -204,6 +204,10 @@ impl Store {
         table.missing.is_empty().then(|| table.create_snapshot())
     }
 
+    pub fn get_disk(&self) -> Arc<dyn Disk> {
+        self.shared.context.disk.clone()
+    }
+
     pub fn get_own_status(&self) -> CopyStatus {
         CopyStatus::from_copy(&self.open_copy(self.shared.context.node))
     }

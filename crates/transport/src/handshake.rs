@@ -14,7 +14,7 @@ use crate::mesh::Shared;
 
 const MAGIC: [u8; 4] = *b"CUTW";
 /// Nodes with different versions refuse each other.
-const PROTOCOL_VERSION: u16 = 9;
+pub const PROTOCOL_VERSION: u16 = 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);

@@ -33,6 +33,7 @@ pub use connector::{Connection, Connector, SendQueue, Stream};
 pub use credentials::NodeCredentials;
 pub use delivery::{MeshEvent, Subscription};
 pub use frame::MAX_FRAME_PAYLOAD_BYTES;
+pub use handshake::PROTOCOL_VERSION;
 pub use link::LinkStatistics;
 pub use link_state::LinkState;
 pub use memory::MemoryNetwork;

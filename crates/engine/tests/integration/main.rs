@@ -17,6 +17,7 @@ mod roles;
 mod sessions;
 mod stages;
 mod stale_catalogs;
+mod stored_metadata;
 mod system_tables;
 mod transactions;
 mod writes;

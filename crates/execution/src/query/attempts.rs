@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::Statistics;
 use cutwise_job::{
     Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program, ProgramKind, Retrier,
     RetryLimits, Stale,
@@ -33,6 +32,7 @@ pub(crate) struct QueryRun<'a> {
     pub(super) homes: NodeSet,
     pub(super) tables: Vec<TableId>,
     pub(super) retrier: Retrier,
+    pub(super) start_time: Instant,
     query_log: &'a QueryLog,
     /// The holder indexes of the latest job, each with the epoch that the job named.
     named_epochs: Vec<(Subject, Version)>,
@@ -72,6 +72,7 @@ impl<'a> QueryRun<'a> {
             homes,
             tables: tables.into_iter().collect(),
             retrier: Retrier::new(node.clone(), priority, limits, feedback),
+            start_time: Instant::now(),
             query_log: &executor.query_log,
             named_epochs: Vec::new(),
             attempt_count: 0,

@@ -1,22 +1,28 @@
 //! Plans one attempt of a query on the current mesh, fetching the metadata that it needs.
 
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{CostClass, ExchangeSize, Failure, JobResult, MeshView, ReplicaHosts};
 use cutwise_metadata::{
-    Content, IndexDefinition, NamedEpoch, Subject, Version, request_publication,
+    Content, IndexDefinition, IndexPolicy, NamedEpoch, StatisticsView, Subject, Version,
+    request_publication,
 };
 use cutwise_planner::{ObservedSize, PlannedQuery, PlanningContext, plan_query};
 use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::QueryRun;
 
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
+/// A query waits at least this long for index builds before it runs without them.
+const MIN_BUILD_WAIT: Duration = Duration::from_millis(1500);
 
 pub(super) struct PlannedAttempt {
     pub catalog: Arc<CatalogSnapshot>,
@@ -56,15 +62,19 @@ impl QueryRun<'_> {
                 &self.node.choose_link_state(&catalog),
                 &hosts,
             );
-            let planned =
-                Arc::new(self.call_planner(&catalog, &view).await.map_err(classify_error)?);
-            let indexes: Vec<Subject> = IndexDefinition::list_for_plan(&planned.plan.root)
-                .into_iter()
-                .map(Subject::Index)
-                .collect();
-            if self.request_missing_subjects(&indexes).await? {
-                continue;
-            }
+            let planned = self
+                .call_planner(&catalog, &view, IndexPolicy::Any)
+                .await
+                .map_err(classify_error)?;
+            let indexes = list_indexes(&planned);
+            let planned = Arc::new(tokio::select! {
+                biased;
+                was_missing = self.request_missing_subjects(&indexes) => {
+                    if was_missing? { continue } else { planned }
+                }
+                planned = self.plan_without_builds(&catalog, &view) => planned,
+            });
+            let indexes = list_indexes(&planned);
             let epochs =
                 indexes.iter().map(|index| self.find_epoch(index)).collect::<Result<_>>()?;
             return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes, epochs });
@@ -74,6 +84,27 @@ impl QueryRun<'_> {
             format!("the query needs over {MAX_PLANNING_COUNT} rounds of index builds"),
         )
         .into())
+    }
+
+    /// Returns a plan on the existing indexes once the query has waited for half of that plan's
+    /// time, and never if there is none. The builds continue for later queries.
+    async fn plan_without_builds(
+        &self,
+        catalog: &Arc<CatalogSnapshot>,
+        view: &MeshView,
+    ) -> PlannedQuery {
+        let wait_until_age = |age: Duration| sleep(age.saturating_sub(self.start_time.elapsed()));
+        wait_until_age(MIN_BUILD_WAIT).await;
+        match self.call_planner(catalog, view, IndexPolicy::Built).await {
+            Ok(planned)
+                if list_indexes(&planned).iter().all(|index| self.find_epoch(index).is_ok()) =>
+            {
+                let age = Duration::try_from_secs_f64(planned.prediction.seconds / 2.0);
+                wait_until_age(age.unwrap_or(Duration::MAX)).await;
+                planned
+            }
+            _ => pending().await,
+        }
     }
 
     /// A query that reads only this node's fragments must not wait for other nodes.
@@ -114,7 +145,7 @@ impl QueryRun<'_> {
             }),
             _ => Err(Error::new(
                 SqlState::LIMIT_EXCEEDED,
-                "the query's keys exceed the holder index's limit of 40 million distinct or 6 million shared values",
+                "the query's keys exceed a node's memory, or the holder index's limit of 40 million distinct or 6 million shared values",
             )),
         }
     }
@@ -123,6 +154,7 @@ impl QueryRun<'_> {
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
+        index_policy: IndexPolicy,
     ) -> Result<PlannedQuery> {
         let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
         let (metadata, feedback) = (self.metadata.clone(), self.retrier.get_feedback());
@@ -155,7 +187,7 @@ impl QueryRun<'_> {
                 coordinator: node.id,
                 graph: &graph,
                 topology: &catalog.topology,
-                statistics: &*metadata,
+                statistics: &StatisticsView { metadata, index_policy },
                 get_schema: &get_schema,
                 time_budget: options.max_query_time,
                 memory_bytes: node.resources.memory.get_limit_bytes(),
@@ -169,6 +201,10 @@ impl QueryRun<'_> {
         })
         .await
     }
+}
+
+fn list_indexes(planned: &PlannedQuery) -> Vec<Subject> {
+    IndexDefinition::list_for_plan(&planned.plan.root).into_iter().map(Subject::Index).collect()
 }
 
 fn convert_size(size: &ExchangeSize) -> ObservedSize {

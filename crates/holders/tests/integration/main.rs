@@ -1,13 +1,13 @@
 //! Compares the maps that the protocols compute with those computed from all keys in one place.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use cutwise_collective::LocalNetwork;
 use cutwise_holders::{
-    HolderMap, Holders, KeyCode, KeySet, KnownKeys, RankKeys, Sides, Synchronization, build_index,
-    synchronize_keys,
+    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, RankKeys, Sides, Synchronization,
+    build_index, synchronize_keys,
 };
+use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, mix_bits};
 use futures::future::try_join_all;
@@ -71,8 +71,10 @@ async fn build_epoch(
     let network = &LocalNetwork::new(key_sets.len());
     let builds = (0..).zip(key_sets).map(|(rank, keys)| async move {
         let communicator = network.create_communicator(NodeId(rank));
-        let holders = build_index(&communicator, trees, keys, direct_key_count).await?.unwrap();
-        let known = KnownKeys::default().with_keys(Arc::new(keys.clone()));
+        let memory = IndexMemory::new(&MemoryBudget::unlimited());
+        let holders =
+            build_index(&communicator, trees, keys, direct_key_count, &memory).await?.unwrap();
+        let known = KnownKeys::default().with_keys(keys.clone(), &memory)?;
         cutwise_types::Result::Ok(RankKeys {
             holders: holders.into(),
             known,
@@ -128,7 +130,7 @@ async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
                 *state = RankKeys { is_reset: true, ..RankKeys::default() };
                 *keys = KeySet::default();
             }
-            state.pending = state.known.find_unknown(&added).into();
+            state.pending = state.known.find_unknown(&added);
             *keys = keys.union(&added);
         }
         let outcomes = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
@@ -153,7 +155,7 @@ async fn private_pending_keys_need_no_patch_up_to_the_limit() {
     let trees = [generate_tree(&mut random)];
     let (mut states, _) = build_epoch(&trees, &generate_keys(&mut random, |key| key, 10), 0).await;
     for (index, state) in (0..).zip(&mut states) {
-        state.pending = KeySet::from_sides(vec![vec![1_000_000 + index]]).into();
+        state.pending = KeySet::from_sides(vec![vec![1_000_000 + index]]);
     }
     assert_eq!(
         synchronize_ranks(&trees[0], &states, 24).await,
@@ -163,4 +165,19 @@ async fn private_pending_keys_need_no_patch_up_to_the_limit() {
         synchronize_ranks(&trees[0], &states, 23).await,
         vec![Synchronization::TooManyPendingKeys; states.len()]
     );
+}
+
+#[tokio::test]
+async fn rank_with_most_keys_sends_none_of_them() {
+    const KEY_COUNT: i64 = 400_000;
+    for (seed, direct_key_count) in (0..6).zip([0, 5000].into_iter().cycle()) {
+        let (mut random, shape) = (ChaCha8Rng::seed_from_u64(seed), KEY_SHAPES[seed as usize % 3]);
+        let trees = [generate_tree(&mut random), generate_tree(&mut random)];
+        let mut key_sets = generate_keys(&mut random, shape, 100);
+        let keys = KeySet::from_sides(vec![(20_000..20_000 + KEY_COUNT).map(shape).collect()]);
+        key_sets[23] = key_sets[23].union(&keys);
+        let (states, byte_count) = build_epoch(&trees, &key_sets, direct_key_count).await;
+        assert_maps_are_exact(&key_sets, &list_maps(&states));
+        assert!(byte_count < KEY_COUNT as usize / 16, "seed {seed}: {byte_count} bytes");
+    }
 }

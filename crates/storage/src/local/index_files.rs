@@ -28,7 +28,7 @@ pub(crate) fn write_index(
     bytes: &Bytes,
 ) -> Result<()> {
     let name = get_index_name(home, segment.id(), columns);
-    disk.stage_file(&name, bytes)?;
+    disk.stage_derived_file(&name, bytes)?;
     attach_file(disk, &name, segment, columns)
 }
 

@@ -1,0 +1,166 @@
+//! Holder indexes and statistics across restarts, restored disks and damaged files.
+
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::{Disk, DiskImage, MemoryDisk};
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+use tokio::time::sleep;
+
+const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
+const KEYS_PER_NODE: u32 = 6000;
+const JOIN: &str = "SELECT count(*) FROM uses JOIN parts USING (part)";
+
+async fn start_cluster(constraint: &str) -> TestCluster {
+    let topology = Topology::from_pairs(4, &[(0, 1), (1, 2), (2, 3), (3, 0)]).unwrap();
+    let schema =
+        format!("CREATE TABLE parts (part BIGINT); CREATE TABLE uses (part BIGINT {constraint})");
+    let cluster = TestCluster::start(topology, &schema, 1).await.unwrap();
+    for node in NODES {
+        for table in ["parts", "uses"] {
+            insert_keys(&cluster, node, table, u32::from(node.0) * KEYS_PER_NODE, KEYS_PER_NODE)
+                .await;
+        }
+    }
+    sleep(Duration::from_secs(20)).await;
+    cluster
+}
+
+async fn insert_keys(cluster: &TestCluster, node: NodeId, table: &str, first: u32, count: u32) {
+    let statement = format!(
+        "INSERT INTO {table} SELECT i * i * i * 7919 % 1000000000039
+         FROM generate_series({first}::bigint, {first} + {count} - 1) AS i"
+    );
+    cluster.run_sql(node, &statement).await.unwrap();
+}
+
+/// Counts from the start of each node.
+fn count_sent_bytes(cluster: &TestCluster) -> u64 {
+    let nodes = NODES.into_iter().filter_map(|node| cluster.get_node(node));
+    nodes.flat_map(|node| node.mesh.list_link_statistics()).map(|link| link.sent_bytes).sum()
+}
+
+/// Asserts that the join has `extra_count` more rows than at the start. Returns the bytes it sent.
+async fn check_join(cluster: &TestCluster, extra_count: u32) -> u64 {
+    let start_bytes = count_sent_bytes(cluster);
+    let rows = cluster.run_sql(NODES[0], JOIN).await.unwrap().format_rows();
+    assert_eq!(rows, [(4 * KEYS_PER_NODE + extra_count).to_string()]);
+    count_sent_bytes(cluster) - start_bytes
+}
+
+async fn restart_nodes(cluster: &TestCluster, mut change_disk: impl FnMut(NodeId, &MemoryDisk)) {
+    for node in NODES {
+        cluster.crash_node(node);
+        cluster.get_disk(node).lose_unsynced_writes();
+        change_disk(node, &cluster.get_disk(node));
+    }
+    for node in NODES {
+        cluster.start_node(node).await.unwrap();
+    }
+    cluster.wait_until_ready().await;
+}
+
+fn take_images(cluster: &TestCluster) -> [DiskImage; 4] {
+    NODES.map(|node| cluster.get_disk(node).take_image())
+}
+
+fn list_metadata_files(disk: &MemoryDisk) -> Vec<String> {
+    disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("metadata-")).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_all_nodes_builds_nothing_again() {
+    let cluster = start_cluster("").await;
+    let build_bytes = check_join(&cluster, 0).await;
+    for extra_count in 1..4 {
+        insert_keys(&cluster, NODES[2], "uses", extra_count, 1).await;
+        restart_nodes(&cluster, |_, _| {}).await;
+        let query_bytes = check_join(&cluster, extra_count).await;
+        assert!(query_bytes < build_bytes / 4, "{query_bytes} bytes, {build_bytes} to build");
+        sleep(Duration::from_secs(20)).await;
+    }
+    cluster.crash_node(NODES[2]);
+    let query_bytes = check_join(&cluster, 3).await;
+    assert!(query_bytes < build_bytes / 4, "{query_bytes} bytes, {build_bytes} to build");
+
+    cluster.start_node(NODES[2]).await.unwrap();
+    cluster.wait_until_ready().await;
+    cluster.run_sql(NODES[0], "DROP TABLE uses; DROP TABLE parts").await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert!(NODES.iter().all(|&node| list_metadata_files(&cluster.get_disk(node)).is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_file_or_old_disk_changes_no_answer() {
+    let cluster = start_cluster("").await;
+    check_join(&cluster, 0).await;
+    sleep(Duration::from_secs(1)).await;
+    let images = take_images(&cluster);
+    // Each node has two statistics, the index and its keys.
+    for (index, damaged_node) in (0..8).zip(NODES.into_iter().cycle()) {
+        restart_nodes(&cluster, |node, disk| match index {
+            _ if node != damaged_node => {}
+            0..4 => disk.corrupt_file(&list_metadata_files(disk)[index as usize], 40),
+            _ => disk.restore_image(images[node.index()].clone()),
+        })
+        .await;
+        let key_index = u32::from(damaged_node.0) * KEYS_PER_NODE + index;
+        insert_keys(&cluster, NodeId(damaged_node.0 ^ 2), "uses", key_index, 1).await;
+        check_join(&cluster, index + 1).await;
+        sleep(Duration::from_secs(20)).await;
+        check_join(&cluster, index + 1).await;
+    }
+}
+
+/// A restore from backups revives deleted rows and gives their ids to other rows.
+#[tokio::test(start_paused = true)]
+async fn index_from_another_history_changes_no_answer() {
+    let cluster = start_cluster("").await;
+    let first_images = take_images(&cluster);
+    insert_keys(&cluster, NODES[2], "uses", 4 * KEYS_PER_NODE - 5, KEYS_PER_NODE).await;
+    sleep(Duration::from_secs(20)).await;
+    let expected_images = take_images(&cluster);
+
+    for reuses_row_ids in [false, true] {
+        if reuses_row_ids {
+            restart_nodes(&cluster, |node, disk| {
+                disk.restore_image(first_images[node.index()].clone())
+            })
+            .await;
+            insert_keys(&cluster, NODES[2], "uses", 4 * KEYS_PER_NODE, KEYS_PER_NODE).await;
+        } else {
+            let statement = "DELETE FROM uses WHERE cutwise_node = current_node() AND part IN
+                (SELECT i * i * i * 7919 % 1000000000039 FROM generate_series(23995::bigint, 23999) AS i)";
+            cluster.run_sql(NODES[2], statement).await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+        let build_bytes = check_join(&cluster, 0).await;
+        sleep(Duration::from_secs(1)).await;
+        restart_nodes(&cluster, |node, disk| {
+            let read_file = |name: String| (disk.read_file(&name).unwrap().unwrap(), name);
+            let files: Vec<_> = list_metadata_files(disk).into_iter().map(read_file).collect();
+            disk.restore_image(expected_images[node.index()].clone());
+            files.iter().for_each(|(content, name)| disk.replace_file(name, content).unwrap());
+        })
+        .await;
+        assert!(check_join(&cluster, 5).await < build_bytes / 4, "the stored index was not used");
+        sleep(Duration::from_secs(20)).await;
+        cluster.crash_node(NODES[2]);
+        check_join(&cluster, 5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declared_index_of_a_large_fragment_is_built_before_a_query_needs_it() {
+    let mut query_bytes = Vec::new();
+    for constraint in ["", "REFERENCES parts (part)"] {
+        let cluster = start_cluster(constraint).await;
+        insert_keys(&cluster, NODES[3], "uses", 4 * KEYS_PER_NODE, 50_000).await;
+        sleep(Duration::from_secs(30)).await;
+        query_bytes.push(check_join(&cluster, 0).await);
+        insert_keys(&cluster, NODES[1], "parts", 5 * KEYS_PER_NODE, 1).await;
+        check_join(&cluster, 1).await;
+    }
+    assert!(query_bytes[1] < query_bytes[0] / 4, "{query_bytes:?}");
+}
