@@ -3,9 +3,10 @@
 //! Identifiers such as `meter_004217` are split into a stem and a number, so they cost what
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use cutwise_types::{ColumnData, Result, write_digits};
+use cutwise_types::{ColumnData, DictionaryRecycler, Result, write_digits};
 
 use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
 use crate::integers::{read_integers, write_collected, write_integers};
@@ -16,6 +17,11 @@ const MAX_DIGIT_COUNT: usize = 18;
 /// Fewer bytes do not repay the header and the start-up time of zstd.
 const MIN_ZSTD_BYTES: usize = 160;
 const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Creating one queries the processor, which is slow in a virtual machine.
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
 
 /// A string that is `stem`, followed by `number` padded with zeros to `padded_width`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,7 +74,7 @@ pub(crate) fn read_texts(reader: &mut BitReader<'_>, row_count: usize) -> Result
         read_front_coded(reader, entry_count)?
     };
     let codes = read_indexes(reader, row_count, texts.len())?;
-    Ok(ColumnData::Text { dictionary: Arc::new(texts), codes })
+    Ok(ColumnData::Text { dictionary: texts, codes })
 }
 
 /// Reads `count` indexes into a dictionary of `entry_count` entries.
@@ -84,7 +90,7 @@ pub(crate) fn read_indexes(
     Ok(indexes.iter().map(|&index| index as u32).collect())
 }
 
-fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str>>> {
+fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
     let stem_count = reader.read_length();
     let stems = read_front_coded(reader, stem_count)?;
     let run_lengths = read_integers(reader, stem_count)?;
@@ -93,7 +99,7 @@ fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str
         .iter()
         .zip(run_lengths)
         .flat_map(|(stem, length)| std::iter::repeat_n(stem, length as usize));
-    let mut texts = Vec::with_capacity(count);
+    let mut texts = DictionaryRecycler::new(count);
     let mut text = Vec::new();
     for ((number, padded_width), stem) in numbers.zip(stems) {
         reader.charge_values(stem.len())?;
@@ -104,9 +110,9 @@ fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str
             write_digits(&mut text, number as u64, width);
         }
         // SAFETY: `text` is a string followed by ASCII digits.
-        texts.push(unsafe { std::str::from_utf8_unchecked(&text) }.into());
+        texts.add_text(unsafe { std::str::from_utf8_unchecked(&text) });
     }
-    Ok(texts)
+    Ok(texts.finish())
 }
 
 /// Writes each string as the length of the prefix that it shares with the last, and the rest.
@@ -133,7 +139,7 @@ fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a
     writer.write_bytes(&compressed);
 }
 
-fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<str>>> {
+fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
     let create_error = || create_malformed_error("a string is malformed");
     let prefix_lengths = read_integers(reader, count)?;
     let mut part_lengths = Vec::with_capacity(count);
@@ -145,16 +151,17 @@ fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Arc<
     let suffixes = read_suffixes(reader, part_lengths.iter().map(|lengths| lengths.1).sum())?;
     let (is_ascii, mut suffixes) = (suffixes.is_ascii(), suffixes.as_slice());
     let mut text = Vec::new();
-    let restore_text = |(prefix_length, suffix_length)| {
+    let mut texts = DictionaryRecycler::new(count);
+    for (prefix_length, suffix_length) in part_lengths {
         text.truncate(prefix_length);
-        text.extend_from_slice(suffixes.split_off(..suffix_length)?);
-        if is_ascii {
+        text.extend_from_slice(suffixes.split_off(..suffix_length).ok_or_else(create_error)?);
+        texts.add_text(match is_ascii {
             // SAFETY: every byte of `text` is from `suffixes`, and ASCII is UTF-8.
-            return Some(unsafe { std::str::from_utf8_unchecked(&text) }.into());
-        }
-        Some(std::str::from_utf8(&text).ok()?.into())
-    };
-    part_lengths.into_iter().map(restore_text).collect::<Option<_>>().ok_or_else(create_error)
+            true => unsafe { std::str::from_utf8_unchecked(&text) },
+            false => std::str::from_utf8(&text).map_err(|_| create_error())?,
+        });
+    }
+    Ok(texts.finish())
 }
 
 fn read_suffixes(reader: &mut BitReader<'_>, byte_count: usize) -> Result<Vec<u8>> {
@@ -162,6 +169,8 @@ fn read_suffixes(reader: &mut BitReader<'_>, byte_count: usize) -> Result<Vec<u8
         return read_integers(reader, byte_count)?.into_iter().map(narrow_integer).collect();
     }
     let compressed_length = reader.read_length();
-    zstd::bulk::decompress(&reader.read_bytes(compressed_length)?, byte_count)
+    let compressed = reader.read_bytes(compressed_length)?;
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(&compressed, byte_count))
         .map_err(|error| create_malformed_error(&error.to_string()))
 }

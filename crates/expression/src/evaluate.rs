@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use cutwise_types::simd::map_pairs;
-use cutwise_types::{Batch, Column, ColumnData, Error, Result, Value, find_set_indexes};
+use cutwise_types::{Batch, Column, ColumnData, Error, Numeric, Result, Value, find_set_indexes};
 
 use crate::memoize::{MIN_ROW_COUNT, RUN_COST, estimate_cost, evaluate_distinct};
 use crate::resources::{MemoryScope, record_work, reserve_bytes};
@@ -415,7 +415,38 @@ impl BranchMerger {
         match &self.branches[..] {
             [] => Datum::Scalar(Value::Null),
             [branch] => branch.take(&self.sources).into(),
-            branches => Column::concatenate(branches).take(&self.sources).into(),
+            branches => self
+                .merge_decimals()
+                .unwrap_or_else(|| Column::concatenate(branches).take(&self.sources))
+                .into(),
         }
+    }
+
+    /// Boxes only the selected rows of decimals that differ in scale, as in `coalesce(kwh, 0)`.
+    fn merge_decimals(&self) -> Option<Column> {
+        let get_scale = |branch: &Arc<Column>| {
+            if let ColumnData::Decimal { scale, .. } = branch.data { Some(scale) } else { None }
+        };
+        if self.branches.iter().all(|branch| get_scale(branch) == get_scale(&self.branches[0])) {
+            return None;
+        }
+        let mut candidates = Vec::with_capacity(self.source_count as usize);
+        for branch in &self.branches {
+            let ColumnData::Decimal { scale, mantissas } = &branch.data else { return None };
+            candidates.extend(
+                mantissas
+                    .iter()
+                    .enumerate()
+                    .map(|(row, &mantissa)| (mantissa, *scale, branch.is_null(row))),
+            );
+        }
+        let rows = self.sources.iter().map(|&source| candidates[source as usize]);
+        let values = rows.clone().map(|(mantissa, scale, is_null)| {
+            if is_null { Value::Null } else { Value::Numeric(Numeric::new(mantissa, scale)) }
+        });
+        Some(Column::new(
+            ColumnData::Generic(values.collect()),
+            Some(rows.map(|(.., is_null)| is_null).collect()),
+        ))
     }
 }

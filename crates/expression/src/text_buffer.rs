@@ -1,9 +1,7 @@
 //! The texts that one function passes to the next, without an allocation for each.
 
-use std::sync::Arc;
-
-use cutwise_types::{Column, ColumnData, Result};
-use foldhash::HashMap;
+use cutwise_types::{Column, ColumnData, DictionaryRecycler, Result};
+use foldhash::{HashMap, HashMapExt};
 
 use crate::splitting::check_result_size;
 
@@ -88,20 +86,17 @@ impl TextBuffer {
     /// Equal texts share a dictionary entry, unless the first rows are nearly all different.
     pub fn into_column(self) -> Column {
         const SAMPLE_ROW_COUNT: usize = 256;
-        let mut dictionary: Vec<Arc<str>> = Vec::new();
-        let mut codes = Vec::with_capacity(self.ends.len());
-        let (mut known_codes, mut texts) = (HashMap::default(), self.iter());
-        for text in texts.by_ref() {
-            codes.push(*known_codes.entry(text).or_insert_with(|| {
-                dictionary.push(text.into());
-                dictionary.len() as u32 - 1
-            }));
-            if codes.len() == SAMPLE_ROW_COUNT && dictionary.len() > SAMPLE_ROW_COUNT * 15 / 16 {
-                break;
-            }
-        }
-        codes.extend(dictionary.len() as u32..(dictionary.len() + texts.len()) as u32);
-        dictionary.extend(texts.map(Arc::from));
-        Column::new(ColumnData::Text { dictionary: Arc::new(dictionary), codes }, self.nulls)
+        let mut known_codes = HashMap::with_capacity(SAMPLE_ROW_COUNT.min(self.ends.len()));
+        known_codes.extend(self.iter().take(SAMPLE_ROW_COUNT).map(|text| (text, 0)));
+        let has_duplicates = known_codes.len() < SAMPLE_ROW_COUNT * 15 / 16;
+        known_codes.clear();
+        let mut dictionary =
+            DictionaryRecycler::new(if has_duplicates { 0 } else { self.ends.len() });
+        let codes = self.iter().map(|text| match has_duplicates {
+            true => *known_codes.entry(text).or_insert_with(|| dictionary.add_text(text)),
+            false => dictionary.add_text(text),
+        });
+        let codes = codes.collect();
+        Column::new(ColumnData::Text { dictionary: dictionary.finish(), codes }, self.nulls)
     }
 }

@@ -10,6 +10,22 @@ pub fn compare_floats(left: f64, right: f64) -> Ordering {
     left.partial_cmp(&right).unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
 }
 
+/// Compares bytes. Texts of 8 to 16 bytes need no call of `memcmp`.
+#[inline]
+pub fn compare_texts(left: &str, right: &str) -> Ordering {
+    let (left, right) = (left.as_bytes(), right.as_bytes());
+    let compare_words = |words: Option<(&[u8; 8], &[u8; 8])>| {
+        words.map(|(left, right)| u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right)))
+    };
+    match compare_words(left.first_chunk().zip(right.first_chunk())) {
+        None => left.iter().cmp(right),
+        Some(Ordering::Equal) if left.len() == right.len() && left.len() <= 16 => {
+            compare_words(left.last_chunk().zip(right.last_chunk())).unwrap_or(Ordering::Equal)
+        }
+        Some(ordering) => ordering.then_with(|| left.cmp(right)),
+    }
+}
+
 /// Returns the one bit pattern that represents all floats equal to `value` in SQL.
 #[inline]
 pub fn canonicalize_float(value: f64) -> f64 {
@@ -23,7 +39,7 @@ impl Value {
         match (self, other) {
             (Self::Integer(left), Self::Integer(right)) => left.cmp(right),
             (Self::Float(left), Self::Float(right)) => compare_floats(*left, *right),
-            (Self::Text(left), Self::Text(right)) => left.cmp(right),
+            (Self::Text(left), Self::Text(right)) => compare_texts(left, right),
             (Self::Boolean(left), Self::Boolean(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.compare(right),
             (Self::Numeric(left), Self::Integer(right)) => left.compare(&Numeric::from(*right)),

@@ -6,6 +6,7 @@ mod column;
 mod column_builder;
 mod compare;
 mod data_type;
+mod dictionary_recycler;
 mod error;
 mod exact_float;
 mod hash;
@@ -22,8 +23,9 @@ mod value;
 
 pub use batch::Batch;
 pub use column::{Column, ColumnData, NULL_INDEX};
-pub use compare::{canonicalize_float, compare_floats, compare_rows};
+pub use compare::{canonicalize_float, compare_floats, compare_rows, compare_texts};
 pub use data_type::DataType;
+pub use dictionary_recycler::DictionaryRecycler;
 pub use error::{Error, Result, SqlState};
 pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, decompose_float};
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};

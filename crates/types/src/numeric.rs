@@ -131,6 +131,7 @@ impl Numeric {
         exponent + 1 - i32::from(self.scale)
     }
 
+    #[inline]
     pub fn compare(&self, other: &Self) -> Ordering {
         combine_small(self, other, SmallNumeric::compare).unwrap_or_else(|| {
             let (left, right, _) = self.align_mantissas(other);

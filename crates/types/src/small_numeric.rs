@@ -77,7 +77,7 @@ impl SmallNumeric {
         Self::from_magnitude(digits.into(), value < 0.0, scale as u16)
     }
 
-    #[inline]
+    #[inline(always)]
     fn align_mantissas(self, other: Self) -> Option<(i128, i128, u16)> {
         let scale = self.scale.max(other.scale);
         let pad = |value: Self| Some(value.rescale(scale, Rounding::TowardZero)?.mantissa);

@@ -14,7 +14,8 @@ use super::regex_groups::Match;
 use super::text::{check_text_length, reserve_text};
 use crate::PatternFunction::{self, *};
 use crate::memoize::get_evaluation_state;
-use crate::resources::record_work;
+use crate::resources::{MemoryScope, record_work, reserve_bytes};
+use crate::text_buffer::{TextBuilder, append_text};
 
 const MAX_CACHED_PATTERNS: usize = 32;
 const MAX_CACHED_PATTERN_BYTES: usize = 4096;
@@ -84,14 +85,14 @@ pub fn apply_pattern(
     call: &Call<'_>,
     values: &[Value],
 ) -> Result<Value> {
-    let [Value::Text(text), _, others @ ..] = values else {
+    let [Value::Text(text), _, ..] = values else {
         return Err(call.create_mismatch_error(values));
     };
     let matcher = get_matcher(function, call, &values[1..])?;
     let Matcher::Regex(regex) = &*matcher else {
         return Ok(Value::Boolean(match_texts(function, call, &[text], &values[1..])?[0]));
     };
-    let option = others.get(1).and_then(Value::as_text);
+
     let find_groups = || {
         Ok::<_, Error>(regex.find_matches(text, 1)?.first().map(|found| get_groups(text, found)))
     };
@@ -104,10 +105,9 @@ pub fn apply_pattern(
         RegexCount => Value::Integer(regex.find_matches(text, usize::MAX)?.len() as i64),
         RegexSplit => split_at_matches(text, &regex.find_matches(text, usize::MAX)?),
         RegexReplace => {
-            let max_count =
-                if option.is_some_and(|flags| flags.contains('g')) { usize::MAX } else { 1 };
-            let replacement = others.first().and_then(Value::as_text).unwrap_or_default();
-            replace_matches(text, &regex.find_matches(text, max_count)?, replacement)?.into()
+            let mut output = TextBuilder::default();
+            replace_in_texts(call, &[text], &values[1..], &mut output)?;
+            output.finish(None).text.into()
         }
         _ => Value::Boolean(regex.is_match(text)?),
     })
@@ -180,25 +180,54 @@ fn split_at_matches(text: &str, matches: &[Match]) -> Value {
     Value::Array(parts.into())
 }
 
-fn replace_matches(text: &str, matches: &[Match], replacement: &str) -> Result<String> {
-    let (mut output, mut start, mut reserved_length) = (String::new(), 0, 0);
+/// Adds `regexp_replace` of each of `texts`, with the arguments `others`, to `output`.
+pub fn replace_in_texts(
+    call: &Call<'_>,
+    texts: &[&str],
+    others: &[Value],
+    output: &mut TextBuilder,
+) -> Result<()> {
+    let matcher = get_matcher(RegexReplace, call, others)?;
+    let (Matcher::Regex(regex), [_, Value::Text(replacement), flags @ ..]) = (&*matcher, others)
+    else {
+        return Err(call.create_mismatch_error(others));
+    };
+    let is_global = flags.first().and_then(Value::as_text).is_some_and(|flags| flags.contains('g'));
+    output.add_rows(texts.iter(), |output, text| {
+        let (scope, first_length) = (MemoryScope::open(), output.len());
+        let matches = regex.find_matches(text, if is_global { usize::MAX } else { 1 })?;
+        replace_matches(output, text, &matches, replacement)?;
+        drop((matches, scope));
+        reserve_bytes(2 * (output.len() - first_length))
+    })
+}
+
+fn replace_matches(
+    output: &mut Vec<u8>,
+    text: &str,
+    matches: &[Match],
+    replacement: &str,
+) -> Result<()> {
+    let (first_length, mut reserved_length, mut start) = (output.len(), output.len(), 0);
     for Match { range, groups } in matches {
-        output.push_str(&text[start..range.start]);
+        append_text(output, &text[start..range.start]);
         start = range.end;
-        let get_group = |index: usize| Some(&text[groups.get(index)?.clone()?]);
-        let mut characters = replacement.chars().peekable();
-        while let Some(character) = characters.next() {
-            match characters
-                .next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\'))
+        let get_group = |index: u8| Some(&text[groups.get(usize::from(index))?.clone()?]);
+        let mut bytes = replacement.bytes().peekable();
+        while let Some(byte) = bytes.next() {
+            match bytes.next_if(|next| byte == b'\\' && matches!(next, b'1'..=b'9' | b'&' | b'\\'))
             {
-                Some('&') => output.push_str(&text[range.clone()]),
-                Some(digit @ '1'..='9') => output.extend(get_group(digit as usize - '1' as usize)),
-                _ => output.push(character),
+                Some(b'&') => append_text(output, &text[range.clone()]),
+                Some(digit @ b'1'..=b'9') => {
+                    append_text(output, get_group(digit - b'1').unwrap_or(""))
+                }
+                _ => output.push(byte),
             }
-            check_text_length(output.len())?;
+            check_text_length(output.len() - first_length)?;
             reserve_text(output.len() - std::mem::replace(&mut reserved_length, output.len()))?;
             record_work(4)?;
         }
     }
-    Ok(output + &text[start..])
+    append_text(output, &text[start..]);
+    Ok(())
 }

@@ -27,6 +27,7 @@ pub struct Match {
 pub struct GroupMatcher {
     source: String,
     syntax: Ast,
+    whole_matcher: Searcher,
     /// By the source of a subexpression.
     matchers: RefCell<HashMap<String, Searcher>>,
     rescanned_bytes: Cell<u64>,
@@ -38,6 +39,7 @@ impl GroupMatcher {
         Ok(Self {
             source: source.to_owned(),
             syntax: syntax.map_err(|error| create_syntax_error(&error.kind().to_string()))?,
+            whole_matcher: Searcher::new(source, MatchKind::All)?,
             matchers: RefCell::default(),
             rescanned_bytes: Cell::new(0),
         })
@@ -47,9 +49,10 @@ impl GroupMatcher {
     pub fn match_at(&self, text: &str, start: usize) -> Result<Match> {
         self.rescanned_bytes.set(0);
         let range =
-            start..self.find_longest(&self.source, text, start..text.len())?.unwrap_or(start);
+            start..self.whole_matcher.find_longest(text, start..text.len())?.unwrap_or(start);
         let mut groups = vec![None; count_groups(&self.syntax)];
-        let mut pending = vec![(&self.syntax, range.clone())];
+        let mut pending =
+            Vec::from_iter((!groups.is_empty()).then(|| (&self.syntax, range.clone())));
         while let Some((node, range)) = pending.pop() {
             match node {
                 _ if !can_capture(node) => {}

@@ -8,10 +8,10 @@ use super::datum::{Datum, merge_nulls};
 use crate::resources::{record_work, reserve_bytes};
 use crate::scalar::Call;
 use crate::scalar::datetime_format::DatetimeFormatter;
-use crate::scalar::pattern::match_texts;
+use crate::scalar::pattern::{match_texts, replace_in_texts};
 use crate::scalar::text::{inspect_texts, transform_texts};
 use crate::text_buffer::{TextBuffer, TextBuilder, append_text};
-use crate::{DatetimeFunction, Function, TextFunction, ZonedFunction};
+use crate::{DatetimeFunction, Function, PatternFunction, TextFunction, ZonedFunction};
 
 /// Longer inputs are left to the evaluation by rows, which can be cancelled after each.
 const MAX_INPUT_BYTES: usize = 16 << 20;
@@ -111,6 +111,10 @@ pub fn run_text_kernel(
                 }
             }
         }
+        (Function::Pattern(PatternFunction::RegexReplace), [first, ..]) => {
+            replace_in_texts(call, &first.list_texts(row_count)?, &list_constants()?, &mut output)
+                .ok()?;
+        }
         (Function::Pattern(function), [first, ..]) if *call.result_type == DataType::Boolean => {
             let results =
                 match_texts(function, call, &first.list_texts(row_count)?, &list_constants()?);
@@ -168,7 +172,11 @@ fn compare_texts(comparison: Function, left: &[&str], right: &[&str]) -> Vec<boo
     if matches!(comparison, Function::Equal | Function::NotEqual) {
         return pairs.map(|(left, right)| (left == right) == outcomes[1]).collect();
     }
-    pairs.map(|(left, right)| outcomes[(left.cmp(right) as isize + 1) as usize]).collect()
+    pairs
+        .map(|(left, right)| {
+            outcomes[(cutwise_types::compare_texts(left, right) as isize + 1) as usize]
+        })
+        .collect()
 }
 
 /// Handles the representations whose texts are short. A cast spells out Booleans, so not those.

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use cutwise_types::simd::{fold_slice, test_any};
-use cutwise_types::{Column, ColumnData, Value, compare_floats};
+use cutwise_types::{Column, ColumnData, Value, compare_floats, compare_texts};
 
 use crate::keys::compare_representations;
 
@@ -97,7 +97,10 @@ impl ExtremumAccumulator {
             let is_better = match (&values.data, &*extremum) {
                 (_, Value::Null) => true,
                 (ColumnData::Text { dictionary, codes }, Value::Text(text)) => {
-                    dictionary[codes[row] as usize].cmp(text) == self.direction
+                    compare_texts(&dictionary[codes[row] as usize], text) == self.direction
+                }
+                (ColumnData::Generic(values), _) => {
+                    is_further(&values[row], extremum, self.direction)
                 }
                 _ => is_further(&values.get_value(row), extremum, self.direction),
             };

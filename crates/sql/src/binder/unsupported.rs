@@ -19,6 +19,9 @@ pub fn classify_function_error(error: Error, name: &str, argument_count: usize) 
         | ("regexp_replace", 4..=6)
         | ("regexp_substr", 3..=6)
         | ("timestamptz" | "width_bucket", 2) => true,
+        _ if name.starts_with("xml") || name.strip_suffix("in").is_some_and(is_postgresql_type) => {
+            true
+        }
         _ => is_postgresql_function(name) && !list_function_names().contains(name),
     };
     // The error may also be that of an argument.

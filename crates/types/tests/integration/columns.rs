@@ -104,3 +104,22 @@ fn validation_rejects_malformed_columns() {
         assert!(batch.validate().is_err(), "{batch:?}");
     }
 }
+
+#[test]
+fn texts_compare_by_bytes_at_every_length() {
+    let texts: Vec<String> = (0..19)
+        .flat_map(|length| {
+            (0..=length).map(move |index| {
+                (0..length).map(|position| if position == index { 'b' } else { 'a' }).collect()
+            })
+        })
+        .collect();
+    for (left, right) in texts.iter().flat_map(|left| texts.iter().map(move |right| (left, right)))
+    {
+        assert_eq!(
+            cutwise_types::compare_texts(left, right),
+            left.cmp(right),
+            "{left} and {right}"
+        );
+    }
+}
