@@ -277,6 +277,7 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         default: Option<&ast::Expr>,
     ) -> Result<Expr> {
+        let set_call_count = self.get_level().set_call_count;
         let subject = subject.map(|subject| self.bind_row(subject)).transpose()?;
         let mut conditions = Vec::new();
         for branch in branches {
@@ -292,7 +293,7 @@ impl Binder<'_> {
         let (mut results, data_type) = self.bind_to_common_type("CASE", &results)?;
         results.rotate_left(1);
         let arguments: Vec<Expr> = itertools::interleave(conditions, results).collect();
-        self.reject_conditional_sets(&arguments, "CASE")?;
+        self.reject_conditional_sets(set_call_count, "CASE")?;
         Ok(Expr::call(Function::Case, arguments, data_type))
     }
 

@@ -1,6 +1,6 @@
 //! Function calls, and the functions that read the session.
 
-use cutwise_expression::{Coercion, Expr, Operand};
+use cutwise_expression::{Coercion, Expr};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
@@ -162,13 +162,13 @@ impl Binder<'_> {
     }
 
     fn bind_scalar_function(&mut self, name: &str, arguments: &[&ast::Expr]) -> Result<Expr> {
+        let set_call_count = self.get_level().set_call_count;
         let operands = self.bind_operands(arguments)?;
         if let ("nullif", [value, _]) = (name, &operands[..]) {
             self.copy_operand(value)?;
         }
         if name == "coalesce" {
-            let exprs = Vec::from_iter(operands.iter().cloned().map(Operand::into_expr));
-            self.reject_conditional_sets(&exprs, "COALESCE")?;
+            self.reject_conditional_sets(set_call_count, "COALESCE")?;
         }
         self.resolve_bound_call(name, arguments, operands)
     }
@@ -230,11 +230,10 @@ impl Binder<'_> {
     /// The rows of a set-returning function cannot depend on a branch of `construct`.
     pub(super) fn reject_conditional_sets(
         &mut self,
-        arguments: &[Expr],
+        previous_call_count: usize,
         construct: &str,
     ) -> Result<()> {
-        let columns = self.list_input_columns(arguments);
-        if self.get_level().arrays.iter().any(|(id, _)| columns.contains(id)) {
+        if self.get_level().set_call_count > previous_call_count {
             return Err(Error::unsupported(format_args!(
                 "a set-returning function in {construct}"
             )));
@@ -249,6 +248,7 @@ impl Binder<'_> {
         if let Clause::Grouped(name) | Clause::Scalar(name) = level.clause {
             return Err(Error::unsupported(format_args!("a set-returning function in {name}")));
         }
+        level.set_call_count += 1;
         let is_nested = level.arrays.iter().any(|(id, _)| array.get_columns().contains(id));
         reject_features(&[(is_nested, "a nested set-returning function")])?;
         let data_type = array.get_type().get_element_type().expect("the rows are an array").clone();

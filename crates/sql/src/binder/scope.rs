@@ -159,6 +159,8 @@ pub struct Level {
     pub named_windows: Vec<ast::NamedWindowDefinition>,
     /// The set-returning functions, each as the array of its rows.
     pub arrays: Vec<(ColumnId, Expr)>,
+    /// Also counts the calls that share an entry of `arrays`.
+    pub set_call_count: usize,
 }
 
 impl Level {
