@@ -75,6 +75,7 @@ fn list_defined_ids(plan: &mut Plan) -> Vec<&mut ColumnId> {
     }
     match plan {
         Plan::Scan(scan) => list_scan_ids(scan),
+        Plan::NodeIndex(id) => vec![id],
         Plan::Lookup(lookup) => list_scan_ids(&mut lookup.scan),
         Plan::Values { fields, .. }
         | Plan::UnionAll { fields, .. }

@@ -68,6 +68,7 @@ impl Plan {
                 recursive.is_distinct
             ),
             Self::Marginals(marginals) => format!("Marginals {}", marginals.factors),
+            Self::NodeIndex(id) => format!("NodeIndex [#{}]", id.0),
             Self::At { nodes, .. } => format!("At {}", format_nodes(nodes)),
             Self::Exchange(exchange) => {
                 format!("Exchange {} senders={}", exchange.kind, format_nodes(&exchange.senders))
@@ -186,6 +187,7 @@ impl Display for ExchangeKind {
             Self::ToOwner { keys, combine, .. } => {
                 write!(formatter, "ToOwner {} {combine}", format_list(keys))
             }
+            Self::ToNode { receiver } => write!(formatter, "ToNode {receiver}"),
             Self::Shuffle { keys, receivers } => {
                 write!(formatter, "Shuffle {} to {}", format_list(keys), format_nodes(receivers))
             }

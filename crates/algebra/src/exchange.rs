@@ -59,6 +59,8 @@ pub enum ExchangeKind {
     ToOwner { keys: Vec<Expr>, source: KeySource, combine: Combine },
     /// Moves each row to the one of `receivers` that a hash of its `keys` selects.
     Shuffle { keys: Vec<Expr>, receivers: NodeSet },
+    /// Moves each row to the node whose index is `receiver`, a member of the control route.
+    ToNode { receiver: Expr },
 }
 
 /// How rows that meet on a node are reduced. The exchange's output is fully combined.

@@ -70,6 +70,8 @@ pub enum Plan {
     Exchange(Box<Exchange>),
     /// Only in distributed plans.
     Lookup(Box<Lookup>),
+    /// Only in distributed plans: one row, with the `BIGINT` index of the node that it is on.
+    NodeIndex(ColumnId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

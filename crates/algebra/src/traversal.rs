@@ -11,9 +11,11 @@ use crate::{Combine, ExchangeKind, FrameBound, JoinKind, Plan, Scan, WindowFunct
 macro_rules! list_children {
     ($plan:expr $(, $mutable:tt)?) => {
         match $plan {
-            Plan::Scan(_) | Plan::Values { .. } | Plan::Reference { .. } | Plan::Marginals(_) => {
-                Vec::new()
-            }
+            Plan::Scan(_)
+            | Plan::Values { .. }
+            | Plan::Reference { .. }
+            | Plan::Marginals(_)
+            | Plan::NodeIndex(_) => Vec::new(),
             Plan::Filter { input, .. }
             | Plan::Project { input, .. }
             | Plan::Sort { input, .. }
@@ -87,6 +89,7 @@ macro_rules! list_expressions {
                     }
                 }
                 ExchangeKind::Broadcast { .. } => {}
+                ExchangeKind::ToNode { receiver } => exprs.push(receiver),
                 ExchangeKind::ToOwner { keys, combine, .. } => {
                     exprs.extend(keys);
                     if let Combine::Top { keys, .. } = combine {
@@ -105,6 +108,7 @@ macro_rules! list_expressions {
             | Plan::Reference { .. }
             | Plan::Recursive(_)
             | Plan::Marginals(_)
+            | Plan::NodeIndex(_)
             | Plan::At { .. } => {}
         }
         exprs
@@ -182,6 +186,7 @@ impl Plan {
             Self::Marginals(marginals) => marginals.fields.clone(),
             Self::Exchange(exchange) => exchange.input.get_fields(),
             Self::Lookup(lookup) => lookup.scan.get_fields(),
+            Self::NodeIndex(id) => vec![create_field(*id, &DataType::BigInt)],
         }
     }
 

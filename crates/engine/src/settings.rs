@@ -117,6 +117,7 @@ const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
     ("cutwise.filter_passes", "on", |options| &mut options.filter_passes),
     ("cutwise.hashed_key_filters", "on", |options| &mut options.hashed_key_filters),
     ("cutwise.early_stopping", "on", |options| &mut options.early_stopping),
+    ("cutwise.key_directory", "on", |options| &mut options.key_directory),
     ("cutwise.lookup", "on", |options| &mut options.lookup),
     ("cutwise.duplex_join", "on", |options| &mut options.duplex_join),
     ("cutwise.threshold_top_k", "on", |options| &mut options.threshold_top_k),

@@ -188,6 +188,10 @@ fn run_operator(
             inputs[0].stream_batches(context, filters, sink)
         }
         Plan::At { .. } => Ok(Flow::Continue(())),
+        Plan::NodeIndex(_) => {
+            let row = [cutwise_types::Value::Integer(context.rank.0.into())];
+            sink(Batch::from_rows(1, &[row]))
+        }
         Plan::Scan(_) => unreachable!("a scan is a pipeline"),
         Plan::Exchange(_) | Plan::Lookup(_) | Plan::Marginals(_) => {
             Err(Error::internal(format!("{} is not a local operator", plan.describe_operator())))

@@ -555,7 +555,8 @@ impl<'a> BlockSearch<'a> {
     fn eliminate_columns(&self, sub_plans: Vec<SubPlan>, atoms: AtomSet) -> Vec<SubPlan> {
         let needed = self.list_needed_columns(atoms);
         let mut results = Vec::new();
-        for sub_plan in sub_plans {
+        for mut sub_plan in sub_plans {
+            self.rename_partition_keys(&mut sub_plan.candidate, atoms);
             let mut keys = sub_plan.candidate.profile.list_fields();
             keys.retain(|field| needed.contains(&field.id));
             let should_aggregate = self.decide_aggregation(&sub_plan, atoms, &keys);
@@ -573,6 +574,21 @@ impl<'a> BlockSearch<'a> {
             }
         }
         self.prune(results)
+    }
+
+    /// Replaces each partition key by the column as which its variable travels.
+    fn rename_partition_keys(&self, candidate: &mut Rc<Candidate>, atoms: AtomSet) {
+        let profile = &candidate.profile;
+        let rename_key = |id: &ColumnId| {
+            (self.block.variables.iter())
+                .find(|fields| fields.iter().any(|field| field.id == *id))
+                .and_then(|fields| profile.find_column(self.find_first_column(fields, atoms)?.id))
+                .map_or(*id, |column| column.field.id)
+        };
+        let keys = profile.partition_keys.as_ref().map(|ids| ids.iter().map(rename_key).collect());
+        if keys != profile.partition_keys {
+            Rc::make_mut(candidate).profile.partition_keys = keys;
+        }
     }
 
     /// Returns whether to group `sub_plan` by `keys`, or `None` if only the costs can tell.

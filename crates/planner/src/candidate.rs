@@ -18,6 +18,7 @@ use crate::cpu_cost::estimate_output_seconds;
 use crate::explain::BlockTrace;
 use crate::network::{Network, Transfer};
 use crate::profile::{ColumnProfile, Origin, Profile};
+use crate::reduction::Reductions;
 use crate::scan_profile::profile_scan;
 use crate::search::SearchState;
 use crate::sharing::{SharedCosts, join_input_costs};
@@ -70,6 +71,12 @@ pub fn compute_hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
+/// Returns the fingerprints of all projections and aggregates of the same rows.
+fn list_related_fingerprints(lineage: u64, reductions: &Reductions) -> RangeInclusive<u32> {
+    let hash = compute_hash((lineage, reductions.get_filtering_atoms())) as u32;
+    hash & !SHAPE_MASK..=hash | SHAPE_MASK
+}
+
 impl Candidate {
     pub fn get_only_node(&self) -> Option<NodeId> {
         self.nodes.first().filter(|_| self.nodes.len() == 1)
@@ -90,15 +97,8 @@ impl Candidate {
             self.nodes.len() > 1,
             std::mem::discriminant(&self.combine),
         );
-        let fingerprints = self.list_related_fingerprints();
+        let fingerprints = list_related_fingerprints(self.lineage, &self.profile.reductions);
         fingerprints.start() | compute_hash(shape) as u32 & SHAPE_MASK
-    }
-
-    /// Returns the fingerprints of all projections and aggregates of the same rows.
-    fn list_related_fingerprints(&self) -> RangeInclusive<u32> {
-        let hash =
-            compute_hash((self.lineage, self.profile.reductions.get_filtering_atoms())) as u32;
-        hash & !SHAPE_MASK..=hash | SHAPE_MASK
     }
 
     pub fn list_merge_keys(&self) -> Vec<Expr> {
@@ -127,7 +127,10 @@ impl Candidate {
         let (own_keys, other_keys) = (&self.profile.partition_keys, &other.profile.partition_keys);
         self.nodes == other.nodes
             && (self.nodes.len() == 1
-                || (other_keys.is_none() || own_keys == other_keys)
+                || (other_keys.is_none()
+                    || own_keys == other_keys
+                        && self.profile.partitioner.is_some()
+                            >= other.profile.partitioner.is_some())
                     && other.profile.columns.iter().all(has_origin))
     }
 }
@@ -198,6 +201,17 @@ impl<'a> Planner<'a> {
         observed_sizes.get(&candidate.get_fingerprint())
     }
 
+    /// Returns the most rows that an earlier attempt found in a projection or an aggregate of the
+    /// rows that `lineage` and `profile` describe.
+    pub fn find_observed_row_count(&self, lineage: u64, profile: &Profile) -> f64 {
+        let count_rows = |(_, size): (_, &ObservedSize)| {
+            size.row_count as f64
+                / if size.is_from_one_sender() { profile.largest_share } else { 1.0 }
+        };
+        let fingerprints = list_related_fingerprints(lineage, &profile.reductions);
+        self.context.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
+    }
+
     /// Replaces the estimates of `candidate` by what an earlier attempt measured.
     pub fn finish_candidate(&self, mut candidate: Candidate) -> Rc<Candidate> {
         if let Some(observed) = self.find_observed_size(&candidate) {
@@ -222,8 +236,7 @@ impl<'a> Planner<'a> {
             && !self.context.observed_sizes.is_empty()
         {
             // An aggregate of these rows has at most as many.
-            let sizes = self.context.observed_sizes.range(candidate.list_related_fingerprints());
-            let row_count = sizes.map(|(_, size)| size.row_count as f64).fold(0.0, f64::max);
+            let row_count = self.find_observed_row_count(candidate.lineage, &candidate.profile);
             if row_count > candidate.profile.row_count {
                 candidate.profile.correct_row_count(row_count);
             }
@@ -360,7 +373,7 @@ impl<'a> Planner<'a> {
             operator: Plan::Reference { id, fields },
             inputs: Vec::new(),
             nodes: value.nodes.clone(),
-            profile: value.profile.project(&renames),
+            profile: Profile { partitioner: None, ..value.profile.project(&renames) },
             cost: Cost { latency_seconds: value.cost.latency_seconds, ..Cost::default() },
             shared_costs: SharedCosts::default(),
             lineage: value.lineage,
@@ -378,8 +391,9 @@ impl<'a> Planner<'a> {
     ) -> Rc<Candidate> {
         let operator = Plan::Let { id, value: Box::default(), body: Box::default() };
         let inputs = vec![value.clone(), body.clone()];
-        let candidate =
-            self.create_candidate(operator, inputs, body.nodes.clone(), body.profile.clone());
+        // A directory is a shared value, which is not visible outside its `Let`.
+        let profile = Profile { partitioner: None, ..body.profile.clone() };
+        let candidate = self.create_candidate(operator, inputs, body.nodes.clone(), profile);
         Rc::new(Candidate { lineage: body.lineage, combine: body.combine.clone(), ..candidate })
     }
 }

@@ -52,6 +52,7 @@ impl Profile {
             node_shares: self.node_shares.clone(),
             sample: self.sample.clone(),
             reductions: self.reductions.clone(),
+            partitioner: self.partitioner.clone(),
             ..*self
         }
     }

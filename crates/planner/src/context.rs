@@ -49,7 +49,7 @@ pub struct ObservedSize {
 impl ObservedSize {
     /// A sender that alone exceeds the limit of an exchange may report only what it would send.
     pub(crate) fn is_from_one_sender(&self) -> bool {
-        self.byte_count == self.merged_byte_count
+        !self.is_complete && self.byte_count == self.merged_byte_count
     }
 }
 
@@ -68,6 +68,8 @@ pub struct PlannerOptions {
     pub placement_search: bool,
     /// Allows `ToHolders` and `ToOwner`.
     pub holder_index: bool,
+    /// Allows `ToNode`, by a directory that the query computes.
+    pub key_directory: bool,
     /// Merges partials at every hop. Otherwise only the sink merges them.
     pub in_network_merging: bool,
     /// Allows key filters.
@@ -104,6 +106,7 @@ impl Default for PlannerOptions {
             speculative_arithmetic: true,
             placement_search: true,
             holder_index: true,
+            key_directory: true,
             in_network_merging: true,
             semijoin_reduction: true,
             filter_passes: true,

@@ -81,3 +81,10 @@ impl Cost {
             + self.overhead_seconds
     }
 }
+
+/// Returns one query's share of building an index or filling a cache that `query_count` queries use.
+/// The first of them waits for all `seconds`, so only a tolerable wait is shared.
+pub fn amortize_setup(seconds: f64, query_count: f64) -> f64 {
+    const TOLERABLE_SECONDS: f64 = 3.0;
+    seconds.min(TOLERABLE_SECONDS) / query_count + (seconds - TOLERABLE_SECONDS).max(0.0) / 2.0
+}

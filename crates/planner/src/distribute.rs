@@ -68,7 +68,7 @@ impl Planner<'_> {
             Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
             Plan::Recursive(recursive) => self.plan_recursive(recursive)?,
             Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)],
-            Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) => {
+            Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) | Plan::NodeIndex(_) => {
                 return Err(Error::internal("the planner's input is already distributed"));
             }
         };

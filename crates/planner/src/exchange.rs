@@ -10,7 +10,9 @@ use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
 use crate::cpu_cost::MESSAGE_ROW_SECONDS;
+use crate::holder_exchange::list_key_subsets;
 use crate::network::{Collective, Transfer};
+use crate::partitioning::Partitioner;
 use crate::profile::Profile;
 use crate::simplify::build_merge;
 
@@ -187,6 +189,31 @@ impl Planner<'_> {
         Rc::new(nodes.iter().step_by(nodes.len().div_ceil(MAX_SHUFFLE_RECEIVER_COUNT)).collect())
     }
 
+    /// Prices `message_count` individually routed messages that have the rows of `input`.
+    pub fn price_routed_rows(
+        &self,
+        input: &Candidate,
+        receivers: &Rc<NodeSet>,
+        message_count: f64,
+    ) -> Transfer {
+        let size = self.estimate_message_size(input);
+        let total_bytes = size.sent_bytes + message_count * MESSAGE_OVERHEAD_BYTES;
+        let farthest_receiver =
+            self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
+        let span = self.network.get_span(farthest_receiver, &input.nodes);
+        let busiest_share =
+            (self.network.estimate_busiest_share(span.hop_count / 2.0, receivers.len() as f64))
+                .max(input.profile.largest_share);
+        Transfer {
+            collective: None,
+            total_bytes,
+            known_share: size.known_share,
+            latency_seconds: span.latency_seconds,
+            busy_seconds: total_bytes * busiest_share / self.network.link_rate,
+            is_duplex: false,
+        }
+    }
+
     /// Partitions the rows over `receivers` by a hash of `keys`, and combines them.
     pub fn shuffle(
         &self,
@@ -194,26 +221,13 @@ impl Planner<'_> {
         keys: &[Expr],
         receivers: &Rc<NodeSet>,
     ) -> Rc<Candidate> {
-        let size = self.estimate_message_size(input);
-        let (sender_count, receiver_count) = (input.nodes.len() as f64, receivers.len() as f64);
-        let total_bytes = size.sent_bytes + sender_count * receiver_count * MESSAGE_OVERHEAD_BYTES;
-        let farthest_receiver =
-            self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
-        let span = self.network.get_span(farthest_receiver, &input.nodes);
-        let busiest_share =
-            (self.network.estimate_busiest_share(span.hop_count / 2.0, receiver_count))
-                .max(input.profile.largest_share);
-        let transfer = Transfer {
-            collective: None,
-            total_bytes,
-            known_share: size.known_share,
-            latency_seconds: span.latency_seconds,
-            busy_seconds: total_bytes * busiest_share / self.network.link_rate,
-            is_duplex: false,
-        };
+        let receiver_count = receivers.len() as f64;
+        let transfer =
+            self.price_routed_rows(input, receivers, input.nodes.len() as f64 * receiver_count);
         let mut profile = input.profile.clone();
         profile.redistribute(receiver_count);
         profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+        profile.partitioner = Some(Partitioner::Hash(receivers.clone()));
         let kind =
             ExchangeKind::Shuffle { keys: keys.to_vec(), receivers: NodeSet::clone(receivers) };
         let exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
@@ -221,7 +235,7 @@ impl Planner<'_> {
     }
 
     /// Applies a `Merge` with keys on each node. Any other `combine` is optional, and is skipped.
-    fn merge_locally(&self, input: &Rc<Candidate>, combine: &Combine) -> Rc<Candidate> {
+    pub fn merge_locally(&self, input: &Rc<Candidate>, combine: &Combine) -> Rc<Candidate> {
         let Combine::Merge { key_count: 1.., functions } = combine else {
             return input.clone();
         };
@@ -241,6 +255,10 @@ impl Planner<'_> {
         let mut candidates: Candidates = sinks.map(|sink| self.gather(input, sink)).collect();
         if self.options.placement_search && !keys.is_empty() {
             candidates.extend(self.send_to_owners(input, keys));
+            candidates.extend(
+                list_key_subsets(keys)
+                    .filter_map(|keys| self.partition_by_directory(input, keys, true)),
+            );
             let receivers = self.choose_shuffle_receivers(&input.nodes);
             let key_count: f64 =
                 keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();

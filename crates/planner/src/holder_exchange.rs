@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{ExchangeKind, HolderStatistics, JoinKey, KeySource};
-use cutwise_expression::Expr;
+use cutwise_expression::{ColumnId, Expr};
 
 use crate::candidate::{Candidate, Candidates, Planner};
+use crate::cost::amortize_setup;
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::network::Transfer;
 
@@ -148,7 +149,8 @@ impl Planner<'_> {
         let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
         Some(HolderCost {
             transfer,
-            overhead_seconds: build_seconds / AMORTIZATION_QUERY_COUNT + rerun_seconds,
+            overhead_seconds: amortize_setup(build_seconds, AMORTIZATION_QUERY_COUNT)
+                + rerun_seconds,
         })
     }
 
@@ -167,9 +169,15 @@ impl Planner<'_> {
             (sender.nodes.len() as f64, receiver.nodes.len() as f64);
         let overlap = sender.nodes.intersection(&receiver.nodes).len() as f64
             / sender_count.max(receiver_count);
+        let is_scattered = self.is_scattered(source) || self.is_scattered(target);
+        let overlap = if is_scattered && source != target {
+            overlap * target_holder_count / receiver_count
+        } else {
+            overlap
+        };
         let holder_count = source_holder_count.max(target_holder_count);
         let transfer_count = key_count * (target_holder_count - overlap).max(MIN_SHARED_FRACTION);
-        let is_local = holder_count <= LOCAL_HOLDER_COUNT && overlap > 0.5;
+        let is_local = holder_count <= LOCAL_HOLDER_COUNT && overlap > 0.5 && !is_scattered;
         let peer_count = if is_local { receiver_count.min(4.0) } else { receiver_count };
         let mut holders =
             HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
@@ -183,11 +191,32 @@ impl Planner<'_> {
                 if is_local { eccentricity.min(2.0) } else { eccentricity } as u32;
             build_bytes += transfer_count * INDEX_BYTES.1;
         }
+        if is_scattered {
+            build_bytes = build_bytes.max((key_count + target_key_count) * INDEX_BYTES.1 / 2.0);
+        }
         (holders, build_bytes)
     }
 
+    /// Whether keys have nearly as many holders as they would if rows were placed at random. Keys
+    /// with one row each give no evidence.
+    fn is_scattered(&self, source: &KeySource) -> bool {
+        let Some(table) = self.context.statistics.get_table(source.table) else { return false };
+        let fragment_count = table.fragment_row_counts.len().max(1) as f64;
+        let is_column_scattered = |id: ColumnId| {
+            table.columns.get(id.0 as usize).is_some_and(|column| {
+                let distinct_count = column.distinct_count.max(1) as f64;
+                let rows_per_key = table.row_count as f64 / distinct_count;
+                let random_count =
+                    fragment_count * (1.0 - (1.0 - 1.0 / fragment_count).powf(rows_per_key));
+                let holder_count = column.fragment_distinct_sum as f64 / distinct_count;
+                holder_count > random_count.midpoint(1.0).max(MAX_STREAMED_HOLDER_COUNT)
+            })
+        };
+        source.keys.iter().flat_map(Expr::get_columns).all(is_column_scattered)
+    }
+
     /// Returns the sum over the fragments of their distinct keys, and the mean holders of a key.
-    fn count_stored_keys(&self, source: &KeySource) -> (f64, f64) {
+    pub fn count_stored_keys(&self, source: &KeySource) -> (f64, f64) {
         let Some(table) = self.context.statistics.get_table(source.table) else {
             return (1.0, 1.0);
         };
@@ -210,6 +239,6 @@ impl Planner<'_> {
 }
 
 /// Lists each key alone and, if there are several, all together.
-fn list_key_subsets<T>(keys: &[T]) -> impl Iterator<Item = &[T]> {
+pub fn list_key_subsets<T>(keys: &[T]) -> impl Iterator<Item = &[T]> {
     keys.chunks(1).chain((keys.len() > 1).then_some(keys))
 }

@@ -44,6 +44,9 @@ impl Planner<'_> {
         if join.keys.is_empty() || is_same_node || !self.is_worth_reducing(right) {
             return candidates;
         }
+        if left.nodes.len() > 1 {
+            candidates.extend(self.join_in_partitions(join, left, right));
+        }
         if self.options.lookup && left.nodes.len() > 1 {
             candidates.extend(self.join_by_lookup(join, left, right));
         }

@@ -19,7 +19,7 @@ use crate::profile::Origin;
 
 /// The number of queries that share the cost of filling the slices. It is low because the queries
 /// that fill them wait.
-const AMORTIZATION_QUERY_COUNT: f64 = 10.0;
+const AMORTIZATION_QUERY_COUNT: f64 = 5.0;
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
 

@@ -9,6 +9,7 @@ use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
 
 use crate::candidate::compute_hash;
+use crate::partitioning::Partitioner;
 use crate::reduction::Reductions;
 use crate::sample::RowSample;
 use crate::tuple_count::{Determinants, TupleCount};
@@ -28,6 +29,8 @@ pub struct Profile {
     pub node_shares: Rc<[(NodeId, f64)]>,
     /// Fact: rows that are equal in these columns are on one node.
     pub partition_keys: Option<Vec<ColumnId>>,
+    /// Fact: that node is this function of `partition_keys`.
+    pub partitioner: Option<Partitioner>,
     /// Describes the columns that come from the leftmost scan.
     pub sample: Option<Rc<RowSample>>,
     pub reductions: Reductions,
@@ -173,6 +176,7 @@ impl Profile {
             largest_share: 1.0,
             node_shares: Rc::default(),
             partition_keys: None,
+            partitioner: None,
             sample: None,
             reductions: Reductions::default(),
         }
@@ -272,7 +276,7 @@ impl Profile {
 
     /// Drops the placement facts, which do not survive a move to another node.
     pub fn clear_placement(&mut self) {
-        self.partition_keys = None;
+        (self.partition_keys, self.partitioner) = (None, None);
         for column in &mut self.columns {
             column.origin = Origin::Unknown;
         }

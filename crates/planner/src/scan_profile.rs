@@ -89,7 +89,12 @@ fn estimate_stored_column(
     // Stored values compress by their order and repetition, which a message may lack.
     let unordered_bytes = match (range, numeric_range) {
         (_, Some((low, high))) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
-        (Some((Value::Text(low), Value::Text(high))), _) => (low.len() + high.len()) as f64 / 4.0,
+        (Some((Value::Text(low), Value::Text(high))), _) => {
+            let prefix_length =
+                low.bytes().zip(high.bytes()).take_while(|(low, high)| low == high).count();
+            ((low.len() + high.len() - 2 * prefix_length) as f64 / 4.0)
+                .max(domain_size.log2() / 8.0)
+        }
         _ => domain_size.log2() / 8.0,
     };
     ColumnEstimate {

@@ -10,6 +10,7 @@ mod reduce;
 mod slice_history;
 mod slice_rows;
 mod slice_server;
+mod to_node;
 
 use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan};
 use cutwise_collective::Communicator;
@@ -72,9 +73,9 @@ impl Interpreter<'_> {
             {
                 Overflow::Measure { byte_limit }
             }
-            ExchangeKind::Broadcast { .. } | ExchangeKind::Shuffle { .. } => {
-                Overflow::Measure { byte_limit }
-            }
+            ExchangeKind::Broadcast { .. }
+            | ExchangeKind::Shuffle { .. }
+            | ExchangeKind::ToNode { .. } => Overflow::Measure { byte_limit },
             _ => Overflow::Hold,
         };
         let input = self.run_pipeline(stage, inputs, overflow).await?;
@@ -129,6 +130,9 @@ impl Interpreter<'_> {
                     keyed::precedes_other_index(exchange, source, &self.program.root);
                 run.send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
                     .await
+            }
+            ExchangeKind::ToNode { receiver } => {
+                run.send_to_nodes(rows, receiver, communicator).await
             }
             ExchangeKind::Shuffle { keys, receivers } => {
                 run.shuffle(rows, keys, receivers, communicator).await

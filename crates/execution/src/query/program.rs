@@ -157,7 +157,9 @@ fn create_ready_receiver<T>(value: T) -> oneshot::Receiver<T> {
 /// Whether `root` has operators that combine values on all ranks and need the result on all ranks.
 pub(super) fn needs_central_tree(root: &Plan) -> bool {
     root.contains_operator(&|operator| {
-        matches!(operator, Plan::Recursive(_)) || IndexDefinition::for_operator(operator).is_some()
+        matches!(operator, Plan::Recursive(_))
+            || matches!(operator, Plan::NodeIndex(_))
+            || IndexDefinition::for_operator(operator).is_some()
     })
 }
 

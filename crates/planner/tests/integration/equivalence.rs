@@ -131,7 +131,7 @@ fn random_plans_match_centralized_evaluation() {
     let exchange_names = check_seeds(0..300);
     assert_eq!(
         exchange_names.iter().join(" "),
-        "Broadcast CheckProbe Duplex HashBucket Lookup Reduce Shuffle ToHolders ToOwner"
+        "Broadcast CheckProbe Duplex HashBucket Lookup Reduce Shuffle ToHolders ToNode ToOwner"
     );
 }
 

@@ -121,6 +121,10 @@ impl<'a> Simulator<'a> {
             Plan::At { nodes, input } => return self.evaluate_plan(input, nodes),
             Plan::Scan(scan) => nodes.iter().map(|home| self.scan_fragment(scan, home)).collect(),
             Plan::Exchange(exchange) => self.run_exchange(exchange, active)?,
+            Plan::NodeIndex(_) => nodes
+                .iter()
+                .map(|node| Batch::from_rows(1, &[[Value::Integer(node.0.into())]]))
+                .collect(),
             Plan::Lookup(lookup) => self.run_lookup(lookup)?,
             Plan::Recursive(recursive) => self.run_recursive(recursive, active)?,
             Plan::Reference { id, .. } => self.relations[id].clone(),
@@ -198,6 +202,7 @@ impl<'a> Simulator<'a> {
             Reduce { combine, .. } => (&[][..], combine),
             Broadcast { .. } => (&[][..], &Combine::Concatenate),
             ToOwner { keys, combine, .. } => (&keys[..], combine),
+            ToNode { receiver } => (std::slice::from_ref(receiver), &Combine::Concatenate),
             ToHolders { keys, .. } | Shuffle { keys, .. } => (&keys[..], &Combine::Concatenate),
         };
         let inputs = self.evaluate_plan(&exchange.input, &exchange.senders)?;
@@ -251,6 +256,9 @@ impl<'a> Simulator<'a> {
                 &self.list_holders(source, key).intersection(&exchange.senders),
                 key,
             ),
+            ExchangeKind::ToNode { .. } => {
+                NodeSet::single(NodeId(key[0].as_integer().unwrap() as u16))
+            }
             ExchangeKind::Shuffle { receivers, .. } => self.select_by_hash(receivers, key),
         }
     }
