@@ -423,6 +423,16 @@ fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
     profile.columns.extend(
         operator.get_fields().into_iter().map(|field| ColumnProfile::guess(field, row_count)),
     );
+    if let Plan::Window(window) = operator {
+        for (column, (_, call)) in
+            profile.columns[input.columns.len()..].iter_mut().zip(&window.calls)
+        {
+            // Every function with arguments but `ntile` returns values of the first.
+            if let Some(value) = call.arguments.first().filter(|value| !value.is_constant()) {
+                column.estimate = input.estimate_expr(value);
+            }
+        }
+    }
     profile.limit_distinct_counts();
     profile
 }

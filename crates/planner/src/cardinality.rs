@@ -84,6 +84,11 @@ impl Profile {
             .filter(|key| key.origin.is_stored_column())
             .map(|key| key.estimate.distinct_count);
         profile.known_row_count = known_counts.fold(0.0, f64::max).min(self.known_row_count);
+        // A frequent value has no more groups than a rare one can have.
+        for ColumnProfile { estimate, .. } in &mut profile.columns {
+            estimate.skew =
+                estimate.skew.min(1.0 / estimate.distinct_count - 1.0 / row_count).max(0.0);
+        }
         let group_size = self.row_count / row_count;
         profile.columns.extend(aggregate.calls.iter().map(|(id, call)| {
             let mut column =

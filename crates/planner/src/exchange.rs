@@ -149,6 +149,18 @@ impl Planner<'_> {
         std::iter::once(self.context.coordinator).chain(centre).dedup().collect()
     }
 
+    /// Lists the sinks for `input`, and the node that has most of its rows, if there is one.
+    pub fn list_meeting_nodes(&self, input: &Candidate) -> Vec<NodeId> {
+        let majority = (input.profile.node_shares.first()).filter(|(_, share)| {
+            *share > 0.5 && input.nodes.len() > 1 && self.options.placement_search
+        });
+        self.list_sinks(&input.nodes)
+            .into_iter()
+            .chain(majority.map(|(node, _)| *node))
+            .unique()
+            .collect()
+    }
+
     /// Lists the ways to copy all rows to each of `receivers`.
     pub fn broadcast(&self, input: &Rc<Candidate>, receivers: &Rc<NodeSet>) -> Candidates {
         if receivers.len() == 1 {
@@ -248,10 +260,7 @@ impl Planner<'_> {
         if input.is_partitioned_by(keys) {
             return vec![input.clone()];
         }
-        let majority_node = input.profile.node_shares.first().filter(|(_, share)| *share > 0.5);
-        let sinks = (self.list_sinks(&input.nodes).into_iter())
-            .chain(majority_node.filter(|_| self.options.placement_search).map(|(node, _)| *node))
-            .unique();
+        let sinks = self.list_meeting_nodes(input).into_iter();
         let mut candidates: Candidates = sinks.map(|sink| self.gather(input, sink)).collect();
         if self.options.placement_search && !keys.is_empty() {
             candidates.extend(self.send_to_owners(input, keys));

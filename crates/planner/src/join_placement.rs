@@ -76,7 +76,13 @@ impl Planner<'_> {
             .into_iter()
             .filter(|(_, is_new)| *is_new && self.options.placement_search)
             .filter_map(|(input, _)| input.get_only_node());
-        let sinks = self.list_sinks(&wider.nodes).into_iter().chain(homes).unique();
+        let larger = if left.profile.row_count >= right.profile.row_count { left } else { right };
+        let sinks = self
+            .list_sinks(&wider.nodes)
+            .into_iter()
+            .chain(self.list_meeting_nodes(larger))
+            .chain(homes)
+            .unique();
         let mut candidates: Candidates = sinks.map(join_at).collect();
         if self.options.placement_search && self.options.duplex_join {
             candidates.extend(self.join_at_both_homes(join, left, right));

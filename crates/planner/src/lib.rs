@@ -55,6 +55,7 @@ pub use crate::context::{
     Prediction,
 };
 use crate::explain::list_decompositions;
+
 use crate::narrowing::narrow_inputs;
 pub use crate::routing::SIZE_TOLERANCE;
 use crate::sharing::bind_shared_values;

@@ -12,6 +12,7 @@ use cutwise_topology::Direction;
 use cutwise_types::NodeId;
 
 use crate::candidate::{Candidate, Candidates, Planner};
+use crate::cost::TRANSFER_WEIGHT;
 use crate::cpu_cost::MESSAGE_ROW_SECONDS;
 
 use crate::network::Collective;
@@ -20,6 +21,8 @@ use crate::profile::Origin;
 /// The number of queries that share the cost of filling the slices. It is low because the queries
 /// that fill them wait.
 const AMORTIZATION_QUERY_COUNT: f64 = 5.0;
+/// A join without a unique key is less likely to recur, so later queries share no longer filling.
+const MAX_SHARED_FILL_SECONDS: f64 = 1.0;
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
 
@@ -33,9 +36,13 @@ impl Planner<'_> {
         let (Some(home), Some((table, scan))) = (right.get_only_node(), find_scan(right)) else {
             return Vec::new();
         };
-        let (keys, scan_keys): (Vec<_>, Vec<_>) = (join.keys.iter())
-            .filter_map(|key| Some((key.left.clone(), convert_to_scan_key(key, right, scan)?)))
-            .unzip();
+        // Beside a unique key, any other only multiplies the requests.
+        let is_unique = |key: &JoinKey| right.profile.estimate_expr(&key.right).is_nearly_unique;
+        let unique_key = join.keys.iter().find(|key| is_unique(key));
+        let (keys, scan_keys): (Vec<_>, Vec<_>) =
+            (unique_key.map_or(&join.keys[..], std::slice::from_ref).iter())
+                .filter_map(|key| Some((key.left.clone(), convert_to_scan_key(key, right, scan)?)))
+                .unzip();
         if keys.is_empty() {
             return Vec::new();
         }
@@ -95,6 +102,14 @@ impl Planner<'_> {
         if cold_seconds > self.context.time_budget.as_secs_f64() {
             return None;
         }
+        let has_unique_key =
+            lookup.scan_keys.iter().any(|key| profile.estimate_expr(key).is_nearly_unique);
+        let cold_share = if !has_unique_key && cold_seconds > MAX_SHARED_FILL_SECONDS {
+            // The keys go out before the rows come back.
+            2.0 * TRANSFER_WEIGHT
+        } else {
+            (fill_query_count / AMORTIZATION_QUERY_COUNT).min(1.0)
+        };
         profile.clear_placement();
         profile.largest_share =
             (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
@@ -126,8 +141,7 @@ impl Planner<'_> {
         candidate
             .cost
             .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
-        candidate.cost.overhead_seconds +=
-            cold_seconds * (fill_query_count / AMORTIZATION_QUERY_COUNT).min(1.0) + miss_seconds;
+        candidate.cost.overhead_seconds += cold_seconds * cold_share + miss_seconds;
         Some(Rc::new(candidate))
     }
 

@@ -7,6 +7,7 @@ mod factoring;
 mod full_disks;
 mod harness;
 mod healing;
+mod join_techniques;
 mod membership;
 mod outages;
 mod overload;

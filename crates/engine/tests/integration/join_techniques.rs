@@ -1,0 +1,117 @@
+//! Each planning technique saves bytes on a query that needs it, and changes no row. With
+//! `--nocapture`, the tests print each gain in simulated time, which counts no CPU time.
+
+use cutwise_engine::TestCluster;
+use cutwise_execution::Measurements;
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+
+const NODE_COUNT: u16 = 6;
+const SCHEMA: &str = "
+    CREATE TABLE readings (meter BIGINT, slot BIGINT, part BIGINT, amount BIGINT);
+    CREATE TABLE totals (feeder BIGINT, slot BIGINT, amount BIGINT);
+    CREATE TABLE meters (meter BIGINT, feeder BIGINT) WITH (nodes = 's000');
+    CREATE TABLE parts (part BIGINT, serial TEXT, class BIGINT) WITH (nodes = 's002');
+    CREATE TABLE tests (part BIGINT, serial TEXT, score BIGINT) WITH (nodes = 's004');";
+
+/// Each node has the readings of its own two feeders. Parts have no locality.
+async fn start_loaded_cluster() -> TestCluster {
+    let node_count = usize::from(NODE_COUNT);
+    let links: Vec<_> = (0..node_count).map(|node| (node, (node + 1) % node_count)).collect();
+    let topology = Topology::from_pairs(node_count, &links).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    let insert_rows = async |node: u16, selection: &str, row_count: u32| {
+        let sql =
+            format!("INSERT INTO {selection} FROM generate_series(0::bigint, {row_count} - 1) i");
+        cluster.run_sql(NodeId(node), &sql).await.unwrap();
+    };
+    insert_rows(0, "meters SELECT i, i % 12", 24).await;
+    insert_rows(2, "parts SELECT i * 7919, md5(i::text), i * i % 1009", 20_000).await;
+    insert_rows(4, "tests SELECT i * i % 19997 * 7919, md5(i::text), i * i * i % 999983", 20_000)
+        .await;
+    for node in 0..NODE_COUNT {
+        let amount = format!("(i + {node}) * i * i % 999983");
+        let part = format!("{amount} % 20000 * 7919");
+        insert_rows(
+            node,
+            &format!("readings SELECT {node} + i % 4 * 6, i / 4, {part}, {amount}"),
+            12_000,
+        )
+        .await;
+        insert_rows(node, &format!("totals SELECT {node} + i % 2 * 6, i / 2, {amount}"), 6000)
+            .await;
+    }
+    // One row of each meter, and one without a meter, are on the wrong node.
+    insert_rows(3, "readings SELECT nullif(i, 24), 7, 0, i", 25).await;
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    cluster
+}
+
+async fn run_query(
+    cluster: &TestCluster,
+    setting: &str,
+    query: &str,
+) -> (Vec<String>, Measurements) {
+    let mut session = cluster.open_session(NodeId(0));
+    let settings =
+        format!("SET cutwise.content_cache = off; SET cutwise.lookup = off; SET cutwise.{setting}");
+    session.run_sql(&settings).await.unwrap();
+    let rows = session.run_sql(query).await.unwrap().format_rows();
+    session.run_sql(&format!("EXPLAIN ANALYZE {query}")).await.unwrap();
+    let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
+    (rows, records[0].measurements.clone())
+}
+
+/// Asserts that `switch` at least halves the bytes of `query`.
+async fn check_gain(cluster: &TestCluster, switch: &str, query: &str) {
+    let (expected, without) = run_query(cluster, &format!("{switch} = off"), query).await;
+    let (actual, with) = run_query(cluster, &format!("{switch} = on"), query).await;
+    println!(
+        "{switch}: {} bytes in {:.0} rounds; without it, {} bytes in {:.0} rounds",
+        with.total_bytes, with.rounds, without.total_bytes, without.rounds
+    );
+    assert!(!expected.is_empty());
+    assert_eq!(actual, expected);
+    assert!(2 * with.total_bytes < without.total_bytes, "{query}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_filters_precede_aggregates_and_exchanges() {
+    let cluster = start_loaded_cluster().await;
+    let subquery = "SELECT sum(total) FROM parts
+        JOIN (SELECT part, sum(amount) AS total FROM readings GROUP BY part) t USING (part)
+        WHERE class = 4";
+    check_gain(&cluster, "filter_passes", subquery).await;
+    let long_keys = "SELECT count(*), sum(class * score) FROM parts JOIN tests USING (serial)
+        WHERE class < 100 AND score < 100000";
+    check_gain(&cluster, "hashed_key_filters", long_keys).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_stops_early_or_is_repeated() {
+    let cluster = start_loaded_cluster().await;
+    let join = "FROM tests JOIN parts USING (part) WHERE class <> 4";
+    let top_rows = |condition: &str| {
+        format!("SELECT score, class {join} AND {condition} ORDER BY score DESC, class LIMIT 5")
+    };
+    check_gain(&cluster, "early_stopping", &top_rows("true")).await;
+    check_gain(&cluster, "early_stopping", &format!("SELECT EXISTS (SELECT {join})")).await;
+
+    // The planner cannot know that this condition rejects the greatest scores.
+    let query = top_rows("score < 100 * class");
+    let (expected, _) = run_query(&cluster, "early_stopping = off", &query).await;
+    let (actual, measurements) = run_query(&cluster, "early_stopping = on", &query).await;
+    assert_eq!((actual.len(), &actual), (5, &expected));
+    assert!(measurements.attempt_count > 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn locality_through_a_pinned_table_moves_only_stray_rows() {
+    let cluster = start_loaded_cluster().await;
+    let join = "SELECT feeder, count(*) FROM readings r JOIN meters USING (meter)
+        JOIN totals t USING (feeder, slot) WHERE r.amount < t.amount GROUP BY 1 ORDER BY 1";
+    check_gain(&cluster, "key_directory", join).await;
+    let groups = "SELECT feeder, max(total), count(*) FROM (SELECT feeder, sum(amount) AS total
+        FROM readings LEFT JOIN meters USING (meter) GROUP BY feeder, slot) t GROUP BY 1 ORDER BY 1";
+    check_gain(&cluster, "key_directory", groups).await;
+}
