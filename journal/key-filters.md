@@ -57,3 +57,5 @@ trees, dropping unused columns and the choice of eager aggregation by cost have 
 | Ten queries share any lookup | One plan requested 1.8 million composite keys, and another added a date to a unique key. | Five queries share it, and a unique key is requested alone. Without one, a filling of over 1 s is not shared. |
 | A third of the rows pass a bound on a computed value | A gap search gathered 16 million readings, because its result seemed as large. It has 1,973 rows. | A tenth pass, and `lag` has its argument's size. |
 | A frequent key stays frequent | After grouping by the key, a join of 24,000 and 67,000 rows was estimated at 12 million. | Aggregation bounds the skew. |
+| Keys from different tables are independent | In TPC-H query 9, the part and supplier keys travelled as columns of their own tables, so the join with `partsupp` was estimated 250 times too small. It took four attempts. | Keys are correlated if any one table has columns equal to both. |
+| One lookup in four misses | After a key filter, every new literal misses. `load_of_postcode` took 54 rounds instead of 43 on 64 nodes. | Misses grow with the selectivity of the keys. |

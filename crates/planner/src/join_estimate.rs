@@ -3,7 +3,6 @@
 use cutwise_algebra::{Join, JoinKey, JoinKind, has_distinguishable_equal_values};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::DataType;
-use itertools::Itertools;
 
 use crate::profile::{ColumnProfile, Origin, Profile, UNIQUE_RATIO};
 use crate::tuple_count::{Determinant, TupleCount};
@@ -41,24 +40,43 @@ impl KeyMatch {
     }
 }
 
-/// Estimates the domain of the `keys` that join one pair of scans.
-fn estimate_domain(mut keys: Vec<(&ColumnProfile, &ColumnProfile)>, row_counts: [f64; 2]) -> f64 {
-    let get_size = |(left, right): &(&ColumnProfile, &ColumnProfile)| {
-        left.estimate.domain_size.max(right.estimate.domain_size)
-    };
+type KeyPair<'a> = [&'a ColumnProfile; 2];
+
+/// Groups the keys that join the same two scans, whichever equal columns they name.
+fn group_by_scans<'a>(keys: impl Iterator<Item = KeyPair<'a>>) -> Vec<Vec<KeyPair<'a>>> {
+    let mut groups: Vec<Vec<KeyPair>> = Vec::new();
+    for key in keys {
+        let shares_scan = |other: &KeyPair, side: usize| {
+            let [own, other] = [key, *other].map(|key| key[side].determinants.equal_scans);
+            own == other || own & other != 0
+        };
+        match groups.iter_mut().find(|group| shares_scan(&group[0], 0) && shares_scan(&group[0], 1))
+        {
+            Some(group) => group.push(key),
+            None => groups.push(vec![key]),
+        }
+    }
+    groups
+}
+
+/// Estimates the domain of one group of `keys`, between inputs with `row_counts`.
+fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2]) -> f64 {
+    let get_size =
+        |[left, right]: &KeyPair| left.estimate.domain_size.max(right.estimate.domain_size);
     keys.sort_by(|first, second| get_size(second).total_cmp(&get_size(first)));
-    let [left_count, right_count] =
-        [(keys[0].0, row_counts[0]), (keys[0].1, row_counts[1])].map(|(key, row_count)| {
-            key.determinants.row.map_or(row_count, |_| key.determinants.scanned_row_count)
-        });
-    // The columns of a composite key are correlated, so their product overstates its domain.
-    let max_size = (left_count * right_count).sqrt();
-    let identifying_size = UNIQUE_RATIO * left_count.min(right_count);
+    let [left_count, right_count] = [0, 1].map(|side| {
+        let counts = keys.iter().map(|key| key[side].determinants.largest_row_count);
+        counts.filter(|&count| count > 0.0).reduce(f64::min).unwrap_or(row_counts[side])
+    });
+    let (smaller_count, larger_count) = (left_count.min(right_count), left_count.max(right_count));
     keys[1..].iter().map(get_size).fold(get_size(&keys[0]), |total, size| {
-        if total < identifying_size {
-            (total * size).min(max_size)
-        } else {
+        if total >= UNIQUE_RATIO * smaller_count {
             total * size.powf(EXTRA_KEY_EXPONENT)
+        } else if total * size > larger_count {
+            // The columns probably form the smaller table's key, and are correlated.
+            smaller_count
+        } else {
+            total * size
         }
     })
 }
@@ -69,12 +87,9 @@ impl Profile {
             self.profile_keys(keys.iter().map(|key| &key.left)),
             right.profile_keys(keys.iter().map(|key| &key.right)),
         ];
-        let get_scans = |(left, right): &(&ColumnProfile, &ColumnProfile)| {
-            (left.determinants.get_row_id(), right.determinants.get_row_id())
-        };
-        let pairs = columns[0].iter().zip(&columns[1]).sorted_by_key(get_scans).chunk_by(get_scans);
-        let domain_size: f64 = (pairs.into_iter())
-            .map(|(_, keys)| estimate_domain(keys.collect(), [self.row_count, right.row_count]))
+        let pairs = columns[0].iter().zip(&columns[1]).map(KeyPair::from);
+        let domain_size: f64 = (group_by_scans(pairs).into_iter())
+            .map(|keys| estimate_domain(keys, [self.row_count, right.row_count]))
             .product();
         let share = self.reductions.get_common_share(&right.reductions, removes_left_rows(kind));
         let mut key_counts = [self.count_tuples(&columns[0]), right.count_tuples(&columns[1])];
@@ -191,7 +206,11 @@ impl Profile {
     /// Gives the column `target` what is known about the equal value `source`.
     fn equate_columns(&mut self, source: &Expr, target: &Expr) {
         let (source_estimate, origin) = (self.estimate_expr(source), self.get_origin(source));
+        let equal = self.find_determinants(source);
         let Some(column) = self.find_column_mut(target) else { return };
+        column.determinants.equal_scans |= equal.equal_scans;
+        column.determinants.largest_row_count =
+            column.determinants.largest_row_count.max(equal.largest_row_count);
         column.estimate.intersect(&source_estimate);
         if column.origin == Origin::Unknown {
             column.origin = match has_distinguishable_equal_values(source.get_type())

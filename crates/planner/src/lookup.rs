@@ -104,12 +104,11 @@ impl Planner<'_> {
         }
         let has_unique_key =
             lookup.scan_keys.iter().any(|key| profile.estimate_expr(key).is_nearly_unique);
-        let cold_share = if !has_unique_key && cold_seconds > MAX_SHARED_FILL_SECONDS {
-            // The keys go out before the rows come back.
-            2.0 * TRANSFER_WEIGHT
-        } else {
-            (fill_query_count / AMORTIZATION_QUERY_COUNT).min(1.0)
-        };
+        // The keys go out before the rows come back.
+        let mut cold_share = 2.0 * TRANSFER_WEIGHT;
+        if has_unique_key || cold_seconds <= MAX_SHARED_FILL_SECONDS {
+            cold_share = cold_share.min(fill_query_count / AMORTIZATION_QUERY_COUNT);
+        }
         profile.clear_placement();
         profile.largest_share =
             (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
@@ -121,8 +120,8 @@ impl Planner<'_> {
             total_bytes: VERSION_BYTES,
         };
         let transfer = self.network.estimate_collective(collective, VERSION_BYTES, 1.0);
-        // Some query in a few has a key that is not cached, which costs a request and its reply.
-        let miss_seconds = transfer.latency_seconds / 2.0;
+        // A key that is not cached costs a request and its reply. With filtered keys, every query has one.
+        let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
         let operator = Plan::Lookup(Box::new(lookup));
         let mut candidate = self.create_candidate(
             operator,

@@ -28,6 +28,8 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
             TupleCount { total: profile.row_count, local: profile.row_count / profile.node_count };
         column.determinants.row = Some(Determinant { id: scan_index.into(), count });
         column.determinants.scanned_row_count = profile.row_count;
+        column.determinants.equal_scans = 1 << (scan_index % u64::BITS);
+        column.determinants.largest_row_count = profile.row_count;
         column.signature = compute_hash(field.id);
         match *scan_column {
             ScanColumn::Stored(index) => {

@@ -30,6 +30,10 @@ pub struct Determinants {
     pub key: Option<Determinant>,
     /// The rows of that scan before any filter.
     pub scanned_row_count: f64,
+    /// One bit for each scan that has this column or an equal one.
+    pub equal_scans: u64,
+    /// The rows of the largest of those scans.
+    pub largest_row_count: f64,
 }
 
 impl Determinants {

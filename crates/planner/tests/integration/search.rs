@@ -226,3 +226,21 @@ fn cancellation_ends_an_exhaustive_search() {
     let options = PlannerOptions { exhaustive_search: true, ..PlannerOptions::default() };
     assert_eq!(fixture.plan_query(&plan, options).unwrap_err().state, SqlState::CANCELLED);
 }
+
+#[test]
+fn composite_key_is_recognized_through_equal_columns() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    let (part, supplier) = (("part", 20_000, 1.0), ("supplier", 1000, 1.0));
+    fixture.model_table("parts", Some(1), 20_000, &[part]);
+    fixture.model_table("offers", Some(1), 80_000, &[part, supplier]);
+    fixture.model_table("sales", Some(1), 600_000, &[part, supplier, ("amount", 1 << 40, 1.0)]);
+    let [direct_bytes, indirect_bytes] = ["sales", "parts JOIN sales USING (part)"].map(|input| {
+        let plan = fixture
+            .bind_query(&format!("SELECT amount FROM {input} JOIN offers USING (part, supplier)"));
+        fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.busiest_link_bytes
+    });
+    assert!(
+        direct_bytes > 1e6 && indirect_bytes > 1e6,
+        "{direct_bytes} and {indirect_bytes} bytes"
+    );
+}
