@@ -58,6 +58,10 @@ pub enum Function {
     /// Raises [`SqlState::PROBE_EXHAUSTED`](cutwise_types::SqlState) if its argument is true, and
     /// otherwise returns false.
     CheckProbe,
+    /// The arguments are a number or a time, a lower and an upper bound of its type, and a `BIGINT`
+    /// literal `n`. The result is a nondecreasing function of the value, from -1 to `n + 1`, which
+    /// divides the range evenly.
+    RangeBucket,
 }
 
 /// A function of `TIMESTAMPTZ` in a session time zone, whose name is an additional last argument.

@@ -8,6 +8,7 @@ mod expr;
 mod fold;
 mod function;
 mod memoize;
+mod range_bucket;
 mod resolve;
 mod resources;
 mod scalar;

@@ -15,6 +15,15 @@ use crate::measure::coalesce_count;
 
 type NamedCall = (ColumnId, AggregateCall);
 
+/// Two aggregates and a projection, of which the first aggregate computes a histogram.
+struct HistogramStages {
+    inner_keys: Vec<(ColumnId, Expr)>,
+    inner_calls: Vec<NamedCall>,
+    outer_keys: Vec<(ColumnId, Expr)>,
+    outer_calls: Vec<NamedCall>,
+    results: Vec<(ColumnId, Expr)>,
+}
+
 fn takes_multiplicity(call: &AggregateCall) -> bool {
     use AggregateFunction::{Mode, PercentileCont, PercentileDisc};
     matches!(call.function, PercentileCont | PercentileDisc | Mode)
@@ -57,6 +66,9 @@ impl Planner<'_> {
         let values: Option<Vec<_>> =
             holistic.iter().map(|(_, call)| find_histogram_value(call)).collect();
         let Some(values) = values else { return self.aggregate_whole_groups(aggregate) };
+        if let Ok(value) = values.iter().all_equal_value() {
+            return self.plan_holistic_calls(aggregate, value, holistic, mergeable);
+        }
         let mut mergeable = Some(mergeable);
         let stages = values.iter().unique().map(|value| {
             let calls = holistic
@@ -64,12 +76,8 @@ impl Planner<'_> {
                 .zip(&values)
                 .filter(|pair| pair.1 == value)
                 .map(|pair| pair.0.clone());
-            self.build_histogram_stages(
-                aggregate,
-                value,
-                calls.collect(),
-                mergeable.take().unwrap_or_default(),
-            )
+            let calls = calls.chain(mergeable.take().unwrap_or_default()).collect();
+            aggregate.input.clone().aggregate(aggregate.group_by.clone(), calls)
         });
         let keys = list_key_fields(&aggregate.group_by);
         let joined =
@@ -91,6 +99,55 @@ impl Planner<'_> {
             .into_iter()
             .map(finish)
             .collect()
+    }
+
+    /// Plans `aggregate`, whose `holistic` calls all depend on the histogram of `value`.
+    fn plan_holistic_calls(
+        &self,
+        aggregate: &Aggregate,
+        value: &Expr,
+        holistic: Vec<NamedCall>,
+        mergeable: Vec<NamedCall>,
+    ) -> Result<Candidates> {
+        let build_stages = |value: &Expr| {
+            self.build_histogram_stages(aggregate, value, holistic.clone(), mergeable.clone())
+        };
+        let stages = build_stages(value);
+        let histogram = aggregate.input.clone().aggregate(stages.inner_keys, stages.inner_calls);
+        let mut candidates = self.distribute(
+            &histogram.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results),
+        )?;
+        if !holistic.iter().all(|(_, call)| takes_multiplicity(call)) {
+            return Ok(candidates);
+        }
+        // A histogram of nearly unique values only adds work where no row has to move.
+        let input = self.distribute(&aggregate.input)?.swap_remove(0);
+        let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect_vec();
+        if input.is_partitioned_by(&keys) && !keys.is_empty() {
+            let operator =
+                Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
+            candidates.push(self.apply_operator(operator, &input));
+        }
+        if let Some((rows, clamped)) =
+            self.narrow_percentiles(&input, &keys, value, holistic.iter().map(|(_, call)| call))
+        {
+            let stages = build_stages(&clamped.to_expr());
+            let candidate = self.aggregate_partially(&rows, stages.inner_keys, stages.inner_calls);
+            let results = pass_fields(candidate.profile.list_fields());
+            let histograms = self.merge_groups(&PartialAggregate { candidate, results });
+            let keys = stages.outer_keys.iter().map(|(_, key)| key.clone()).collect_vec();
+            let groups = self.apply_to_partitions(
+                &Plan::default().aggregate(stages.outer_keys, stages.outer_calls),
+                &histograms,
+                &keys,
+            );
+            // On the small tables of a perturbed test, the additional rounds would never win.
+            candidates.retain(|_| self.options.perturbation_seed.is_none());
+            candidates.extend(
+                groups.iter().map(|groups| self.apply_project(groups, stages.results.clone())),
+            );
+        }
+        Ok(candidates)
     }
 
     /// Moves all rows of each group to one node.
@@ -117,7 +174,7 @@ impl Planner<'_> {
         value: &Expr,
         mut holistic: Vec<NamedCall>,
         mergeable: Vec<NamedCall>,
-    ) -> Plan {
+    ) -> HistogramStages {
         let value_field = self.allocate_field(value.get_type().clone());
         let multiplicity = self.allocate_field(DataType::BigInt);
         let mut inner_calls = Vec::new();
@@ -154,12 +211,8 @@ impl Planner<'_> {
         }
         let inner_keys =
             aggregate.group_by.iter().cloned().chain([(value_field.id, value.clone())]).collect();
-        aggregate
-            .input
-            .clone()
-            .aggregate(inner_keys, inner_calls)
-            .aggregate(outer_keys, outer_calls)
-            .project(results)
+        results.sort_by_key(|(id, _)| aggregate.calls.iter().position(|call| call.0 == *id));
+        HistogramStages { inner_keys, inner_calls, outer_keys, outer_calls, results }
     }
 
     /// Joins two aggregates that have the same groups, and start with the same `keys`.

@@ -30,6 +30,7 @@ mod measure;
 mod narrowing;
 mod network;
 mod partitioning;
+mod percentile;
 mod probe;
 mod profile;
 mod recursion;

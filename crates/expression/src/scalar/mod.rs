@@ -110,6 +110,9 @@ impl<'a> Call<'a> {
             (HashBucket, [keys @ .., Value::Integer(bucket_count)]) => {
                 Ok(Value::Integer(select_bucket(cutwise_types::hash_row(keys), *bucket_count)))
             }
+            (RangeBucket, [value, low, high, Value::Integer(count)]) => Ok(Value::Integer(
+                crate::range_bucket::compute_range_bucket([value, low, high], *count),
+            )),
             (CheckProbe, [Value::Boolean(false)]) => Ok(Value::Boolean(false)),
             (CheckProbe, _) => {
                 Err(Error::new(SqlState::PROBE_EXHAUSTED, "a probe found too few rows"))

@@ -106,6 +106,10 @@ fn run_kernel(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Option<Col
         (InList, [Datum::Column(column), list @ ..]) => {
             return comparison::test_membership(column, list);
         }
+        (RangeBucket, [value, low, high, Datum::Scalar(Value::Integer(count))]) => {
+            let columns = [value.as_column()?, low.as_column()?, high.as_column()?];
+            ColumnData::Integer(crate::range_bucket::compute_range_buckets(columns, *count))
+        }
         (HashBucket, [keys @ .., Datum::Scalar(Value::Integer(bucket_count))]) => {
             let columns = keys.iter().map(Datum::as_column).collect::<Option<Vec<_>>>()?;
             let hashes = cutwise_types::hash_rows(&columns, row_count).into_iter();
