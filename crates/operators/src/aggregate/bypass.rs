@@ -13,8 +13,9 @@ use crate::LocalContext;
 use crate::spill::KeyHasher;
 use crate::stream::{Flow, Sink, try_continue};
 
-/// The decision is made when the table has this fraction of its limit, and leaves the L2 cache.
-const TRIAL_TABLE_FRACTION: usize = 8;
+/// The decision is made when the table has this fraction of its limit, and leaves the L2 cache. That
+/// is before a table of unique composite keys counts as full.
+const TRIAL_TABLE_FRACTION: usize = 16;
 const MAX_ROWS_PER_KEY: f64 = 1.5;
 const SAMPLING_RATIO: u64 = 1024;
 /// Fewer sampled keys say too little about the key count.

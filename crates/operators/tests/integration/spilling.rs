@@ -189,7 +189,9 @@ fn optional_aggregate_passes_rows_through_only_while_keys_are_nearly_unique() {
     for (key_count, expected_counts) in
         [(1000, 1000..=1000), (200_000, 200_001..=700_000), (900_000, ROW_COUNT..=ROW_COUNT)]
     {
-        let keys = vec![(ColumnId(4), compute_remainder(get_column(0), key_count))];
+        let keys = [(3, 10), (4, key_count)]
+            .map(|(id, divisor)| (ColumnId(id), compute_remainder(get_column(0), divisor)))
+            .into();
         let input = generate_numbers(0).sort(sort_ascending(get_column(0)), 0, None);
         let mut plan = input.aggregate(keys, vec![(ColumnId(5), AggregateCall::count_rows())]);
         let Plan::Aggregate(aggregate) = &mut plan else { unreachable!() };
