@@ -11,7 +11,7 @@ use cutwise_types::Result;
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::query::{Mode, QueryLog, QueryProgram, QueryRun, WarmedShapes};
+use crate::query::{Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, WarmedShapes};
 use crate::stage::Backlog;
 use crate::{ExecutorConfig, QueryMetrics, QueryOutput, QueryRecord, QueryRequest};
 
@@ -28,6 +28,7 @@ pub(crate) struct ExecutorState {
     pub backlog: Backlog,
     pub inference_cache: Arc<InferenceCache>,
     pub query_log: QueryLog,
+    pub shape_costs: ShapeCosts,
     pub warmed_shapes: WarmedShapes,
 }
 
@@ -62,6 +63,7 @@ impl Executor {
             backlog: Backlog::default(),
             inference_cache,
             query_log: QueryLog::default(),
+            shape_costs: ShapeCosts::default(),
             warmed_shapes: WarmedShapes::default(),
             node,
         });

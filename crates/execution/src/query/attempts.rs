@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_job::{
-    Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program, ProgramKind, Retrier,
-    RetryLimits, Stale,
+    CostClass, Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program, ProgramKind,
+    Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, Subject, Version};
 use cutwise_runtime::{decode_message, encode_message};
@@ -18,7 +18,9 @@ use super::analysis::add_measurements;
 use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
-use super::{Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, SizeCheck};
+use super::{
+    Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, ShapeCosts, SizeCheck,
+};
 use crate::CacheMode;
 use crate::executor::ExecutorState;
 
@@ -34,6 +36,7 @@ pub(crate) struct QueryRun<'a> {
     pub(super) retrier: Retrier,
     pub(super) start_time: Instant,
     query_log: &'a QueryLog,
+    shape_costs: &'a ShapeCosts,
     /// The holder indexes of the latest job, each with the epoch that the job named.
     named_epochs: Vec<(Subject, Version)>,
     attempt_count: u32,
@@ -74,6 +77,7 @@ impl<'a> QueryRun<'a> {
             retrier: Retrier::new(node.clone(), priority, limits, feedback),
             start_time: Instant::now(),
             query_log: &executor.query_log,
+            shape_costs: &executor.shape_costs,
             named_epochs: Vec::new(),
             attempt_count: 0,
             excess_load: None,
@@ -153,9 +157,11 @@ impl<'a> QueryRun<'a> {
                 measurements,
             });
         }
+        let shape = compute_shape(&self.request.plan);
+        let cost = self.shape_costs.estimate_cost(shape, &attempt.planned.prediction);
         if self.attempt_count == 0 {
             let name = attempt.catalog.topology.get_name(self.node.id);
-            let permit = self.node.admission.admit_query(attempt.predict_cost()).await;
+            let permit = self.node.admission.admit_query(cost).await;
             self.excess_load = permit
                 .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))?;
         }
@@ -163,8 +169,9 @@ impl<'a> QueryRun<'a> {
         let planning_time = start_time.elapsed();
         let versions = attempt.epochs.iter().map(|epoch| epoch.version);
         self.named_epochs = attempt.indexes.iter().cloned().zip(versions).collect();
-        let job = self.build_job(&attempt, mode)?;
+        let job = self.build_job(&attempt, mode, cost)?;
         let output = self.retrier.run_job(job).await?;
+        self.shape_costs.record_job_time(shape, start_time.elapsed() - planning_time);
         tracing::debug!(?planning_time, total_time = ?start_time.elapsed(), "an attempt succeeded");
         let describe_read = |&(home, time_since_contact)| {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)
@@ -186,7 +193,12 @@ impl<'a> QueryRun<'a> {
         })
     }
 
-    fn build_job<'b>(&self, attempt: &'b PlannedAttempt, mode: Mode) -> Result<Job<'b>>
+    fn build_job<'b>(
+        &self,
+        attempt: &'b PlannedAttempt,
+        mode: Mode,
+        cost: CostClass,
+    ) -> Result<Job<'b>>
     where
         'a: 'b,
     {
@@ -239,7 +251,7 @@ impl<'a> QueryRun<'a> {
             is_fenced: true,
             is_new_query: self.attempt_count == 1,
             caches_messages: cache_mode != CacheMode::Off,
-            cost: attempt.predict_cost(),
+            cost,
             shape: compute_shape(&plan.root),
             program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },
             overlay: self.request.overlay.clone(),

@@ -2,6 +2,7 @@
 
 mod analysis;
 mod attempts;
+mod costs;
 mod log;
 mod messages;
 mod planning;
@@ -18,6 +19,7 @@ use cutwise_planner::{PlannedQuery, PlannerOptions};
 use cutwise_types::{Batch, NodeId};
 
 pub(crate) use self::attempts::{Mode, QueryRun};
+pub(crate) use self::costs::ShapeCosts;
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
 pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_job::{CostClass, ExchangeSize, Failure, JobResult, MeshView, ReplicaHosts};
+use cutwise_job::{ExchangeSize, Failure, JobResult, MeshView, ReplicaHosts};
 use cutwise_metadata::{
     Content, IndexDefinition, IndexPolicy, NamedEpoch, StatisticsView, Subject, Version,
     request_publication,
@@ -32,18 +32,6 @@ pub(super) struct PlannedAttempt {
     /// The holder indexes of the plan, and the current epoch of each.
     pub indexes: Vec<Subject>,
     pub epochs: Vec<NamedEpoch>,
-}
-
-impl PlannedAttempt {
-    /// Returns the time for which the plan occupies a core and a link, which excludes latency.
-    pub fn predict_cost(&self) -> CostClass {
-        let prediction = &self.planned.prediction;
-        let compute_seconds =
-            prediction.seconds - prediction.rounds * self.view.graph.get_round_seconds();
-        let link = self.catalog.topology.get_links().first();
-        let link_rate = link.map_or(f64::INFINITY, |link| link.get_bytes_per_second());
-        CostClass::from_seconds(compute_seconds + prediction.busiest_link_bytes / link_rate)
-    }
 }
 
 impl QueryRun<'_> {
