@@ -74,6 +74,12 @@ impl Communicator {
         communicator
     }
 
+    /// Returns the subchannel for small messages that neither wait behind the job's rows nor count
+    /// toward its bytes and its logical time.
+    pub fn open_control_channel(&self) -> Self {
+        self.detach_clock().open_channel(ChannelId::CONTROL_LABEL as usize)
+    }
+
     pub fn get_logical_time(&self) -> u32 {
         self.clock.load(Relaxed)
     }

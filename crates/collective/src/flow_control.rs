@@ -7,8 +7,6 @@ use cutwise_types::NodeId;
 
 use crate::Communicator;
 
-/// The subchannel on which credits return.
-pub(crate) const CREDIT_LABEL: u32 = u32::MAX;
 /// One credit stands for this many bytes, so a shorter stream causes no extra message.
 const CREDIT_BYTES: usize = 64 << 10;
 /// One second of a 2 Mbit/s link.
@@ -33,7 +31,7 @@ impl FlowControl {
     ) {
         let outstanding_bytes = self.outstanding_bytes.entry(destination).or_default();
         while *outstanding_bytes >= WINDOW_BYTES {
-            open_credit_channel(channel).receive_bytes(destination).await;
+            channel.open_control_channel().receive_bytes(destination).await;
             *outstanding_bytes -= CREDIT_BYTES;
         }
         *outstanding_bytes += byte_count;
@@ -44,14 +42,10 @@ impl FlowControl {
         let consumed_bytes = self.consumed_bytes.entry(source).or_default();
         *consumed_bytes += byte_count;
         while *consumed_bytes >= CREDIT_BYTES {
-            open_credit_channel(channel).send_bytes(source, Bytes::new());
+            channel.open_control_channel().send_bytes(source, Bytes::new());
             *consumed_bytes -= CREDIT_BYTES;
         }
     }
-}
-
-fn open_credit_channel(channel: &Communicator) -> Communicator {
-    channel.detach_clock().open_channel(CREDIT_LABEL as usize)
 }
 
 #[cfg(test)]

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 pub struct ChannelId(pub(crate) Vec<u32>);
 
 impl ChannelId {
-    /// Whether the channel returns credits, which must not wait behind rows.
-    pub fn carries_credits(&self) -> bool {
-        self.0.last() == Some(&crate::flow_control::CREDIT_LABEL)
+    pub(crate) const CONTROL_LABEL: u32 = u32::MAX;
+
+    pub fn is_control_channel(&self) -> bool {
+        self.0.last() == Some(&Self::CONTROL_LABEL)
     }
 
     pub fn starts_with(&self, label: usize) -> bool {

@@ -143,12 +143,12 @@ impl MeshOutbox {
 
 impl Outbox for MeshOutbox {
     fn send_message(&self, destination: NodeId, message: Message) {
-        let class = if message.channel.starts_with(PIN_CHANNEL) || message.channel.carries_credits()
-        {
-            Class::Control
-        } else {
-            Class::Query { flow: self.job.to_flow() }
-        };
+        let class =
+            if message.channel.starts_with(PIN_CHANNEL) || message.channel.is_control_channel() {
+                Class::Control
+            } else {
+                Class::Query { flow: self.job.to_flow() }
+            };
         let mut body = self.create_data_body(destination, message);
         if let Body::Data(message) | Body::CacheableData(message) | Body::UnchangedData(message) =
             &mut body

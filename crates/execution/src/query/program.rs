@@ -72,7 +72,7 @@ impl QueryProgram {
         let profiler = Profiler::new(self.is_profiled.then_some(&self.root));
         self.evaluate_plan(executor, rank, &profiler, communicator).await?;
         if self.is_profiled {
-            let channel = communicator.open_channel(PROFILE_CHANNEL);
+            let channel = communicator.open_channel(PROFILE_CHANNEL).open_control_channel();
             if let Some(profiles) = profiler.gather_profiles(&channel, &rank.control_tree).await? {
                 rank.deliver_profile(encode_message(&profiles));
             }
