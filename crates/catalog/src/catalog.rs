@@ -6,7 +6,7 @@ use std::time::Duration;
 use cutwise_disk::Disk;
 use cutwise_runtime::{encode_message, spawn_task};
 use cutwise_transport::Mesh;
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,6 +23,7 @@ const SNAPSHOT_FILE: &str = "catalog";
 const CONSENSUS_FILE: &str = "catalog-consensus";
 const MIN_TERMS_FILE: &str = "catalog-terms";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct CatalogConfig {
@@ -71,7 +72,32 @@ impl Catalog {
             run_consensus(history, consensus_file, min_terms).await;
         };
         spawn_task(&shutdown, consensus);
+        spawn_task(&shutdown, catalog.clone().extend_voters());
         Ok(catalog)
+    }
+
+    /// Upgrades a catalog from format version 1, once all its future voters are reachable.
+    async fn extend_voters(self) {
+        let mesh = &self.history.mesh;
+        loop {
+            let needs_upgrade = |snapshot: &CatalogSnapshot| {
+                !snapshot.has_extended_voters && snapshot.voters.contains(mesh.get_node())
+            };
+            let snapshot = self.history.wait_for_snapshot(needs_upgrade).await;
+            if let Ok(next) = snapshot.apply_change(&CatalogChange::ExtendVoters)
+                && next.voters.iter().all(|voter| mesh.is_reachable(voter))
+                && let Err(error) = self.propose(CatalogChange::ExtendVoters).await
+            {
+                tracing::debug!(%error, "cannot add catalog voters yet");
+            }
+            sleep(UPGRADE_INTERVAL).await;
+        }
+    }
+
+    /// Lets restarted voters recover without `nodes` if the remaining ones are a bare majority. The
+    /// caller vouches that none of those has an old disk. Fails with 57P03 without such a majority.
+    pub async fn declare_voters_lost(&self, nodes: &NodeSet) -> Result<()> {
+        self.client.declare_voters_lost(nodes).await
     }
 
     /// Waits until this node has caught up with its reachable neighbours. Call it before serving.

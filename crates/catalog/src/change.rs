@@ -111,6 +111,8 @@ pub enum CatalogChange {
         node: NodeId,
         change: RecoveryChange,
     },
+    /// Gives a catalog from format version 1 as many voters as a new one has.
+    ExtendVoters,
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -231,6 +233,10 @@ impl CatalogSnapshot {
                 let table = table.filter(|table| table.retention.as_ref() == Some(retention));
                 self.confirmed_retentions.extend(table.map(|table| table.id));
                 Ok(())
+            }
+            ExtendVoters => {
+                self.has_extended_voters = true;
+                self.replace_voters()
             }
             BeginRemoval { expected_topology_version, nodes } => {
                 self.leaving_nodes.extend(nodes.iter());
@@ -398,7 +404,12 @@ impl CatalogSnapshot {
 
     /// Replaces the removed and retired voters. The remaining ones must be able to commit that.
     fn replace_voters(&mut self) -> Result<()> {
-        let voters = choose_voters(&self.topology, &self.retired_nodes, &self.voters);
+        let voters = choose_voters(
+            &self.topology,
+            &self.retired_nodes,
+            &self.voters,
+            self.has_extended_voters,
+        );
         let leaving = self.voters.difference(&voters);
         let names: Vec<&str> = leaving.iter().map(|node| self.topology.get_name(node)).collect();
         let message = format!(

@@ -12,6 +12,9 @@ use crate::placement::{assign_missing_candidates, choose_voters};
 use crate::{AccessControl, CatalogChange, CatalogSnapshot, Role};
 
 pub(crate) const GENESIS_VERSION: u64 = 1;
+/// Differs between the fingerprints that format versions 1 and 2 derive from one configuration,
+/// because they choose different voters.
+const FORMAT_BIT: u64 = 1;
 
 impl CatalogSnapshot {
     /// Derives version 1. Equal arguments give equal snapshots. `tables` get identifiers from 1, in
@@ -30,7 +33,8 @@ impl CatalogSnapshot {
             tables: BTreeMap::new(),
             views: BTreeMap::new(),
             roles: BTreeMap::new(),
-            voters: choose_voters(&topology, &no_nodes, &no_nodes),
+            voters: choose_voters(&topology, &no_nodes, &no_nodes, true),
+            has_extended_voters: true,
             topology,
             topology_version: GENESIS_VERSION,
             candidates: Arc::new(candidates),
@@ -62,13 +66,14 @@ impl CatalogSnapshot {
             topology.get_links().iter().map(|link| (link.source, link.target)).collect();
         let role_names: Vec<&String> = self.roles.keys().collect();
         xxh3_64(&encode_message(&(names, links, role_names, &self.tables, &self.views)))
+            ^ FORMAT_BIT
     }
 
     /// Takes addresses, rates and latencies from the configuration, unless the topology has been
     /// changed on the running cluster.
     pub(crate) fn apply_configuration(&mut self, genesis: &Self) {
         if self.topology_version == GENESIS_VERSION
-            && self.genesis_fingerprint == genesis.genesis_fingerprint
+            && self.genesis_fingerprint | FORMAT_BIT == genesis.genesis_fingerprint | FORMAT_BIT
         {
             self.topology = genesis.topology.clone();
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
-use cutwise_transport::{Class, Mesh, Service};
+use cutwise_transport::{Class, Mesh, Service, TopologyUpdate};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -119,7 +119,13 @@ impl History {
         if snapshot.topology != self.mesh.get_topology() {
             self.mesh.set_topology(snapshot.topology.clone());
         }
-        self.snapshot.send_replace(Arc::new(snapshot));
+        let snapshot = Arc::new(snapshot);
+        let update = Update::Snapshot(snapshot.clone());
+        self.mesh.set_topology_update(TopologyUpdate {
+            version: snapshot.topology_version,
+            encode_message: Arc::new(move || encode_message(&update)),
+        });
+        self.snapshot.send_replace(snapshot);
     }
 
     /// Sends `neighbour`, which is at the earlier position `base`, what it lacks.

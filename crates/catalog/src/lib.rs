@@ -1,6 +1,6 @@
 //! The replicated catalog of tables, roles and membership.
 //!
-//! Up to five voters order the changes with Raft, and every node floods the committed changes to
+//! Up to eight voters order the changes with Raft, and every node floods the committed changes to
 //! its neighbours. Each node derives version 1 from its configuration, so a cluster starts without
 //! a consensus round, and reading the catalog never waits.
 

@@ -10,7 +10,10 @@ use cutwise_types::{NodeId, NodeSet};
 use petgraph::unionfind::UnionFind;
 
 pub const MAX_CANDIDATE_COUNT: usize = 2;
-const MAX_VOTER_COUNT: usize = 5;
+/// A restarted voter reads half of the voters, not counting itself. Eight is the least count at
+/// which the catalog survives a restart of all nodes without any three of them.
+const MAX_VOTER_COUNT: usize = 8;
+const FORMAT_1_MAX_VOTER_COUNT: usize = 5;
 /// A voter may be one hop farther from the centre for each of its links, up to this many.
 const MAX_REWARDED_DEGREE: usize = 4;
 
@@ -106,11 +109,13 @@ pub(crate) fn choose_voters(
     topology: &Topology,
     retired_nodes: &NodeSet,
     current: &NodeSet,
+    has_extended_voters: bool,
 ) -> NodeSet {
+    let max_count = if has_extended_voters { MAX_VOTER_COUNT } else { FORMAT_1_MAX_VOTER_COUNT };
     let nodes = topology.list_nodes();
     let eligible = nodes.difference(retired_nodes);
     let mut voters = current.intersection(&eligible);
-    if voters.len() == MAX_VOTER_COUNT {
+    if voters.len() == max_count {
         return voters;
     }
     let graph = Graph::new(topology);
@@ -122,7 +127,7 @@ pub(crate) fn choose_voters(
             MAX_REWARDED_DEGREE.saturating_sub(topology.get_neighbours(node).len());
         (usize::from(hop_counts[node.index()]) + missing_link_count, missing_link_count)
     });
-    options.truncate(MAX_VOTER_COUNT - voters.len());
+    options.truncate(max_count - voters.len());
     voters.extend(options);
     voters
 }

@@ -30,6 +30,9 @@ pub struct CatalogSnapshot {
     pub retired_nodes: NodeSet,
     /// The nodes that should run consensus.
     pub voters: NodeSet,
+    /// False in a catalog from format version 1, which has at most five voters until `ExtendVoters`.
+    #[serde(deserialize_with = "crate::file::decode_since_version_2")]
+    pub has_extended_voters: bool,
     pub next_table_id: TableId,
     /// Nodes that take no writes, because the next change of the topology may remove them.
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]

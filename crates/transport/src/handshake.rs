@@ -3,19 +3,25 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cutwise_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Connection;
 use crate::mesh::Shared;
+use crate::topology_probe::{PROBE_MAGIC, answer_probe};
+use crate::{Connection, Mesh};
 
-const MAGIC: [u8; 4] = *b"CUTW";
+pub(crate) const MAGIC: [u8; 4] = *b"CUTW";
+pub(crate) const GREETING_BYTES: usize = MAGIC.len() + 3 * size_of::<u16>() + size_of::<u64>();
 /// Nodes with different versions refuse each other.
 pub const PROTOCOL_VERSION: u16 = 10;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a caller that is no neighbour may take to begin its probe.
+const PROBE_START_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_VERSION: u16 = PROTOCOL_VERSION;
 const MIN_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(250);
@@ -39,8 +45,12 @@ pub(crate) async fn dial_peer(
     let start_time = Instant::now();
     let mut logged_errors = BTreeSet::new();
     loop {
-        let attempt =
-            async { exchange_greetings(&shared, shared.connector.connect(peer).await?).await };
+        let attempt = async {
+            let mut connection = shared.connector.connect(peer).await?;
+            send_greeting(&shared, &mut connection).await?;
+            let magic = connection.stream.read_u32_le().await?.to_le_bytes();
+            read_greeting(&shared, connection, magic).await
+        };
         // A short timeout bounds the kernel's backoff for a connection request that got no answer.
         let error = match timeout(MIN_DIAL_TIMEOUT + 8 * hop_time, attempt).await {
             Ok(Ok(established)) => return established,
@@ -60,25 +70,37 @@ pub(crate) async fn dial_peer(
     }
 }
 
-/// Completes the handshake of an accepted connection.
+/// Completes the handshake of an accepted connection, or answers its probe.
 pub(crate) async fn greet_peer(
     shared: Arc<Shared>,
-    connection: Connection,
+    mut connection: Connection,
 ) -> Option<EstablishedConnection> {
-    let result = timeout(HANDSHAKE_TIMEOUT, exchange_greetings(&shared, connection)).await.ok()?;
-    result.inspect_err(|error| tracing::debug!(%error, "link handshake failed")).ok()
+    let handshake = async {
+        let greeting = timeout(HANDSHAKE_TIMEOUT, send_greeting(&shared, &mut connection)).await?;
+        let magic_timeout = if greeting.is_ok() { HANDSHAKE_TIMEOUT } else { PROBE_START_TIMEOUT };
+        let magic = timeout(magic_timeout, connection.stream.read_u32_le()).await??.to_le_bytes();
+        if magic == PROBE_MAGIC {
+            return answer_probe(&Mesh { shared }, connection).await.map(|()| None);
+        }
+        greeting?;
+        timeout(HANDSHAKE_TIMEOUT, read_greeting(&shared, connection, magic)).await?.map(Some)
+    };
+    handshake.await.inspect_err(|error| tracing::debug!(%error, "link handshake failed")).ok()?
 }
 
-async fn exchange_greetings(
-    shared: &Shared,
-    mut connection: Connection,
-) -> io::Result<EstablishedConnection> {
-    let refuse = |message: String| Err(io::Error::new(io::ErrorKind::InvalidData, message));
+fn refuse_peer<T>(message: String) -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
+async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Result<()> {
+    if shared.is_removed.load(Ordering::Relaxed) {
+        return refuse_peer("this node was removed from the cluster".to_owned());
+    }
     let (node, peer, stream) = (shared.node.0, connection.peer.0, &mut connection.stream);
     let sequence = {
         let router = shared.router.lock();
         if !router.links.contains_key(&connection.peer) {
-            return refuse(format!(
+            return refuse_peer(format!(
                 "node {} is not a neighbour",
                 router.get_node_name(connection.peer)
             ));
@@ -87,20 +109,28 @@ async fn exchange_greetings(
     };
     let header = [PROTOCOL_VERSION, node, peer].map(u16::to_le_bytes);
     stream.write_all(&[&MAGIC, header.as_flattened(), &sequence.to_le_bytes()].concat()).await?;
-    stream.flush().await?;
+    stream.flush().await
+}
 
-    if stream.read_u32_le().await?.to_le_bytes() != MAGIC {
-        return refuse("the peer does not speak the link protocol".to_owned());
+/// Reads the rest of a greeting that began with `magic`.
+async fn read_greeting(
+    shared: &Shared,
+    mut connection: Connection,
+    magic: [u8; 4],
+) -> io::Result<EstablishedConnection> {
+    let (node, peer, stream) = (shared.node.0, connection.peer.0, &mut connection.stream);
+    if magic != MAGIC {
+        return refuse_peer("the peer does not speak the link protocol".to_owned());
     }
     let version = stream.read_u16_le().await?;
     if version != PROTOCOL_VERSION {
-        return refuse(format!(
+        return refuse_peer(format!(
             "the peer has link protocol version {version}, expected {PROTOCOL_VERSION}"
         ));
     }
     let indexes = (stream.read_u16_le().await?, stream.read_u16_le().await?);
     if indexes != (peer, node) {
-        return refuse(format!(
+        return refuse_peer(format!(
             "the peer's topology gives the ends of this link the indexes {indexes:?}, expected \
              ({peer}, {node}); topology files must list the nodes in the same order"
         ));

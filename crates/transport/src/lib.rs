@@ -28,6 +28,7 @@ mod shaper;
 mod socket;
 mod tcp;
 mod timer;
+mod topology_probe;
 
 pub use connector::{Connection, Connector, SendQueue, Stream};
 pub use credentials::NodeCredentials;
@@ -42,3 +43,4 @@ pub use message::{Class, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service};
 pub use scheduler::MAX_QUEUED_BYTES;
 pub use socket::bind_listener;
 pub use tcp::TcpConnector;
+pub use topology_probe::TopologyUpdate;

@@ -1,7 +1,7 @@
 //! The handle through which a node's components use the links.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::driver::Driver;
 use crate::frame::Envelope;
 use crate::link::Link;
 use crate::router::{OutgoingMessage, Router};
+use crate::topology_probe::{TopologyUpdate, probe_down_links};
 use crate::{
     Class, Connector, LinkState, LinkStatistics, MeshEvent, ReplyAddress, Service, Subscription,
 };
@@ -51,6 +52,9 @@ pub(crate) struct Shared {
     pub connector: Arc<dyn Connector>,
     pub router: Mutex<Router>,
     pub driver_waker: Arc<AtomicWaker>,
+    pub topology_update: Mutex<Option<TopologyUpdate>>,
+    /// Set when a former neighbour reports this node's removal. No link opens afterwards.
+    pub is_removed: AtomicBool,
     link_state: watch::Receiver<Arc<LinkState>>,
     next_call_id: AtomicU64,
 }
@@ -59,7 +63,7 @@ pub(crate) struct Shared {
 /// to a neighbour arrive in order while the link's session lasts.
 #[derive(Clone)]
 pub struct Mesh {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 /// Removes a call from the table when its future completes or is dropped.
@@ -84,11 +88,15 @@ impl Mesh {
             link_state: router.database.watch_state(),
             router: Mutex::new(router),
             driver_waker: Arc::default(),
+            topology_update: Mutex::default(),
+            is_removed: AtomicBool::new(false),
             next_call_id: AtomicU64::new(config.derive_first_identifier()),
             connector: config.connector,
         });
         cutwise_runtime::spawn_task(&shutdown, Driver::new(shared.clone()).run());
-        Self { shared }
+        let mesh = Self { shared };
+        cutwise_runtime::spawn_task(&shutdown, probe_down_links(mesh.clone()));
+        mesh
     }
 
     pub fn get_node(&self) -> NodeId {
@@ -239,7 +247,7 @@ impl Mesh {
         self.update_router(|router, now| router.send_message(message, now)).map(drop)
     }
 
-    fn update_router<T>(&self, update: impl FnOnce(&mut Router, Instant) -> T) -> T {
+    pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router, Instant) -> T) -> T {
         let output = update(&mut self.shared.router.lock(), Instant::now());
         self.shared.driver_waker.wake();
         output

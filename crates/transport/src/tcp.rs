@@ -1,7 +1,7 @@
 //! Links over TCP with mutual TLS 1.3.
 //!
 //! Both ends present a certificate from the cluster's authority. The dialling end checks that it
-//! reached the node that it dialled, and the accepting end that the caller is a neighbour.
+//! reached the node that it dialled, and the accepting end identifies the caller.
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,12 +22,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connector::AcceptQueue;
 use crate::credentials::derive_link_identity;
 use crate::handshake::HANDSHAKE_TIMEOUT;
-use crate::link_state::list_neighbours;
 use crate::socket::{bind_listener, connect_host, read_send_queue};
 use crate::{Connection, Connector, NodeCredentials, SendQueue, Stream};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 128;
+/// A caller whose name is not in this node's topology. It may be in a newer one.
+const UNKNOWN_NODE: NodeId = NodeId(u16::MAX);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type TopologyWatch = watch::Receiver<Option<Arc<Topology>>>;
@@ -158,16 +159,14 @@ impl Acceptor {
         let topology = wait_for_topology(&mut self.topology).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
-        let peer = certificate.and_then(|certificate| {
-            list_neighbours(&topology, self.node).map(|(neighbour, _)| neighbour).find(
-                |&neighbour| {
-                    let identity = derive_link_identity(topology.get_name(neighbour));
-                    verify_server_name(&certificate, &identity).is_ok()
-                },
-            )
+        let certificate = certificate.ok_or(io::ErrorKind::InvalidData)?;
+        // A node that was added again has a higher index than the removed one of its name.
+        let others = (0..topology.get_index_count() as u16).rev().map(NodeId);
+        let mut nodes = topology.get_neighbours(self.node).iter().copied().chain(others);
+        let peer = nodes.find(|&node| {
+            verify_server_name(&certificate, &derive_link_identity(topology.get_name(node))).is_ok()
         });
-        let message = "the certificate belongs to no neighbour of this node";
-        let peer = peer.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message))?;
+        let peer = peer.unwrap_or(UNKNOWN_NODE);
         Ok(Connection { peer, stream: Box::new(TlsStream::from(stream)) })
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cutwise_types::{Error, NodeId, NodeSet, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -57,6 +58,15 @@ impl ConsensusClient {
             return Err(self.describe_failure(false));
         }
         self.call_leader(Request::ReadVersion, READ_TIMEOUT).await
+    }
+
+    pub async fn declare_voters_lost(&self, nodes: &NodeSet) -> Result<()> {
+        let (mesh, voters) = (&self.history.mesh, self.history.get_snapshot().voters.clone());
+        let request = Request::DeclareLost(nodes.clone());
+        let calls = voters.iter().map(|voter| call_voter(mesh, voter, &request, ATTEMPT_TIMEOUT));
+        let replies = join_all(calls).await;
+        let reply_count = replies.iter().filter(|reply| **reply == Ok(Some(true))).count();
+        if 2 * reply_count > voters.len() { Ok(()) } else { Err(self.describe_failure(false)) }
     }
 
     async fn call_leader(&self, request: Request, timeout: Duration) -> Outcome {

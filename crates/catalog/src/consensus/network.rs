@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Graph;
 use cutwise_transport::{Mesh, Service};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -42,6 +42,8 @@ pub(super) enum Request {
     },
     Propose(Proposal),
     ReadVersion,
+    /// Applies to the receiver's current recovery only.
+    DeclareLost(NodeSet),
 }
 
 pub(super) type AppendReply = Result<Option<LogId>, StreamAppendError<RaftTypes>>;

@@ -9,11 +9,15 @@
 //! A voter that did not answer may still be counting a forgotten vote or acknowledgement toward a
 //! majority. So the voters that did answer refuse every term that it can have reached, before they
 //! report their states. It must then win a new election.
+//!
+//! A bare majority of an odd number of voters is one too few for that. It recovers only after an
+//! operator has declared all the others lost, and then relies on its own disks as Raft does.
 
 use std::time::Duration;
 
 use cutwise_types::{NodeSet, Result};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -113,6 +117,7 @@ pub(super) async fn recover_state(
     history: &History,
     file: &CatalogFile,
     min_terms: &MinTerms,
+    lost_nodes: &Mutex<NodeSet>,
 ) -> Result<VoterState> {
     let start_time = Instant::now();
     let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), None).await?;
@@ -124,8 +129,11 @@ pub(super) async fn recover_state(
         let responders = state.poll_voters(history, timeout).await;
         covered_voters.extend(responders.iter());
         let meets_every_majority = |voters: &NodeSet| {
-            *voters == NodeSet::single(history.mesh.get_node())
-                || 2 * voters.intersection(&responders).len() >= voters.len()
+            let mut silent_voters = voters.difference(&responders);
+            silent_voters.remove(history.mesh.get_node());
+            2 * voters.intersection(&responders).len() >= voters.len()
+                || (2 * silent_voters.len() < voters.len()
+                    && silent_voters.is_subset(&lost_nodes.lock()))
         };
         if state.list_voter_sets(history).iter().all(meets_every_majority) {
             let silent_voters = state.list_other_voters(history).difference(&covered_voters);

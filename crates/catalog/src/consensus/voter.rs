@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_transport::{Message, Service};
-use cutwise_types::{Error, NodeId, Result};
+use cutwise_types::{Error, NodeId, NodeSet, Result};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{SnapshotResponse, StreamAppendError, VoteResponse};
@@ -42,6 +42,8 @@ struct Voter {
     history: Arc<History>,
     file: CatalogFile,
     min_terms: MinTerms,
+    /// The nodes that an operator has declared lost since the last recovery began.
+    lost_nodes: Mutex<NodeSet>,
     /// `None` until recovery has finished.
     raft: Mutex<Option<Raft>>,
 }
@@ -61,7 +63,8 @@ impl Drop for RaftGuard<'_> {
 
 /// Runs on every node until it is dropped.
 pub(crate) async fn run_consensus(history: Arc<History>, file: CatalogFile, min_terms: MinTerms) {
-    let voter = Voter { history, file, min_terms, raft: Mutex::new(None) };
+    let voter =
+        Voter { history, file, min_terms, lost_nodes: Mutex::default(), raft: Mutex::new(None) };
     futures::future::join(voter.serve_requests(), voter.supervise_raft()).await;
 }
 
@@ -118,7 +121,8 @@ impl Voter {
     /// Returns only with an error, such as a failed write.
     async fn run_raft(&self) -> Result<()> {
         let (history, mesh) = (&self.history, &self.history.mesh);
-        let state = recover_state(history, &self.file, &self.min_terms).await?;
+        *self.lost_nodes.lock() = NodeSet::new();
+        let state = recover_state(history, &self.file, &self.min_terms, &self.lost_nodes).await?;
         let is_new_cluster = state.vote.is_none();
         self.file.write_value(|| &state).await?;
         let store = VoterStore::new(state, self.file.clone());
@@ -221,6 +225,10 @@ impl Voter {
                 Some(encode_message(
                     &refusal.map_or(response, |vote| VoteResponse::new(vote, None, false)),
                 ))
+            }
+            Request::DeclareLost(nodes) => {
+                self.lost_nodes.lock().extend(nodes.iter());
+                Some(encode_message(&true))
             }
             Request::PreVote(request) => encode_reply(raft?.pre_vote(request).await),
             Request::InstallSnapshot { vote, state } => {

@@ -37,6 +37,6 @@ fn replicas_are_balanced_and_voters_are_well_connected() {
     let mut replica_counts = vec![0; 640];
     snapshot.candidates.iter().flatten().for_each(|node| replica_counts[node.index()] += 1);
     assert!(replica_counts.iter().all(|&count| count <= 4), "{replica_counts:?}");
-    assert_eq!(snapshot.voters.len(), 5);
+    assert_eq!(snapshot.voters.len(), 8);
     assert!(snapshot.voters.iter().all(|voter| snapshot.topology.get_neighbours(voter).len() >= 3));
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cutwise_catalog::{Catalog, CatalogConfig};
 use cutwise_disk::MemoryDisk;
 use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig};
+use cutwise_types::NodeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep};
@@ -160,6 +161,30 @@ async fn the_whole_cluster_restarts_with_one_node_gone() {
             assert_eq!(cluster.check_agreement().await.tables.len(), 1);
             assert_eq!(cluster.propose(create_table("after")).await.unwrap().tables.len(), 2);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_whole_cluster_restarts_without_a_minority_of_its_voters() {
+    for (node_count, lost_count, needs_declaration) in
+        [(3, 1, true), (5, 2, true), (6, 2, false), (7, 3, true), (8, 3, false), (12, 3, false)]
+    {
+        let mut cluster = Cluster::start(TopologyKind::Clique, node_count).await;
+        cluster.propose(create_table("before")).await.unwrap();
+        cluster.running.clear();
+        let lost_nodes: NodeSet = cluster.genesis.voters.iter().take(lost_count).collect();
+        let survivors = cluster.genesis.topology.list_nodes().difference(&lost_nodes);
+        for node in survivors.iter() {
+            cluster.start_node(node).await;
+        }
+        if needs_declaration {
+            let error = cluster.propose(create_table("refused")).await.unwrap_err();
+            assert_eq!(error.state, SqlState::UNAVAILABLE);
+            let catalog = cluster.get_catalog(survivors.first().unwrap());
+            catalog.declare_voters_lost(&lost_nodes).await.unwrap();
+        }
+        assert_eq!(cluster.propose(create_table("after")).await.unwrap().tables.len(), 2);
+        cluster.check_agreement().await;
     }
 }
 

@@ -37,7 +37,7 @@ impl Node {
             // The catalog is current only once the store is writable, so the lock comes first.
             let guard = self.store.begin_write().await;
             let catalog = self.catalog.get_snapshot();
-            if catalog.leaving_nodes.contains(id) || !catalog.topology.contains(id) {
+            if catalog.leaving_nodes.contains(id) || self.mesh.is_removed() {
                 let message = format!("node {} is being removed from the cluster", self.get_name());
                 return Err(Error::new(SqlState::UNAVAILABLE, message));
             }

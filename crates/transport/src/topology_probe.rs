@@ -1,0 +1,148 @@
+//! Tells a node of a topology change that none of its links can carry to it.
+//!
+//! Both ends of a link that stays down open a short connection to each other. If the caller has the
+//! newer topology, it delivers that, so a node learns of a link that was added while it was cut off.
+//! If the caller has been removed, it learns only that.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cutwise_types::{NodeId, NodeSet};
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use crate::handshake::{GREETING_BYTES, MAGIC, PROBE_VERSION};
+use crate::{Class, Connection, MAX_MESSAGE_BYTES, Mesh, Service};
+
+pub(crate) const PROBE_MAGIC: [u8; 4] = *b"CUTP";
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+
+const REPLY_NO_UPDATE: u8 = 0;
+const REPLY_SEND_UPDATE: u8 = 1;
+const REPLY_REMOVED: u8 = 2;
+
+/// Describes the mesh's topology to nodes that have an older one.
+#[derive(Clone)]
+pub struct TopologyUpdate {
+    pub version: u64,
+    /// Returns the message for the [`Service::CATALOG`] of such a node.
+    pub encode_message: Arc<dyn Fn() -> Bytes + Send + Sync>,
+}
+
+impl Mesh {
+    /// Enables probes. Call it after each [`set_topology`](Self::set_topology).
+    pub fn set_topology_update(&self, update: TopologyUpdate) {
+        *self.shared.topology_update.lock() = Some(update);
+    }
+
+    /// Whether this node knows that it was removed from the topology.
+    pub fn is_removed(&self) -> bool {
+        self.shared.is_removed.load(Ordering::Relaxed)
+            || !self.get_link_state().get_topology().contains(self.get_node())
+    }
+
+    fn list_down_neighbours(&self) -> NodeSet {
+        let router = self.shared.router.lock();
+        router.links.iter().filter(|(_, link)| !link.is_up()).map(|(&node, _)| node).collect()
+    }
+}
+
+pub(crate) async fn probe_down_links(mesh: Mesh) {
+    while !mesh.shared.is_removed.load(Ordering::Relaxed) {
+        let earlier_neighbours = mesh.list_down_neighbours();
+        sleep(PROBE_INTERVAL).await;
+        let Some(update) = mesh.shared.topology_update.lock().clone() else { continue };
+        let neighbours = mesh.list_down_neighbours().intersection(&earlier_neighbours);
+        // The dialler of the link reports why it is down.
+        join_all(neighbours.iter().map(|neighbour| send_probe(&mesh, neighbour, &update))).await;
+    }
+}
+
+async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> io::Result<()> {
+    let exchange = async {
+        let mut stream = mesh.shared.connector.connect(neighbour).await?.stream;
+        let header = [PROBE_VERSION, mesh.get_node().0, neighbour.0].map(u16::to_le_bytes);
+        let request = [&PROBE_MAGIC, header.as_flattened(), &update.version.to_le_bytes()].concat();
+        stream.write_all(&request).await?;
+        stream.flush().await?;
+        // A node that knows the link greets before it reads.
+        let mut reply = stream.read_u8().await?;
+        if reply == MAGIC[0] {
+            stream.read_exact(&mut [0; GREETING_BYTES - 1]).await?;
+            reply = stream.read_u8().await?;
+        }
+        io::Result::Ok((stream, reply))
+    };
+    let (mut stream, reply) = timeout(REPLY_TIMEOUT, exchange).await??;
+    if reply == REPLY_REMOVED && !mesh.shared.is_removed.swap(true, Ordering::Relaxed) {
+        tracing::warn!("this node was removed from the cluster, and serves no table");
+        // A neighbour that was removed too could otherwise confirm writes on this node.
+        let neighbours = mesh.get_topology().get_neighbours(mesh.get_node()).to_vec();
+        mesh.update_router(|router, now| {
+            neighbours
+                .iter()
+                .for_each(|&node| router.close_session(node, "this node was removed", now))
+        });
+    }
+    if reply != REPLY_SEND_UPDATE {
+        return Ok(());
+    }
+    let transfer = async {
+        let payload = (update.encode_message)();
+        stream.write_u32_le(payload.len() as u32).await?;
+        stream.write_all(&payload).await?;
+        stream.flush().await?;
+        // The neighbour closes the connection when it has everything.
+        stream.read(&mut [0]).await.map(drop)
+    };
+    timeout(TRANSFER_TIMEOUT, transfer).await?
+}
+
+/// Answers a caller that has sent [`PROBE_MAGIC`].
+pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Result<()> {
+    let Connection { peer, mut stream } = connection;
+    let exchange = async {
+        if stream.read_u16_le().await? != PROBE_VERSION {
+            return Ok(());
+        }
+        // A node that is added again keeps its name, and so its certificate, but not its index.
+        let (caller, target) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
+        let version = stream.read_u64_le().await?;
+        let reply = match target == mesh.get_node().0 {
+            true => choose_reply(mesh, peer, NodeId(caller), version),
+            false => REPLY_NO_UPDATE,
+        };
+        stream.write_u8(reply).await?;
+        stream.flush().await?;
+        if reply == REPLY_SEND_UPDATE {
+            let mut payload = vec![0; MAX_MESSAGE_BYTES.min(stream.read_u32_le().await? as usize)];
+            stream.read_exact(&mut payload).await?;
+            mesh.send(mesh.get_node(), Service::CATALOG, Class::Write, payload.into())
+                .map_err(io::Error::other)?;
+        }
+        Ok(())
+    };
+    timeout(TRANSFER_TIMEOUT, exchange).await?
+}
+
+/// `peer` has the name in the caller's certificate, and `caller` is the index that it claims.
+fn choose_reply(mesh: &Mesh, peer: NodeId, caller: NodeId, version: u64) -> u8 {
+    let topology = mesh.get_topology();
+    let is_removed =
+        |node: NodeId| node.index() < topology.get_index_count() && !topology.contains(node);
+    let is_newer =
+        mesh.shared.topology_update.lock().as_ref().is_some_and(|own| own.version < version);
+    if is_removed(caller) && topology.get_name(caller) == topology.get_name(peer) {
+        REPLY_REMOVED
+    } else if is_newer && !is_removed(peer) && !mesh.list_down_neighbours().is_empty() {
+        REPLY_SEND_UPDATE
+    } else {
+        REPLY_NO_UPDATE
+    }
+}
