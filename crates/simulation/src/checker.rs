@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cutwise_types::SqlState;
 
 use crate::clients::{History, QueryRecord, Time, WriteRecord};
-use crate::model::{Database, Row, WRITE_ROW_TAG};
+use crate::model::{Database, QueryShape, Row, WRITE_ROW_TAG};
 
 pub fn check_history(history: &History) -> Result<(), String> {
     // When a finished query first held each write. The queries are in the order of their ends.
@@ -29,6 +29,11 @@ pub fn check_history(history: &History) -> Result<(), String> {
         }
     }
     history.writes.iter().try_for_each(|write| match &write.reply {
+        Some((_, Err(error)))
+            if error.state == SqlState::SERIALIZATION_FAILURE && history.has_added_node =>
+        {
+            Ok(())
+        }
         Some((_, Err(error))) if !is_expected_write_error(error.state) => {
             Err(format!("unexpected error: {write:?}"))
         }
@@ -80,7 +85,10 @@ fn check_snapshot(
 ) -> Result<(), String> {
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
     for (number, write) in history.writes.iter().enumerate() {
-        if snapshot.contains(&number) || !is_in_scope(query, write) {
+        if snapshot.contains(&number)
+            || !is_in_scope(query, write)
+            || history.may_be_discarded(write.node, query.end_time)
+        {
             continue;
         }
         let violation = match write.get_acknowledgement_time() {
@@ -99,5 +107,8 @@ fn check_snapshot(
 }
 
 fn is_in_scope(query: &QueryRecord, write: &WriteRecord) -> bool {
-    !query.is_local || write.node == query.node
+    match query.shape {
+        QueryShape::OneHome(home) => write.node == home,
+        _ => !query.is_local || write.node == query.node,
+    }
 }

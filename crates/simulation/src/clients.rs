@@ -9,6 +9,7 @@ use cutwise_types::{NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::audit::ActionRecord;
 use crate::model::{Change, QueryShape, Row};
 
 /// A simulated time. `event_index` orders the events of one instant.
@@ -23,10 +24,36 @@ pub struct History {
     /// Indexed by the number of the write.
     pub writes: Vec<WriteRecord>,
     pub queries: Vec<QueryRecord>,
+    pub actions: Vec<ActionRecord>,
+    /// When the removal of a node with FORCE was first submitted.
+    pub forced_removal_times: BTreeMap<NodeId, Time>,
+    /// A transaction may fail with 40001 if a node is added during one of its statements.
+    pub has_added_node: bool,
+    pub clock_offsets: BTreeMap<NodeId, ClockOffset>,
     event_count: u64,
     /// The writers that may start a write. A write with an unknown outcome may take effect at any
     /// later time, so its writer never writes again.
     idle_writers: BTreeMap<NodeId, Vec<usize>>,
+}
+
+/// The microseconds by which a wall clock is ahead.
+#[derive(Debug, Default)]
+pub struct ClockOffset {
+    current: i64,
+    pub max: i64,
+}
+
+impl History {
+    pub fn record_clock_jump(&mut self, node: NodeId, microseconds: i64) {
+        let offset = self.clock_offsets.entry(node).or_default();
+        offset.current += microseconds;
+        offset.max = offset.max.max(offset.current);
+    }
+
+    /// Whether a forced removal may have discarded the rows of `home` before `time`.
+    pub fn may_be_discarded(&self, home: NodeId, time: Time) -> bool {
+        self.forced_removal_times.get(&home).is_some_and(|&removal_time| removal_time < time)
+    }
 }
 
 #[derive(Debug)]
@@ -69,12 +96,16 @@ impl WriteRecord {
 pub struct Clients {
     pub cluster: Arc<TestCluster>,
     pub history: Arc<Mutex<History>>,
+    /// The true time since 1970 at `start_instant`.
+    pub start_wall_time: Duration,
     start_instant: Instant,
 }
 
 impl Clients {
     pub fn new(cluster: Arc<TestCluster>) -> Self {
-        Self { cluster, history: Arc::default(), start_instant: Instant::now() }
+        let node = cluster.get_node(NodeId(0)).expect("every node of a new cluster runs");
+        let start_wall_time = Duration::from_micros((node.config.wall_clock)() as u64);
+        Self { cluster, history: Arc::default(), start_wall_time, start_instant: Instant::now() }
     }
 
     pub fn record_time(&self) -> Time {
@@ -146,11 +177,11 @@ impl Clients {
     }
 
     /// A new node accepts no client until it has received the cluster's roles.
-    fn find_serving_node(&self, node: NodeId) -> Option<Node> {
+    pub fn find_serving_node(&self, node: NodeId) -> Option<Node> {
         self.cluster.get_node(node).filter(|node| !node.catalog.get_snapshot().roles.is_empty())
     }
 
-    async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
+    pub async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
         let shutdown = self.find_serving_node(node)?.shutdown;
         let statement = self.cluster.run_sql(node, text);
         tokio::select! {

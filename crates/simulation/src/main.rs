@@ -3,10 +3,12 @@
 //! The nodes are the product's own, on in-memory links and disks and under a paused clock. A seed
 //! selects the topology, the statements and the faults. docs/simulation.md describes the method.
 
+mod audit;
 mod checker;
 mod clients;
 mod entropy;
 mod faults;
+mod membership;
 mod model;
 mod orphans;
 mod scenario;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cutwise_types::NodeId;
 use rand::{Rng, RngExt};
 
 const METER_COUNT: i64 = 40;
@@ -107,6 +108,8 @@ pub enum QueryShape {
     PinnedJoin,
     AntiJoin,
     DistinctCount,
+    /// Returns only the writes of one home, which a pattern selects.
+    OneHome(NodeId),
 }
 
 impl QueryShape {
@@ -132,6 +135,11 @@ impl QueryShape {
             }
             Self::DistinctCount => {
                 "SELECT region, count(*), count(DISTINCT meter) FROM meters GROUP BY 1"
+            }
+            Self::OneHome(NodeId(index)) => {
+                return format!(
+                    "SELECT {WRITE_ROW_TAG}, number, 0 FROM writes WHERE cutwise_node LIKE '%{index:03}'"
+                );
             }
         };
         format!("{query} UNION ALL SELECT {WRITE_ROW_TAG}, number, 0 FROM writes")
@@ -186,7 +194,7 @@ impl Database {
                     prices.for_each(|price| add_row(region, amount * price));
                 }),
                 QueryShape::AntiJoin if regions.is_empty() => add_row(meter, amount),
-                QueryShape::AntiJoin | QueryShape::DistinctCount => {}
+                QueryShape::AntiJoin | QueryShape::DistinctCount | QueryShape::OneHome(_) => {}
             }
         }
         if let QueryShape::DistinctCount = shape {

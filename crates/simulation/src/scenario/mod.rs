@@ -3,6 +3,7 @@
 //! Statements run in bursts around each fault and each repair, so that little simulated work is
 //! spent on a cluster in a steady state.
 
+mod operations;
 mod outages;
 mod schedules;
 
@@ -19,7 +20,9 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::operations::OperationsPlan;
 use crate::Summary;
+use crate::audit::AUDITED_SCHEMA;
 use crate::checker::check_history;
 use crate::clients::Clients;
 use crate::faults::{Backups, Fault, choose_node};
@@ -27,10 +30,16 @@ use crate::model::{Change, QueryShape, format_schema};
 
 /// After the faults end, every node must write and answer within this time.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const OPERATIONS_PROBABILITY: f64 = 0.4;
 
 struct Scenario {
     random: ChaCha8Rng,
     topology: Topology,
+    /// Held while a change of the topology runs.
+    topology_lock: Arc<tokio::sync::Mutex<()>>,
+    operations_plan: Option<OperationsPlan>,
+    /// Bursts write nothing on these nodes.
+    empty_nodes: NodeSet,
     pinned_node: NodeId,
     disk_latency: Duration,
     clients: Clients,
@@ -70,11 +79,16 @@ fn generate_topology(random: &mut ChaCha8Rng) -> cutwise_types::Result<Topology>
 impl Scenario {
     async fn start(seed: u64) -> Result<Self, String> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let topology = generate_topology(&mut random).map_err(|error| error.message)?;
+        // A separate generator leaves the draws of the other schedules independent of this choice.
+        let choice = match ChaCha8Rng::seed_from_u64(!seed).random_bool(OPERATIONS_PROBABILITY) {
+            true => OperationsPlan::generate(&mut random).map(|(plan, mesh)| (Some(plan), mesh)),
+            false => generate_topology(&mut random).map(|mesh| (None, mesh)),
+        };
+        let (operations_plan, topology) = choice.map_err(|error| error.message)?;
         let pinned_node = choose_node(&mut random, &topology.list_nodes());
         let disk_latency = Duration::from_millis([0, 2, 8, 30][random.random_range(0..4)]);
         cutwise_runtime::set_simulated_disk_latency(disk_latency);
-        let schema = format_schema(topology.get_name(pinned_node));
+        let schema = format_schema(topology.get_name(pinned_node)) + AUDITED_SCHEMA;
         let cluster =
             timeout(PROGRESS_TIMEOUT, TestCluster::start(topology.clone(), &schema, seed))
                 .await
@@ -91,6 +105,9 @@ impl Scenario {
         let mut scenario = Self {
             random,
             topology,
+            topology_lock: Arc::default(),
+            operations_plan,
+            empty_nodes: operations_plan.map(OperationsPlan::list_empty_nodes).unwrap_or_default(),
             pinned_node,
             disk_latency,
             clients,
@@ -111,6 +128,9 @@ impl Scenario {
     fn inject_fault_without_burst(&mut self, fault: &Fault) {
         tracing::info!("FAULT {fault:?}");
         self.fault_count += 1;
+        if let Fault::ClockJump { node, microseconds } = *fault {
+            self.clients.history.lock().record_clock_jump(node, microseconds);
+        }
         fault.inject_fault(&self.clients.cluster, &mut self.random, &self.backups);
     }
 
@@ -123,8 +143,9 @@ impl Scenario {
     /// Starts writes and queries, and returns while they run, after copying every disk.
     async fn start_burst(&mut self) {
         let nodes = self.topology.list_nodes();
+        let homes = nodes.difference(&self.empty_nodes);
         for _ in 0..4 {
-            let (node, clients) = (choose_node(&mut self.random, &nodes), self.clients.clone());
+            let (node, clients) = (choose_node(&mut self.random, &homes), self.clients.clone());
 
             let steps = [(); 3].map(|()| (self.choose_delay(0..60), self.generate_change(node)));
             self.statements.spawn(async move {

@@ -19,6 +19,9 @@ const MAX_WITNESS_LAG: Duration = Duration::from_secs(65);
 
 impl Scenario {
     pub(super) async fn run_schedule(&mut self) -> Result<(), String> {
+        if let Some(plan) = self.operations_plan {
+            return self.run_operations(plan).await;
+        }
         if let Some(node) = self.choose_permanent_failure() {
             return self.run_permanent_failure(node).await;
         }
@@ -179,6 +182,7 @@ impl Scenario {
         file.links.extend(self.topology.to_file().links);
         self.topology = file.build_topology().map_err(|error| error.message)?;
 
+        self.clients.history.lock().has_added_node = true;
         let cluster = &self.clients.cluster;
         let statement = format!("ALTER CLUSTER SET TOPOLOGY '{}'", self.topology.to_json());
         cluster.run_sql(NodeId(0), &statement).await.map_err(|error| error.message)?;
