@@ -29,6 +29,23 @@ With three voters the rule needs all of them. The first version proceeded with o
 could lose a change. Now a dead voter loses its vote as soon as it is sealed. Both survivors were needed
 anyway, and of two voters each has every change, so they can recover from each other.
 
+## Voters that stay off after a blackout
+
+With two of five voters dead, a restart of the others stopped DDL for good, and with it the reads of sealed
+fragments and a replacement's new address. The options were compared by argument:
+
+| Option | Outcome |
+| --- | --- |
+| Retire a dead voter sooner | No help if both die at once, or in the blackout. |
+| Let three of five recover after a timeout | Unsafe, as above. |
+| Let an operator declare the other two lost | Built, for clusters of 3, 5 or 7 nodes. It needs a person, and trusts the remaining disks. |
+| More voters | Chosen. A voter reads half of the voters, so an even count recovers with a bare majority: five of eight, where nine would need six. |
+
+The leader sends seven heartbeats instead of four, and a change needs the fifth acknowledgement instead of the
+third. Voters replay old log entries, so an old catalog keeps five until a committed `ExtendVoters`. A new cluster
+starts with eight and has another fingerprint, so that a node with an empty disk gets a snapshot of an upgraded
+catalog and does not replay its changes on a different version 1.
+
 ## A forgotten acknowledgement
 
 Reading three voters misses what only the fourth knows. A leader can count an acknowledgement, be cut off

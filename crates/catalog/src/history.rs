@@ -123,6 +123,7 @@ impl History {
         let update = Update::Snapshot(snapshot.clone());
         self.mesh.set_topology_update(TopologyUpdate {
             version: snapshot.topology_version,
+            voters: snapshot.voters.clone(),
             encode_message: Arc::new(move || encode_message(&update)),
         });
         self.snapshot.send_replace(snapshot);

@@ -31,6 +31,8 @@ const REPLY_REMOVED: u8 = 2;
 #[derive(Clone)]
 pub struct TopologyUpdate {
     pub version: u64,
+    /// A node that reaches a majority of these gets its changes over its links, and accepts no probe's.
+    pub voters: NodeSet,
     /// Returns the message for the [`Service::CATALOG`] of such a node.
     pub encode_message: Arc<dyn Fn() -> Bytes + Send + Sync>,
 }
@@ -136,11 +138,13 @@ fn choose_reply(mesh: &Mesh, peer: NodeId, caller: NodeId, version: u64) -> u8 {
     let topology = mesh.get_topology();
     let is_removed =
         |node: NodeId| node.index() < topology.get_index_count() && !topology.contains(node);
-    let is_newer =
-        mesh.shared.topology_update.lock().as_ref().is_some_and(|own| own.version < version);
+    let is_needed = mesh.shared.topology_update.lock().as_ref().is_some_and(|own| {
+        let reachable_voters = own.voters.intersection(mesh.get_link_state().get_reachable_nodes());
+        own.version < version && 2 * reachable_voters.len() <= own.voters.len()
+    });
     if is_removed(caller) && topology.get_name(caller) == topology.get_name(peer) {
         REPLY_REMOVED
-    } else if is_newer && !is_removed(peer) && !mesh.list_down_neighbours().is_empty() {
+    } else if is_needed && !is_removed(peer) {
         REPLY_SEND_UPDATE
     } else {
         REPLY_NO_UPDATE
