@@ -31,6 +31,10 @@ a home after the client had created the table again and written to it.
 Some lost inserts began after the fault had ended. They had checked the table before they waited for the write
 lock, and the catalog advanced during that wait. The check is now repeated under the lock.
 
+The first version assumed that a sealed home acknowledges no write under its old catalog. Seed 137 of the
+simulation refuted that: a paused home logs an entry as it resumes, and the entry is confirmed once the seal is
+lifted. A write now checks its tables again before it is acknowledged.
+
 ## Retention
 
 | Option | Outcome |

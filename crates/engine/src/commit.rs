@@ -62,7 +62,21 @@ impl Session {
         self.wait_for_own_tables(&keyed_tables).await;
         let guard = self.prepare_log_entry().await?;
         progress.is_in_flight = true;
-        guard.append().await?.wait_for_acknowledgement().await
+        guard.append().await?.wait_for_acknowledgement().await?;
+        self.check_fragments_exist()
+    }
+
+    /// A `DROP` does not wait for a sealed home, whose pending entries are confirmed when it returns.
+    fn check_fragments_exist(&self) -> Result<()> {
+        let (catalog, home) = (self.node.catalog.get_snapshot(), self.node.get_id());
+        for (&id, writes) in &self.transaction.writes.tables {
+            let homes = catalog.get_table_by_id(id).map(|table| &table.pinned_nodes);
+            if homes.is_none_or(|homes| homes.as_ref().is_some_and(|homes| !homes.contains(home))) {
+                let message = format!("table \"{}\" was dropped with its rows", writes.schema.name);
+                return Err(Error::new(SqlState::OUTCOME_UNKNOWN, message));
+            }
+        }
+        Ok(())
     }
 
     /// Replicates the large insertions, and only then takes the write lock.

@@ -31,6 +31,7 @@ impl Session {
         }
         let node = &self.node.clone();
         let nodes = find_unreachable_nodes(node, names)?;
+        node.catalog.declare_voters_lost(&nodes).await?;
         let catalog = node.catalog.refresh().await?;
         let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes);
         let homes = Vec::from_iter(nodes.iter());

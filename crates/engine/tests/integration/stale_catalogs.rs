@@ -163,3 +163,15 @@ async fn insert_that_waits_for_a_sealed_node_does_not_go_to_a_dropped_table() {
     tokio::join!(insert, async { cluster.network.heal_all() });
     check_script(&cluster, "0: SELECT id FROM events => [2]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn insert_that_a_sealed_node_logs_as_it_resumes_is_not_acknowledged_into_a_dropped_table() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    check_script(&cluster, "2: INSERT INTO events VALUES (1) => INSERT 0 1").await;
+    cluster.get_pause_switch(NodeId(2)).set_paused(true);
+    sleep(10 * SECOND).await;
+    let script = "0: DROP TABLE events; CREATE TABLE events (id INTEGER) => CREATE TABLE";
+    check_script(&cluster, script).await;
+    let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => 40003 was dropped");
+    tokio::join!(insert, async { cluster.get_pause_switch(NodeId(2)).set_paused(false) });
+}
