@@ -117,7 +117,12 @@ impl Operations<'_> {
             let bias = self.draw_bias();
             let fault = self.generate_fault(bias, index);
             self.scenario.inject_fault(&fault).await;
-            faults.push(fault);
+            if bias == Bias::Growth && matches!(fault, Fault::DiskDamage(..)) {
+                // The node then runs with an old catalog while the earlier faults last.
+                self.repair_fault(&fault).await?;
+            } else {
+                faults.push(fault);
+            }
             // A replacement needs rows that a dead candidate lacks, and FORCE a silent node.
             if (bias != Bias::Replacement || index == 0)
                 && (bias != Bias::ForcedRemoval || index > 0)
