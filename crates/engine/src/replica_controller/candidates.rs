@@ -22,8 +22,11 @@ impl Controller {
             return Ok(self.vacancy_start_time.is_some()
                 || current.iter().any(|&node| !self.is_reachable(node)));
         }
-        // Only a reconciled home with a live candidate can log the change.
-        if !status.is_reconciled || !status.replicas.iter().any(|replica| replica.is_connected) {
+        // Only a reconciled home with a live candidate can log the change. A node that was added
+        // next to retired nodes only has neither a list nor a log yet.
+        let can_log_change =
+            status.is_reconciled && status.replicas.iter().any(|replica| replica.is_connected);
+        if !can_log_change && !current.is_empty() {
             return Ok(true);
         }
         let change = CatalogChange::SetCandidates { home, expected: current.to_vec(), candidates };

@@ -69,8 +69,17 @@ impl Controller {
             required_nodes.extend(status.confirming_candidates.iter().copied());
         }
         let reaches_all = required_nodes.iter().all(|node| self.is_reachable(node));
+        let members = required_nodes.intersection(&catalog.topology.list_nodes());
+        let reaches_members =
+            !members.is_empty() && members.iter().all(|node| self.is_reachable(node));
         let change = match catalog.seals.get(&home) {
             Some(&seal) if reaches_all => self.plan_lift(catalog, seal).await,
+            // A restarted home cannot hand over, but it can reconcile without a removed candidate.
+            Some(&seal)
+                if reaches_members && seal.position.or(status.handover_position).is_none() =>
+            {
+                self.plan_lift(catalog, seal).await
+            }
             Some(&seal) if catalog.are_reads_revoked(home) => {
                 self.plan_handover(catalog, &status, seal)
             }

@@ -130,3 +130,15 @@ async fn removed_nodes_that_reach_each_other_stop_serving_when_the_partition_end
         9: INSERT INTO events VALUES (1) => 57P03";
     check_script(&cluster, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_added_next_to_a_dead_node_gets_a_replica_when_that_returns() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    cluster.crash_node(NodeId(2));
+    sleep(25 * SECOND).await;
+    cluster.run_sql(NodeId(0), &format_change(&[(2, 10)], &[])).await.unwrap();
+    cluster.start_node(NodeId(2)).await.unwrap();
+    cluster.start_joining_node(NodeId(10)).await.unwrap();
+    sleep(5 * SECOND).await;
+    wait_for_result(&cluster, 10, "INSERT INTO events VALUES (1)", "INSERT 0 1").await;
+}

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 use futures::future::try_join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::witness::check_for_lost_writes;
 use crate::Position;
@@ -18,6 +18,7 @@ use crate::fragment::Fragment;
 use crate::local::LocalCopy;
 use crate::local::sources::SourceSearch;
 use crate::protocol::{CandidateReport, Request};
+use crate::read_lease::compute_revocation_delay;
 use crate::replica::{pull_entries, pull_from_any_copy};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -25,13 +26,21 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Returns the current candidate list, once this copy has every entry that they have.
 pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCopy) -> Vec<NodeId> {
     let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
+    let mut expired_nodes = NodeSet::new();
     loop {
         // The new candidates of a handover may have no entry yet.
         if let Some(handover) = context.get_configuration().handovers.get(&copy.home) {
             copy.update_state(|state| state.log.raise_watermark(handover.position));
             pull_from_any_copy(context, copy, &mut search, handover.position).await;
         }
-        match attempt_reconciliation(context, copy).await {
+        let result = attempt_reconciliation(context, copy).await;
+        let removed_nodes = list_removed_candidates(context, copy);
+        match result {
+            // A removed candidate is not polled, so it may serve its copy until its lease expires.
+            Ok(Ok(_)) if !removed_nodes.is_subset(&expired_nodes) => {
+                sleep(compute_revocation_delay(context)).await;
+                expired_nodes = removed_nodes;
+            }
             Ok(Ok(candidates)) => match check_for_lost_writes(context, copy, &candidates).await {
                 Ok(()) => return candidates,
                 Err(_) => backoff.wait_for_retry().await,
@@ -47,6 +56,13 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
             }
         }
     }
+}
+
+fn list_removed_candidates(context: &Context, copy: &LocalCopy) -> NodeSet {
+    let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
+    let fragment = copy.read_state().fragment.clone();
+    let candidates = configuration.get_confirming_candidates(copy.home, &fragment);
+    candidates.iter().copied().filter(|&node| !topology.contains(node)).collect()
 }
 
 /// Returns the candidate list, or an unreachable node that has to be polled.
