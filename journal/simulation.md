@@ -36,6 +36,34 @@ Seed numbers refer to the commit before each fix. The campaigns, each on fresh s
 
 The second to fourth were built just before their commits were rebased, so their timing may differ.
 
+## Operations during faults
+
+Directed tests found losses on faf4dea that over 20,000 seeds had missed, because no seed removed a node, dropped a
+table, expired a row or kept a new replica incomplete for seconds. The operations schedule draws those steps together
+with the other faults, in 40% of the seeds. On the engine of faf4dea, 38 of the seeds 0 to 499 fail:
+
+| Fault | Seeds |
+| --- | --- |
+| A write during a removal is discarded | 316, 375 |
+| The last complete replica is dropped | 42, 434, 497 |
+| Rows expire by a stale retention or a wrong clock | 12 seeds; 33 and 417 by the retention alone, 106, 253 and 433 by the clock alone |
+| A removed node returns stale rows | 193, 211, 222, 266, 355, 438, 494 |
+| An old catalog omits a newer node | 334, on a removed node. No seed showed it with an old disk, nor did 35 more that add nodes |
+| An insert is acknowledged into a dropped table | 13 seeds, such as 15, 17 and 36 |
+
+The draws are not uniform. By a rough estimate, uniform draws would drop a last replica in under one seed of 3,000. So
+steps concern one node and its candidates, and each seed has one of five biases, which were written with these faults
+in mind. The checker knows none of them.
+
+The schedule then found four faults that no directed test had:
+
+| Seeds | Cause and fix |
+| --- | --- |
+| 137 | See stale-catalogs.md |
+| 12000083, 12000751, 12000788 | A node that was added next to retired nodes only got no candidate, and only a reconciled home chose one. An empty list is now filled at once |
+| 12000126 | A home restarted during a handover, and waited for its removed candidate. It now lifts its seal |
+| 12001130 | A removed candidate served a seal after the home had resumed. It had left the catalog's list but not the log's, so the handover did not wait for its lease. A first fix, which waited only for removed nodes of the current list, did not help |
+
 ## Mistakes in the simulation itself
 
 **The first model was too strict.** 16 of 400 seeds failed because the model ordered a writer's

@@ -49,6 +49,8 @@ pub struct SealState {
 /// A candidate list that replaces the logged one without the confirmation of an old candidate.
 #[derive(Clone, Debug)]
 pub struct HandoverState {
+    /// The former candidates whose reads ended before the seal was lifted.
+    pub dropped_nodes: NodeSet,
     /// The last entry that an old candidate can have confirmed or served.
     pub position: Position,
     pub candidates: Vec<NodeId>,

@@ -14,7 +14,11 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
     let handovers = catalog.recovery.handovers.iter().map(|(&home, handover)| {
         (
             home,
-            HandoverState { position: handover.position, candidates: handover.candidates.clone() },
+            HandoverState {
+                position: handover.position,
+                candidates: handover.candidates.clone(),
+                dropped_nodes: handover.dropped_nodes.clone(),
+            },
         )
     });
     let keyed_tables = catalog.tables.values().filter(|schema| !schema.primary_key.is_empty());

@@ -34,12 +34,12 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
             pull_from_any_copy(context, copy, &mut search, handover.position).await;
         }
         let result = attempt_reconciliation(context, copy).await;
-        let removed_nodes = list_removed_candidates(context, copy);
+        let unpolled_nodes = list_unpolled_candidates(context, copy);
         match result {
-            // A removed candidate is not polled, so it may serve its copy until its lease expires.
-            Ok(Ok(_)) if !removed_nodes.is_subset(&expired_nodes) => {
+            // They may serve their copies until their leases expire.
+            Ok(Ok(_)) if !unpolled_nodes.is_subset(&expired_nodes) => {
                 sleep(compute_revocation_delay(context)).await;
-                expired_nodes = removed_nodes;
+                expired_nodes = unpolled_nodes;
             }
             Ok(Ok(candidates)) => match check_for_lost_writes(context, copy, &candidates).await {
                 Ok(()) => return candidates,
@@ -58,11 +58,18 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
     }
 }
 
-fn list_removed_candidates(context: &Context, copy: &LocalCopy) -> NodeSet {
+/// Lists the logged candidates that are not polled, and for whose leases no handover has waited:
+/// removed nodes, and nodes that had left the catalog's list but not the log's before a handover.
+fn list_unpolled_candidates(context: &Context, copy: &LocalCopy) -> NodeSet {
     let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
     let fragment = copy.read_state().fragment.clone();
-    let candidates = configuration.get_confirming_candidates(copy.home, &fragment);
-    candidates.iter().copied().filter(|&node| !topology.contains(node)).collect()
+    let confirming = configuration.get_confirming_candidates(copy.home, &fragment);
+    let handover = configuration.handovers.get(&copy.home);
+    let overlooked = fragment.candidates.iter().filter(|&node| {
+        !confirming.contains(node)
+            && handover.is_some_and(|handover| !handover.dropped_nodes.contains(*node))
+    });
+    confirming.iter().filter(|&&node| !topology.contains(node)).chain(overlooked).copied().collect()
 }
 
 /// Returns the candidate list, or an unreachable node that has to be polled.
