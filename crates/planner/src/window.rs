@@ -2,16 +2,27 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Window};
+use cutwise_algebra::{Plan, Window, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
+use crate::block::is_join_tree;
 use crate::candidate::{Candidate, Candidates, Planner};
 
 impl Planner<'_> {
     /// Plans `window` followed by a filter on `predicate`.
     pub fn plan_window(&self, window: &Window, predicate: &Expr) -> Result<Candidates> {
         let mut inputs = self.distribute(&window.input)?;
+        // A partition's first row does not depend on duplicates, so a join need not be enumerated.
+        if let Some((1, call_index)) = window.find_rank_limit(predicate)
+            && window.calls[call_index].1.function == WindowFunction::RowNumber
+            && is_join_tree(&window.input, false)
+        {
+            let row_sets = self.plan_row_set(&window.input)?;
+            inputs.extend(
+                row_sets.iter().map(|rows| self.select_fields(rows, window.input.get_fields())),
+            );
+        }
         let window = Window { input: Plan::default(), ..window.clone() };
         // A row's rank on its node is at most its true rank.
         if let Some((limit, call_index)) = window.find_rank_limit(predicate) {

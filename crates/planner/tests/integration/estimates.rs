@@ -42,3 +42,15 @@ fn estimates_follow_skew_correlation_and_arbitrary_predicates() {
         assert!((actual / expected - 1.0).abs() < 0.15, "{query}: {text}");
     }
 }
+
+#[test]
+fn first_row_of_each_partition_does_not_enumerate_a_join() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    fixture.model_table("events", Some(1), 1_000_000, &[("kind", 10, 1.0), ("day", 1000, 1.0)]);
+    let plan = fixture.bind_query(
+        "SELECT day FROM (SELECT a.day, row_number() OVER (PARTITION BY kind ORDER BY a.day) AS n
+         FROM events a JOIN events b USING (kind)) numbered WHERE n = 1",
+    );
+    let prediction = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction;
+    assert!(prediction.seconds < 1.0, "{prediction:?}");
+}
