@@ -21,12 +21,15 @@ TIMEOUT_REFERENCE_FACTOR = 3
 
 class Cluster:
     def __init__(
-        self, manifest_path: Path, settings: list[str], timeout_seconds: float
+        self, manifest_path: Path, settings: list[str], timeout_seconds: float = 600
     ) -> None:
         self.nodes = {
             node["id"]: node for node in json.loads(manifest_path.read_text())["nodes"]
         }
         self.settings, self.timeout_seconds = settings, timeout_seconds
+
+    def connect_to_node(self, node: str) -> psycopg.Connection:
+        return self.open_session({"node": node})
 
     def open_session(self, query: Record) -> psycopg.Connection:
         connection = psycopg.connect(self.nodes[query["node"]]["dsn"], autocommit=True)

@@ -20,6 +20,7 @@ TABLES = ["parts", "uses"]
 COLUMNS = "clustered BIGINT, random BIGINT, other_random BIGINT"
 MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 SELECTIVE_MODULUS = 1009
+BUILD_TIMEOUT_SECONDS = 90
 
 
 def write_bundle(arguments: argparse.Namespace, bundle: Path) -> None:
@@ -61,6 +62,22 @@ def time_join(
     )
 
 
+def count_key_files(nodes: Path) -> int:
+    return len(list(nodes.glob("*/metadata-*.keys")))
+
+
+def wait_for_index(nodes: Path, file_count: int, start_time: float) -> None:
+    """Returns at once for a release that saves no index."""
+    while any(nodes.glob("*/metadata-*")):
+        seconds = time.monotonic() - start_time
+        if (
+            is_built := count_key_files(nodes) >= file_count
+        ) or seconds > BUILD_TIMEOUT_SECONDS:
+            print(f"{'index built' if is_built else 'no index'} after {seconds:.2f} s")
+            return
+        time.sleep(0.1)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default="target/release/cutwise")
@@ -71,6 +88,7 @@ def main() -> None:
     )
     parser.add_argument("--base-port", type=int, default=26000)
     arguments = parser.parse_args()
+    key_count = arguments.nodes * arguments.keys
     joins = [("clustered", 1), ("random", 1), ("other_random", SELECTIVE_MODULUS)]
     with tempfile.TemporaryDirectory() as directory:
         bundle, nodes = Path(directory, "bundle"), Path(directory, "nodes")
@@ -83,14 +101,14 @@ def main() -> None:
                     manifest, ["cutwise.max_query_time = '5min'", *arguments.set]
                 )
                 for column, modulus in joins:
-                    for label in labels:
-                        time_join(
-                            cluster,
-                            arguments.nodes * arguments.keys,
-                            column,
-                            modulus,
-                            label,
-                        )
+                    start_time, file_count = time.monotonic(), count_key_files(nodes)
+                    time_join(cluster, key_count, column, modulus, labels[0])
+                    if len(labels) > 1:
+                        if modulus == 1:
+                            wait_for_index(
+                                nodes, file_count + arguments.nodes, start_time
+                            )
+                        time_join(cluster, key_count, column, modulus, labels[1])
 
 
 if __name__ == "__main__":

@@ -138,6 +138,9 @@ def measure_model(arguments: argparse.Namespace, model: Model, directory: Path) 
             arguments.binary, bundle, directory / "nodes", arguments.base_port
         ) as manifest_path:
             cluster = Cluster(manifest_path, arguments.set)
+            # The start includes ANALYZE, which builds a fragmented model's holder index.
+            cpu_seconds = cluster.read_cpu_seconds()["s000"]
+            print(f"{model.shape:7} {'start':33} {cpu_seconds:7.3f} s of CPU")
             if not arguments.no_bind:
                 cluster.bind_large_nodes(bundle)
             yield cluster
