@@ -46,8 +46,14 @@ written to need its technique, so these are not averages of a mix. Bytes are sum
 | | Groups by a pinned table's column | 7,789 | 298,655 | 19 | 46 |
 
 On the SimBench grid (25 node processes on one overloaded machine, 16 million readings, one run each), the
-three queries with indirect locality went from 6,118, 359 and 202 rounds to 43, 50 and 38. Weighted spanning
-trees, dropping unused columns and the choice of eager aggregation by cost have no switch, and were not measured apart.
+three queries with indirect locality went from 6,118, 359 and 202 rounds to 43, 50 and 38. After 21,468 stray readings, four of each
+meter, were inserted on another node, two windows and a self-join by meter took 42, 37 and 36 rounds instead of 21, 16
+and 16. After their deletion they still took 44, 35 and 34.
+
+The wider search costs planning time: a median of 35 ms for ten tables at `opt-level = 1`, where the first release took
+10 ms at `opt-level = 3`. The two were not measured at the same level.
+
+Weighted spanning trees, dropping unused columns and the choice of eager aggregation by cost have no switch, and were not measured apart.
 
 ## Wrong guesses
 
