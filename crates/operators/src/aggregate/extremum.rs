@@ -1,11 +1,12 @@
 //! Grouped minimum and maximum.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use cutwise_types::simd::{fold_slice, test_any};
 use cutwise_types::{Column, ColumnData, Value, compare_floats, compare_texts};
 
-use crate::keys::compare_representations;
+use crate::keys::{ABSENT, compare_representations};
 
 pub(super) struct ExtremumAccumulator {
     /// `Less` for the minimum and `Greater` for the maximum.
@@ -15,6 +16,34 @@ pub(super) struct ExtremumAccumulator {
     is_empty: Vec<bool>,
     /// The size of the generic values that have been stored, less that of the replaced ones.
     value_bytes: usize,
+    compared_texts: ComparedTexts,
+}
+
+/// For each entry of a dictionary that several chunks share, the group that it was last compared in.
+#[derive(Default)]
+struct ComparedTexts {
+    dictionary: Option<Arc<Vec<Arc<str>>>>,
+    last_groups: Vec<u32>,
+}
+
+impl ComparedTexts {
+    /// Returns the codes of `values` and `last_groups`, if the previous chunk had the same dictionary.
+    fn select_dictionary<'a>(
+        &'a mut self,
+        values: &'a Column,
+    ) -> Option<(&'a [u32], &'a mut [u32])> {
+        let ColumnData::Text { dictionary, codes } = &values.data else { return None };
+        if !self
+            .dictionary
+            .replace(dictionary.clone())
+            .is_some_and(|last| Arc::ptr_eq(&last, dictionary))
+        {
+            self.last_groups.clear();
+            return None;
+        }
+        self.last_groups.resize(dictionary.len(), ABSENT);
+        Some((codes, &mut self.last_groups))
+    }
 }
 
 impl ExtremumAccumulator {
@@ -23,6 +52,7 @@ impl ExtremumAccumulator {
             direction,
             extrema: ColumnData::Generic(Vec::new()),
             is_empty: Vec::new(),
+            compared_texts: ComparedTexts::default(),
             value_bytes: 0,
         }
     }
@@ -47,32 +77,26 @@ impl ExtremumAccumulator {
             (Integer(extrema), Integer(values))
             | (Decimal { mantissas: extrema, .. }, Decimal { mantissas: values, .. }) => {
                 match direction {
-                    Ordering::Less => update.apply(extrema, values, i64::MAX, i64::min),
-                    _ => update.apply(extrema, values, i64::MIN, i64::max),
+                    Ordering::Less => {
+                        update.apply(extrema, values, i64::MAX, |old, new| new > old, i64::min)
+                    }
+                    _ => update.apply(extrema, values, i64::MIN, |old, new| new < old, i64::max),
                 }
             }
             (Boolean(extrema), Boolean(values)) => match direction {
-                Ordering::Less => update.apply(extrema, values, true, bool::min),
-                _ => update.apply(extrema, values, false, bool::max),
+                Ordering::Less => update.apply(extrema, values, true, |old, _| !old, bool::min),
+                _ => update.apply(extrema, values, false, |old, _| old, bool::max),
             },
             (Float(extrema), Float(values)) => {
                 let identity = if direction.is_lt() { f64::NAN } else { f64::NEG_INFINITY };
                 let sign = f64::from(direction as i8);
                 let is_worse = move |old: f64, new: f64| sign * new < sign * old;
-                if let (&[extremum], 1) = (&extrema[..], group_count)
-                    && !test_any(values, move |value| !is_worse(extremum, value))
-                {
-                    return;
-                }
-                update.apply(extrema, values, identity, |old, new| {
-                    if is_worse(old, new) {
-                        return old;
-                    }
-                    match compare_floats(new, old) {
-                        Ordering::Equal if new.to_bits() == 0 => new,
-                        ordering if ordering == direction => new,
-                        _ => old,
-                    }
+                update.apply(extrema, values, identity, is_worse, |old, new| match compare_floats(
+                    new, old,
+                ) {
+                    Ordering::Equal if new.to_bits() == 0 => new,
+                    ordering if ordering == direction => new,
+                    _ => old,
                 });
             }
             _ => self.add_generic_values(groups, group_count, values),
@@ -92,7 +116,13 @@ impl ExtremumAccumulator {
             };
         extrema.resize(group_count, Value::Null);
         self.is_empty.resize(group_count, true);
+        let mut compared = self.compared_texts.select_dictionary(values);
         for (row, &group) in groups.iter().enumerate() {
+            if let Some((codes, last_groups)) = &mut compared
+                && std::mem::replace(&mut last_groups[codes[row] as usize], group) == group
+            {
+                continue;
+            }
             let extremum = &mut extrema[group as usize];
             let is_better = match (&values.data, &*extremum) {
                 (_, Value::Null) => true,
@@ -122,24 +152,32 @@ struct Update<'a> {
 }
 
 impl Update<'_> {
+    /// `is_settled(old, new)` may hold only if `old` is a value and stays. Such a row needs no store.
     fn apply<T: Copy>(
         &mut self,
         extrema: &mut Vec<T>,
         values: &[T],
         identity: T,
+        is_settled: impl Fn(T, T) -> bool,
         select: impl Fn(T, T) -> T,
     ) {
         extrema.resize(self.group_count, identity);
         self.is_empty.resize(self.group_count, true);
         let (extrema, is_empty) = (extrema.as_mut_slice(), self.is_empty.as_mut_slice());
         if let [extremum] = extrema {
-            *extremum = fold_slice(values, *extremum, select);
+            let old = *extremum;
+            if test_any(values, move |value| !is_settled(old, value)) {
+                *extremum = fold_slice(values, old, select);
+            }
             is_empty[0] &= values.is_empty();
             return;
         }
         for (&group, &value) in self.groups.iter().zip(values) {
-            extrema[group as usize] = select(extrema[group as usize], value);
-            is_empty[group as usize] = false;
+            let extremum = &mut extrema[group as usize];
+            if !is_settled(*extremum, value) {
+                *extremum = select(*extremum, value);
+                is_empty[group as usize] = false;
+            }
         }
     }
 }
