@@ -14,6 +14,7 @@ use cutwise_types::{Batch, Column, ColumnData, Result, find_set_indexes};
 use crate::collector::Collector;
 use crate::keys::{ABSENT, KeyTable};
 use crate::relation::evaluate_all;
+use crate::relation::take_indexes;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
 use crate::sort::{rank_float, rank_prefix};
 use crate::stream::{Flow, Input};
@@ -55,6 +56,7 @@ pub(super) fn stream_top_rows(
         limit,
         groups: KeyTable::new(window.partition_by.len()),
         best_ranks: Vec::new(),
+        cutoff: Cutoff::default(),
         is_full: false,
         scale: None,
         buffer: Collector::new(columns.len() + 2, context),
@@ -85,12 +87,23 @@ pub(super) fn stream_top_rows(
     state.flush_buffer(consume)
 }
 
+/// No row of the first `group_count` groups qualifies with more than `rank`. Rows in time order soon
+/// all fail this test, which needs no random read.
+#[derive(Clone, Copy, Default)]
+struct Cutoff {
+    rank: i64,
+    group_count: u32,
+    /// The rows that were added since it was computed.
+    row_count: usize,
+}
+
 struct TopRows<'a> {
     context: &'a LocalContext,
     limit: RankLimit,
     groups: KeyTable,
     /// The least `limit.count` ranks of each group in ascending order, padded with `i64::MAX`.
     best_ranks: Vec<i64>,
+    cutoff: Cutoff,
     /// Whether new groups are no longer tracked.
     is_full: bool,
     /// The scale of the numerics that have been ranked.
@@ -106,9 +119,15 @@ impl TopRows<'_> {
             Some(ranks) => (self.find_groups(keys)?, ranks),
             None => (vec![ABSENT; rows.row_count], vec![0; rows.row_count]),
         };
-        let candidates = find_set_indexes(&map_pairs(&groups, &ranks, |group, rank| {
-            self.can_qualify(group, rank)
+        self.refresh_cutoff(rows.row_count);
+        let Cutoff { rank: max_rank, group_count, .. } = self.cutoff;
+        let mut candidates = find_set_indexes(&map_pairs(&groups, &ranks, move |group, rank| {
+            (rank <= max_rank) | (group >= group_count)
         }));
+        let qualifies = map_slice(&candidates, |row| {
+            self.can_qualify(groups[row as usize], ranks[row as usize])
+        });
+        candidates = take_indexes(&candidates, &find_set_indexes(&qualifies));
         for &row in &candidates {
             self.insert_rank(groups[row as usize], ranks[row as usize]);
         }
@@ -118,6 +137,17 @@ impl TopRows<'_> {
         rows.columns
             .extend([ranks, groups].map(|values| Arc::new(ColumnData::Integer(values).into())));
         self.buffer.add_rows(rows)
+    }
+
+    fn refresh_cutoff(&mut self, new_row_count: usize) {
+        self.cutoff.row_count += new_row_count;
+        if self.cutoff.row_count > 2 * self.groups.key_count() {
+            let worst_ranks =
+                self.best_ranks.iter().skip(self.limit.count - 1).step_by(self.limit.count);
+            let rank = worst_ranks.copied().max().unwrap_or(0);
+            self.cutoff =
+                Cutoff { rank, group_count: self.groups.key_count() as u32, row_count: 0 };
+        }
     }
 
     fn find_groups(&mut self, keys: &Batch) -> Result<Vec<u32>> {

@@ -183,6 +183,24 @@ fn first_rows_of_each_partition_need_no_spill_file() {
     assert_eq!(summarize_rows(plan, 0, &context), [300, (0..300).sum()]);
 }
 
+/// A projection between the window and the filter prevents dropping rows early.
+#[test]
+fn first_rows_with_ties_equal_those_of_a_full_sort() {
+    let context = create_context(1 << 30, MemoryStorage::create(0));
+    for function in [WindowFunction::RowNumber, WindowFunction::Rank, WindowFunction::DenseRank] {
+        let mut ranked = add_window(vec![compute_remainder(get_column(0), 101)], function);
+        let Plan::Window(window) = &mut ranked else { unreachable!() };
+        window.order_by[0].expr = compute_remainder(get_column(0), 5003);
+        window.order_by[0].is_descending = true;
+        let is_first = Expr::predicate(Function::LessOrEqual, vec![get_column(5), Expr::bigint(3)]);
+        let projected = ranked.clone().project(cutwise_algebra::pass_fields(ranked.get_fields()));
+        let [actual, expected] = [ranked, projected]
+            .map(|plan| get_sorted_rows(&plan.filter(is_first.clone()), &context));
+        assert!(expected.len() >= 303);
+        assert_eq!(actual, expected);
+    }
+}
+
 #[test]
 fn optional_aggregate_passes_rows_through_only_while_keys_are_nearly_unique() {
     let context = create_context(1 << 30, MemoryStorage::create(0));
