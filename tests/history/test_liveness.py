@@ -55,6 +55,20 @@ def test_classifies_query_above_memory_limit(history, status, expected):
 
 
 @pytest.mark.parametrize(
+    ("status", "rows", "expected"),
+    [
+        ("ok", [[2_000_000]], set()),
+        ("53200", [], set()),
+        ("ok", [[1_999_999]], {"overload"}),
+        ("connection_lost", [], {"overload"}),
+    ],
+)
+def test_classifies_spilling_query(history, status, rows, expected):
+    history.probes.append(Probe(node="a", claim="spill", status=status, rows=rows))
+    assert get_violated_claims(history) == expected
+
+
+@pytest.mark.parametrize(
     ("start", "is_burst", "status", "expected"),
     [
         (10, True, "53000", set()),

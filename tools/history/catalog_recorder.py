@@ -102,15 +102,15 @@ class CatalogRecorder:
 
     def run_object_changes(
         self, object_name: str, last_version: int, duration: int
-    ) -> None:
-        """Takes the object to `last_version`, unless a change fails or the load ends."""
+    ) -> bool:
+        """Takes the object to `last_version`. Returns false if a change fails or the load ends."""
         sessions: list[tuple[Client, CatalogRead]] = []
         with ExitStack() as stack:
             for version in range(1, last_version + 1):
                 if self.recorder.get_time() > duration or not self.change_object(
                     object_name, version
                 ):
-                    return
+                    return False
                 if sessions:
                     self.recorder.record_operation(
                         *sessions.pop(), self.recorder.get_time()
@@ -132,9 +132,11 @@ class CatalogRecorder:
                             login_version=version,
                         )
                         sessions.append((client, read))
+        return True
 
     def run_changes(self, kind: str, duration: int) -> None:
         version_count = len(STATEMENTS[kind])
+        is_covered = False
         for number in count():
             if self.recorder.get_time() > duration:
                 return
@@ -142,7 +144,9 @@ class CatalogRecorder:
             last_version = self.random.choice(
                 [version_count, self.random.randint(1, version_count)]
             )
-            self.run_object_changes(object_name, last_version, duration)
+            is_covered |= self.run_object_changes(
+                object_name, last_version if is_covered else version_count, duration
+            )
 
     def read_after_outage(self, node: str, kind: str, end: float) -> None:
         """Reads the most recently changed object of `kind` as soon as `node` accepts a client."""

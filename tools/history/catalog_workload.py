@@ -29,6 +29,9 @@ STATEMENTS = {
         "DROP ROLE {}",
         "CREATE ROLE {} READWRITE PASSWORD 'second'",
         "ALTER ROLE {} PASSWORD 'first'",
+        "ALTER ROLE {} NOACCESS",
+        "GRANT INSERT ON probes TO {}",
+        "REVOKE INSERT ON probes FROM {}",
     ],
 }
 ROLE_STATEMENT = "INSERT INTO probes VALUES (1)"
@@ -58,6 +61,9 @@ ROLE_STATUSES = [
     {},
     {"second": SUCCESS},
     {"first": SUCCESS},
+    {"first": "42501"},
+    {"first": SUCCESS},
+    {"first": "42501"},
 ]
 # A read with any other status was refused, and says nothing about the object.
 CONCLUSIVE_STATUSES = {SUCCESS, "42P01", "42501", "28P01", "401"}

@@ -6,7 +6,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from availability import AvailabilityChecker
+from availability import AvailabilityChecker, format_summary
+from blackout import BlackoutChecker, extend_outages
 from catalog_safety import CatalogChecker
 from diagnostics import check_diagnostics
 from faults import SCENARIOS, read_faults, read_graph
@@ -40,10 +41,16 @@ def main() -> None:
         "Answers that read a replica:",
         sum(any("replica" in notice for notice in query.notices) for query in answered),
     )
+    queries = [query for query in history.queries if not query.is_burst]
+    print(format_summary("All queries, without the burst", queries))
 
     safety = SafetyChecker(history)
     violations = list(safety.check_history())
-    availability = AvailabilityChecker(history, graph, faults)
+    availability = AvailabilityChecker(
+        history,
+        graph,
+        extend_outages(faults) if arguments.scenario == "blackout" else faults,
+    )
     timing_violations = list(availability.check_history())
     print(*safety.sensitivity.format_summaries(), *availability.summaries, sep="\n")
     if arguments.scenario == "lifecycle":
@@ -58,6 +65,11 @@ def main() -> None:
         ]
         timing_violations += liveness.check_replies()
         print(*catalog.format_summaries(), *liveness.format_summaries(), sep="\n")
+    elif arguments.scenario == "blackout":
+        blackout = BlackoutChecker(history, faults)
+        violations += [*check_diagnostics(history, faults), *blackout.check_procedure()]
+        timing_violations += [*blackout.check_return(), *blackout.check_redundancy()]
+        print(*blackout.format_summaries(), sep="\n")
     if not arguments.safety_only:
         violations += timing_violations
     counts: Counter[str] = Counter()

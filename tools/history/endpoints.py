@@ -18,7 +18,8 @@ class Endpoints:
         credentials = config_directory / "credentials"
         self.password = (credentials / "operator.password").read_text().strip()
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.tls_context.load_verify_locations(credentials / "ca.pem")
+        self.ca_path = credentials / "ca.pem"
+        self.tls_context.load_verify_locations(self.ca_path)
         self.dsns: dict[str, str] = {}
         self.http_addresses: dict[str, tuple[str, int]] = {}
         topology = json.loads((config_directory / "topology.json").read_text())

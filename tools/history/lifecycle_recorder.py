@@ -19,6 +19,7 @@ from lifecycle_workload import (
     LONG_RUNNING_QUERY,
     MEMORY_OVERLOAD_QUERY,
     SMALL_COPY_ROW_COUNT,
+    SPILLING_QUERY,
     LifecycleWriteGenerator,
     format_schema,
 )
@@ -174,6 +175,13 @@ class LifecycleRecorder(Recorder):
                 client.open_connection()
             self.record_operation(client, query, scheduled)
 
+    def record_memory_overload(self, node: str, scheduled: float) -> None:
+        for claim, sql in (
+            ("overload", MEMORY_OVERLOAD_QUERY),
+            ("spill", SPILLING_QUERY),
+        ):
+            self.record_query(Probe(node=node, sql=sql, claim=claim), scheduled)
+
     def plan_overloads(self, random: Random) -> list[Callable[[], None]]:
         tasks: list[Callable[[], None]] = []
         for fault in self.faults:
@@ -188,8 +196,7 @@ class LifecycleRecorder(Recorder):
                     for query in queries
                 ]
             elif fault.kind == "memory_overload":
-                probe = Probe(node=node, sql=MEMORY_OVERLOAD_QUERY, claim="overload")
-                tasks.append(partial(self.record_query, probe, fault.start))
+                tasks.append(partial(self.record_memory_overload, node, fault.start))
         return tasks
 
     def plan_cancellations(

@@ -19,8 +19,10 @@ LARGE_COPY_ROW_COUNT = 24_000
 
 # Evaluates its condition over a billion times on every node.
 LONG_RUNNING_QUERY = "SELECT count(*) FROM readings, generate_series(1, 200000) value WHERE amount % value = -1"
-# Needs about 4 GB on the connected node.
-MEMORY_OVERLOAD_QUERY = "SELECT count(DISTINCT repeat('x', 2000) || value::text) FROM generate_series(1, 2000000) value"
+# Each needs about 4 GB on the connected node. Only the second can spill to disk.
+MEMORY_OVERLOAD_QUERY = "SELECT cardinality(array_agg(repeat('x', 2000) || value::text)) FROM generate_series(1, 2000000) value"
+SPILLING_QUERY = "SELECT count(DISTINCT repeat('x', 2000) || value::text) FROM generate_series(1, 2000000) value"
+SPILLING_QUERY_ROWS = [[2_000_000]]
 
 
 def format_schema(pinned_homes: dict[str, list[str]]) -> list[str]:
@@ -38,6 +40,20 @@ def format_schema(pinned_homes: dict[str, list[str]]) -> list[str]:
         ),
     ]
     return [f"CREATE TABLE IF NOT EXISTS {definition}" for definition in definitions]
+
+
+def format_upsert(change: Change) -> str:
+    """Returns an upsert with the effect of the UPDATE that `change` describes."""
+    (old_key, old_amount), (new_key, new_amount) = change.removed[0], change.added[0]
+    values = ",".join(
+        f"({change.batch},{key},{amount},current_node())"
+        for key, amount in change.removed
+    )
+    return (
+        f"INSERT INTO {change.table} (batch, meter_id, amount, cutwise_node) VALUES {values} "
+        f"ON CONFLICT (batch, amount) DO UPDATE SET meter_id = excluded.meter_id + {new_key - old_key}, "
+        f"amount = excluded.amount + {new_amount - old_amount}"
+    )
 
 
 class LifecycleWriteGenerator(WriteGenerator):
@@ -76,6 +92,18 @@ class LifecycleWriteGenerator(WriteGenerator):
             + self.random.randrange(min(PINNED_KEY_COUNTS.values()))
             for _ in range(3)
         ]
+
+    def generate_mutation(self) -> Write:
+        """Sends about every second update of a table with a primary key as an upsert."""
+        write = super().generate_mutation()
+        change = write.changes[0]
+        if (
+            write.sql.startswith("UPDATE")
+            and change.table != "factors"
+            and write.sequence % 2
+        ):
+            write.sql = format_upsert(change)
+        return write
 
     def generate_idempotent_insertion(self) -> Write:
         write = self.generate_insertion("readings")

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from availability import format_summary, is_success_required
 from faults import RECOVERY_SECONDS, Fault, Graph, find_lost_nodes
 from history import SUCCESS, History, Operation, Query, Violation
+from lifecycle_workload import SPILLING_QUERY_ROWS
 
 IDLE_METRICS = {"cutwise_running_ranks": 0, "cutwise_query_memory_bytes": 0}
 
@@ -41,6 +42,7 @@ class LivenessChecker:
             probe for probe in probes if probe.interruption in ("cancel", "timeout")
         ]
         self.memory_overloads = [probe for probe in probes if probe.claim == "overload"]
+        self.spills = [probe for probe in probes if probe.claim == "spill"]
         queries = [
             query
             for query in history.queries
@@ -66,6 +68,12 @@ class LivenessChecker:
         for probe in self.memory_overloads:
             if probe.status not in ("53200", "54000"):
                 yield Violation("overload", f"{probe}: {probe.message}")
+        for probe in self.spills:
+            if (
+                probe.status not in ("53200", "54000")
+                and probe.rows != SPILLING_QUERY_ROWS
+            ):
+                yield Violation("overload", f"{probe}: {probe.message or probe.rows}")
         for query in self.burst:
             if query.status != SUCCESS and not query.status.startswith("53"):
                 yield Violation("overload", f"{query}: {query.message}")
@@ -100,5 +108,6 @@ class LivenessChecker:
             format_statuses("Cancelled queries", self.cancelled),
             format_statuses("Queries of the burst", self.burst),
             format_statuses("Queries above the memory limit", self.memory_overloads),
+            format_statuses("Queries that may spill", self.spills),
             format_summary("Queries after the permanent loss", self.queries_after_loss),
         ]

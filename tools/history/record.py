@@ -5,6 +5,7 @@ import argparse
 import gzip
 from pathlib import Path
 
+from blackout_recorder import BlackoutRecorder
 from endpoints import Endpoints
 from faults import SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
@@ -37,15 +38,29 @@ def main() -> None:
     parser.add_argument(
         "--faults",
         type=Path,
-        help="the schedule, by which the lifecycle scenario times its requests",
+        help="the schedule, by which the lifecycle and blackout scenarios time their requests",
+    )
+    parser.add_argument(
+        "--binary",
+        type=Path,
+        default="cutwise",
+        help="the program whose subcommands the blackout scenario runs",
     )
     arguments = parser.parse_args()
-    if arguments.scenario == "lifecycle" and arguments.faults is None:
-        parser.error("--scenario lifecycle requires --faults")
+    if arguments.scenario != "churn" and arguments.faults is None:
+        parser.error(f"--scenario {arguments.scenario} requires --faults")
     endpoints = Endpoints(arguments.config, arguments.base_port)
     with gzip.open(arguments.output, "wt", compresslevel=3) as output:
         if arguments.scenario == "churn":
             recorder = Recorder(endpoints.dsns, arguments.start_time, output)
+        elif arguments.scenario == "blackout":
+            recorder = BlackoutRecorder(
+                endpoints,
+                arguments.start_time,
+                output,
+                read_faults(arguments.faults),
+                arguments.binary,
+            )
         else:
             graph = read_graph(arguments.config / "topology.json")
             recorder = LifecycleRecorder(

@@ -148,6 +148,16 @@ class Recorder:
             for task in tasks:
                 task.result()
 
+    def plan_tasks(self, seed: int, duration: int) -> list[Callable[[], None]]:
+        """Returns the tasks that run beside the writes and queries."""
+        return []
+
+    def record_audit(self, random: Random) -> None:
+        self.retry_statement(
+            self.nodes[0], self.generate_query(random, "aggregate").sql
+        )
+        self.record_query(create_audit_query(self.nodes, TABLES), self.get_time())
+
     def run_load(self, duration: int, seed: int) -> None:
         random = Random(seed)
         generators = [
@@ -157,8 +167,6 @@ class Recorder:
         run_concurrently(
             [partial(self.run_writer, generator, duration) for generator in generators]
             + [partial(self.run_queries, random, duration)]
+            + self.plan_tasks(seed, duration)
         )
-        self.retry_statement(
-            self.nodes[0], self.generate_query(random, "aggregate").sql
-        )
-        self.record_query(create_audit_query(self.nodes, TABLES), self.get_time())
+        self.record_audit(random)

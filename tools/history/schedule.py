@@ -7,6 +7,8 @@ fragment. They leave the other nodes connected, so that the queries of those mus
 
 import argparse
 import json
+from collections.abc import Callable
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from random import Random
@@ -27,6 +29,7 @@ from faults import (
 DEGRADATION_KINDS = ["slow_disk", "clock_skew", *OVERLOAD_KINDS]
 # Covers failure detection, the 4 s until the seal, and an election.
 SEAL_SECONDS = 15
+BLACKOUT_LOST_NODE_COUNT = 3
 
 
 class Schedule:
@@ -150,6 +153,28 @@ class Schedule:
             Fault("power_loss", list(self.graph), duration - 28, duration - 22)
         )
 
+    def draw_lost_nodes(self) -> set[str]:
+        """Returns random nodes without which the others are connected."""
+        while True:
+            nodes = set(self.random.sample(list(self.graph), BLACKOUT_LOST_NODE_COUNT))
+            others = self.graph.keys() - nodes
+            if set(find_reachable_nodes(self.graph, min(others), nodes)) == others:
+                return nodes
+
+    def add_blackout_faults(self, kind: str, duration: int) -> None:
+        start, end = duration - 96, duration - 90
+        lost_nodes = self.draw_lost_nodes()
+        if kind == "power_loss":
+            # The power loss must stop the lost nodes too, before their injectors do.
+            nodes, loss_time = list(self.graph), end - 1
+        else:
+            nodes, loss_time = sorted(self.graph.keys() - lost_nodes), start
+        self.faults.append(Fault(kind, nodes, start, end))
+        self.faults += [
+            Fault("permanent_loss", [node], loss_time, duration + 3600)
+            for node in sorted(lost_nodes)
+        ]
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -164,13 +189,15 @@ def main() -> None:
     parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
     schedule = Schedule(read_graph(arguments.topology), arguments.seed)
-    add_faults = {
+    generators: dict[tuple[str, bool], Callable[[int], None]] = {
         ("churn", False): schedule.add_local_churn_faults,
         ("churn", True): schedule.add_machine_churn_faults,
         ("lifecycle", False): schedule.add_local_lifecycle_faults,
         ("lifecycle", True): schedule.add_machine_lifecycle_faults,
-    }[arguments.scenario, arguments.dedicated_machines]
-    add_faults(arguments.duration)
+        ("blackout", False): partial(schedule.add_blackout_faults, "kill"),
+        ("blackout", True): partial(schedule.add_blackout_faults, "power_loss"),
+    }
+    generators[arguments.scenario, arguments.dedicated_machines](arguments.duration)
     for fault in sorted(schedule.faults, key=lambda fault: fault.start):
         print(json.dumps(vars(fault)))
 

@@ -1,0 +1,117 @@
+"""Runs the load of the blackout scenario, and follows "Return from a blackout" in docs/operations.md."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import TextIO
+
+from blackout import (
+    FRAGMENTS_QUERY,
+    RETURN_SECONDS,
+    find_return_time,
+    parse_recovery_nodes,
+)
+from endpoints import Endpoints
+from faults import Fault, find_lost_nodes
+from history import SUCCESS, Probe
+from recorder import Recorder, run_concurrently
+from workload import TABLES, create_audit_query
+
+
+class BlackoutRecorder(Recorder):
+    def __init__(
+        self,
+        endpoints: Endpoints,
+        start_time: float,
+        output: TextIO,
+        faults: list[Fault],
+        binary: Path,
+    ) -> None:
+        super().__init__(endpoints.dsns, start_time, output)
+        self.ca_path = endpoints.ca_path
+        self.binary = binary
+        self.return_time = find_return_time(faults)
+        self.lost_nodes = find_lost_nodes(faults)
+        self.surviving_nodes = sorted(self.dsns.keys() - self.lost_nodes)
+
+    def record_command(self, node: str, *arguments: str) -> Probe:
+        """Runs a subcommand against `node`. The probe's claim is the subcommand's name."""
+        probe = Probe(
+            node=node,
+            sql=" ".join(["cutwise", *arguments]),
+            claim=arguments[0],
+            start=self.get_time(),
+        )
+        # The subcommands do not accept all of libpq's keepalive options.
+        dsn = " ".join(
+            option
+            for option in self.dsns[node].split()
+            if not option.startswith("keepalives")
+        )
+        try:
+            result = subprocess.run(
+                [self.binary, *arguments, "--ca-file", self.ca_path],
+                env=os.environ | {"CUTWISE_DSN": dsn},
+                capture_output=True,
+                text=True,
+                timeout=RETURN_SECONDS,
+                check=False,
+            )
+            probe.message = result.stdout + result.stderr
+            if result.returncode:
+                probe.status = f"exit_{result.returncode}"
+        except subprocess.TimeoutExpired:
+            probe.status = "timeout"
+        probe.end = self.get_time()
+        self.write_record(probe)
+        return probe
+
+    def recover_cluster(self, node: str, duration: int) -> None:
+        """Runs the command that a refusal names, once `cutwise status` lists only nodes that are off."""
+        self.wait_until(self.return_time)
+        while self.get_time() < duration:
+            query = Probe(
+                node=node, sql="SELECT count(*) FROM readings", claim="refusal"
+            )
+            self.record_query(query, self.get_time())
+            if query.status == SUCCESS:
+                return
+            named_nodes = parse_recovery_nodes(query.message)
+            if named_nodes:
+                status = self.record_command(node, "status")
+                if (
+                    named_nodes | parse_recovery_nodes(status.message)
+                    <= self.lost_nodes
+                ):
+                    names = ",".join(sorted(named_nodes))
+                    command = self.record_command(node, "recover", "--lost", names)
+                    if command.status == SUCCESS:
+                        return
+            time.sleep(0.5)
+
+    def plan_tasks(self, seed: int, duration: int) -> list[Callable[[], None]]:
+        node = Random(f"{seed}/operator").choice(self.surviving_nodes)
+        return [partial(self.recover_cluster, node, duration)]
+
+    def record_audit(self, random: Random) -> None:
+        node = self.surviving_nodes[0]
+        self.retry_statement(node, self.generate_query(random, "aggregate").sql)
+        audit = replace(create_audit_query(self.nodes, TABLES), node=node)
+        self.record_query(audit, self.get_time())
+        # A second replica candidate receives its entries every 4 s.
+        scheduled = self.get_time() + 5
+        run_concurrently(
+            [
+                partial(
+                    self.record_query,
+                    Probe(node=node, sql=FRAGMENTS_QUERY, claim="redundancy"),
+                    scheduled,
+                )
+                for node in self.surviving_nodes
+            ]
+        )
