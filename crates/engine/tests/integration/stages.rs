@@ -83,7 +83,8 @@ async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
     let find_suffix = |prefix: &str| {
         lines.iter().find_map(|line| line.trim_start().strip_prefix(prefix)).unwrap()
     };
-    assert!(find_suffix("Filter").contains("(estimated rows=40) (actual rows=40 "), "{lines:#?}");
+    assert!(find_suffix("Filter").contains("(estimated rows=40)"), "{lines:#?}");
+    assert!(find_suffix("Window").contains("(estimated rows=40) (actual rows=40 "), "{lines:#?}");
     assert!(find_suffix("Reduce").contains("(actual rows=40 bytes="), "{lines:#?}");
     let [bound, measured] = ["Lower bound: ", "Measured rounds: "]
         .map(|prefix| find_suffix(prefix).split(' ').next().unwrap().parse::<f64>().unwrap());
