@@ -147,7 +147,7 @@ impl<'a> QueryRun<'a> {
             error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
             return Err(Fault::Unavailable(error).into());
         }
-        let attempt = self.plan_attempt(catalog, hosts).await?;
+        let attempt = self.plan_attempt(catalog, hosts, mode).await?;
         if mode == Mode::Explain {
             let measurements = Measurements::default();
             return Ok(QueryOutput {

@@ -17,7 +17,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::QueryRun;
+use super::{Mode, QueryRun};
 
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
@@ -39,6 +39,7 @@ impl QueryRun<'_> {
         &self,
         catalog: Arc<CatalogSnapshot>,
         hosts: ReplicaHosts,
+        mode: Mode,
     ) -> JobResult<PlannedAttempt> {
         if self.needs_statistics() {
             let tables: Vec<Subject> = self.tables.iter().copied().map(Subject::Table).collect();
@@ -60,7 +61,7 @@ impl QueryRun<'_> {
                 was_missing = self.request_missing_subjects(&indexes) => {
                     if was_missing? { continue } else { planned }
                 }
-                planned = self.plan_without_builds(&catalog, &view) => planned,
+                planned = self.plan_without_builds(&catalog, &view), if mode == Mode::Run => planned,
             });
             let indexes = list_indexes(&planned);
             let epochs =
