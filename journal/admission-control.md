@@ -70,6 +70,34 @@ The driver opened 8 connections a node and the rest on demand, so on a starved m
 logins, before admission. It now opens connections in proportion to the rate. Logins themselves have no admission
 control.
 
+## Admission by cost
+
+Counting queries let a node admit 48 s of backlog, and refuse 14 of 15 small queries.
+
+| Change | Reason |
+| --- | --- |
+| Admit after planning, cheapest first, and count only ranks that cost no more | Links and cores serve short work first, so costlier queries hardly delay a small one |
+| Each node bounds the measured CPU time of its waiting pipelines | Any coordinator adds to a node's backlog, and only that node knows it |
+| A limit of 20 s that drops to 6 s once it is reached | One limit would either refuse a burst of 30 or recover slowly |
+| A shape's cost is the time of its latest job | See below |
+
+`benchmarks/generated/overload.py --rows 30000000` submits ten times the heavy queries that one core can serve,
+for 20 s. Four nodes had one core each of an AMD EPYC. The versions alternated.
+
+| | `faf4dea` | `dc5cf8e`: the first three changes |
+| --- | --- | --- |
+| Small queries refused, of 100 | no run ended within 85 s | 32, 24, 29 |
+| Median small query, ms | | 31, 32, 32 |
+| Last query's end after the load, s | | 4.4, 4.5, 4.4 |
+
+The guess that predicted costs would separate the two kinds was wrong. The probable cause is that the planner
+prices a scan without its pruning. The fourth change followed, in `a7e09f0`.
+
+That change has one run, with a debug build and 6 million rows on 8 cores at a load average of 30. It failed:
+92 of 100 small queries were refused, and the last query ended 15 s after the load. Probably a small job took
+as long there as a heavy one had before the load, so that the classes met. The backlog also counts CPU time,
+which understates the wait on a shared core. Raising a running rank's class with its age was not tried.
+
 ## Open
 
 Writes miss their target in the first table. A write waits for fences, and a fence lasts a round trip over

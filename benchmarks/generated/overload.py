@@ -153,7 +153,7 @@ def main() -> None:
             arguments.binary, bundle, bundle / "cluster", arguments.base_port
         ) as manifest_path:
             os.sched_setaffinity(0, cores[1:] or cores)
-            cluster = Cluster(manifest_path, [], timeout_seconds=0)
+            cluster = Cluster(manifest_path, [])
             for index, node in enumerate(cluster.nodes.values()):
                 bind_process(node["pid"], cores[index % len(cores)])
             asyncio.run(measure_overload(cluster, row_count, arguments.seed))

@@ -1,0 +1,87 @@
+# Stages, streaming and orphaned ranks
+
+## Problem
+
+A review of `faf4dea` found that `execution` had five jobs around one struct, with retry policy in six
+places. Its recursive interpreter held each exchange's whole input, uncharged, and a `Let` body waited for
+its value. On real processes, one 3 s pause hung lookup joins on every node for 120 s.
+
+## Orphaned ranks
+
+By reading, a resumed node handled a job's header and then the loss of its link before the rank's task had
+recorded its parent. The orphan then held a slice's mutex while it waited for a home that had left the job.
+
+| Option | Verdict |
+| --- | --- |
+| Record the parent's host when the header arrives | Built. It closes this race only |
+| A heartbeat from the coordinator | Not built: a message a second on every link, for each job |
+| **A rank over a second old probes its parent and children** | Built. It also covers a lost abort, and a replica host that is no neighbour. One call a second for each neighbour, and none for short jobs |
+| Lookups without any coordination | Not built: a burst on cold slices would fetch each row 30 times |
+| **Copy-on-write slices, and a wait no longer than one's own fetch** | Built |
+
+`simulate --soak-fault-count 500`, seed 0, in simulated time. Every answer was exact and nothing outlived
+its job. The soak was written after the fix and was not run on `faf4dea`, so it is not known to reproduce
+the original hang, and the three changes were not measured separately.
+
+| Code | Queries | p50 | p99 | Slowest |
+| --- | ---: | ---: | ---: | ---: |
+| These changes | 12,266 | 88 ms | 1.79 s | 2.79 s |
+| `3271ea2`, with stages, the content cache and suspicion | 12,173 | 88 ms | 1.19 s | 2.29 s |
+
+## What streams
+
+A link carries 15 MB in the default time limit, so the rows that cross it are few. Memory goes to rows that
+never cross: the private rows of a `ToHolders`, and inputs that prove too large to send.
+
+| Option | Verdict |
+| --- | --- |
+| Bounded channels between pipelines | Not built. Operators are synchronous, so each waiting pipeline would keep a thread, and the simulation has only one |
+| Send chunks while the scan runs | Not built. It hides at most the scan's time, and unsorted chunks encode worse |
+| **Run a large pipeline again inside its consumer** | Chosen. It costs a second scan, plus the first one's work up to 1/32 of the memory |
+| **Count an oversize input without holding it** | Chosen. The next plan gets the true size instead of a memory error |
+| **Credits on the trees of a `Reduce`** | Chosen, with a window of 256 KiB. A stream under 64 KiB sends no credit |
+
+Credits travel as control messages; behind the rows of a duplex join they would wait for a whole window.
+The links to the root need none, because the root holds every row anyway. `Broadcast` and the routed
+exchanges have no credits: their encoded bytes are bounded by the size check and charged to memory.
+
+The gain is in memory only. With 3.9 MB for queries, a node joins 100,000 readings whose collection would
+take 4.8 MB (`crates/engine/tests/integration/stages.rs`). Larger sizes were not measured by themselves.
+With replanning and streaming each forced in 30% of the settings, 3,387 generated queries had no wrong answer.
+
+A first version sent the profiles of `EXPLAIN ANALYZE` in the query's flow, which added 100 to 450 bytes to
+the busiest link that it reported.
+
+## Starting a retry on suspicion
+
+| Option | Verdict |
+| --- | --- |
+| A shorter failure timeout | Not built: a false alarm closes the session and restarts long queries |
+| Keep the first attempt, and race a second | Not built: it doubles the load during every fault |
+| Suspect a link after 0.85 s | Not built. By calculation, 1% loss on 1,100 links gives 0.4 false alarms a second |
+| **Suspect a node that two neighbours find silent** | Chosen. Sessions stay up, and only jobs under 3 s old restart |
+
+Over 20 faults, p99 went from 1.78 s to 1.29 s. The remaining slow queries had restarted before some relay
+knew of the suspicion. Flooding it at once gave 1.00 s. A node that was itself paused distrusts its clock
+for several seconds, which probably explains the unchanged maximum of 2.1 s. One silent link between two
+live nodes still takes the full timeout.
+
+## Fixed cost
+
+A rank's completion used to wait for the release, which made it a fifth pass over the tree. It now leaves
+with the rank's rows. This was not measured by itself, and all changes together show no gain.
+
+The reference mix at peak for 40 s, seed 4171, on 64 nodes with at least 200,000 readings each, which
+shared 27 cores of an AMD EPYC, over links of 2 Mbit/s and 5 ms. The runs alternated, and none missed an
+answer. `dc5cf8e` also has a new planner and other changes.
+
+| | `faf4dea` | `dc5cf8e` |
+| --- | --- | --- |
+| p50, ms | 173, 179, 176 | 172, 178, 174 |
+| p99 of 200 queries, ms | 390, 408, 386 | 505, 516, 517 |
+| Write p99, ms | 143, 144, 145 | 144, 144, 144 |
+| CPU of all nodes since their start, s | 60, 62, 67 | 64, 74, 67 |
+
+The worse p99 is not explained. Of 74 queries compared by `EXPLAIN ANALYZE`, two took over 8 more rounds:
+a `load_of_postcode` whose new plan adds a `Lookup`, and a `load_per_meter_of_district` with the same
+operators on other trees.
