@@ -56,6 +56,7 @@ The profile had the allocator first, then `max` over texts, then the decoding of
 
 With a reused zstd context too, decoding a block of distinct texts takes 37 to 54 ns a row. That still exceeds
 DuckDB's 17 ns for a whole `length` statement, so the target of half of DuckDB's time needs the third option.
-The whole benchmark was not run again after this change.
+In one later run, which also had word-wise comparison in `max` and other work on the operators, the medians
+for many values were 1.20 for formatting, 2.19 for text and 2.04 for patterns.
 
 Numerics that differ in scale have the same limit: a column of them is a vector of boxed values.
