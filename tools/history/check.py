@@ -11,6 +11,7 @@ from blackout import BlackoutChecker, extend_outages
 from catalog_safety import CatalogChecker
 from diagnostics import check_diagnostics
 from faults import SCENARIOS, read_faults, read_graph
+from handover import check_handovers
 from history import SUCCESS, read_history
 from liveness import LivenessChecker
 from safety import SafetyChecker
@@ -70,6 +71,9 @@ def main() -> None:
         violations += [*check_diagnostics(history, faults), *blackout.check_procedure()]
         timing_violations += [*blackout.check_return(), *blackout.check_redundancy()]
         print(*blackout.format_summaries(), sep="\n")
+    elif arguments.scenario == "partition":
+        violations += check_diagnostics(history, faults)
+        timing_violations += check_handovers(history, faults)
     if not arguments.safety_only:
         violations += timing_violations
     counts: Counter[str] = Counter()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 Graph = dict[str, set[str]]
 
-SCENARIOS = ["churn", "lifecycle", "blackout"]
+SCENARIOS = ["churn", "lifecycle", "blackout", "partition"]
 
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
 MACHINE_KINDS = ["full_disk", "clock_skew"]

@@ -42,7 +42,12 @@ class LivenessChecker:
             probe for probe in probes if probe.interruption in ("cancel", "timeout")
         ]
         self.memory_overloads = [probe for probe in probes if probe.claim == "overload"]
-        self.spills = [probe for probe in probes if probe.claim == "spill"]
+        self.spills = [
+            probe
+            for probe in history.probes
+            if probe.claim == "spill"
+            and (probe.status == SUCCESS or is_reply_required(probe))
+        ]
         queries = [
             query
             for query in history.queries

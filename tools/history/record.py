@@ -9,6 +9,7 @@ from blackout_recorder import BlackoutRecorder
 from endpoints import Endpoints
 from faults import SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
+from partition_recorder import PartitionRecorder
 from recorder import Recorder
 
 
@@ -38,7 +39,7 @@ def main() -> None:
     parser.add_argument(
         "--faults",
         type=Path,
-        help="the schedule, by which the lifecycle and blackout scenarios time their requests",
+        help="the schedule, by which all scenarios but churn time their requests",
     )
     parser.add_argument(
         "--binary",
@@ -50,6 +51,7 @@ def main() -> None:
     if arguments.scenario != "churn" and arguments.faults is None:
         parser.error(f"--scenario {arguments.scenario} requires --faults")
     endpoints = Endpoints(arguments.config, arguments.base_port)
+    graph = read_graph(arguments.config / "topology.json")
     with gzip.open(arguments.output, "wt", compresslevel=3) as output:
         if arguments.scenario == "churn":
             recorder = Recorder(endpoints.dsns, arguments.start_time, output)
@@ -61,8 +63,15 @@ def main() -> None:
                 read_faults(arguments.faults),
                 arguments.binary,
             )
+        elif arguments.scenario == "partition":
+            recorder = PartitionRecorder(
+                endpoints.dsns,
+                arguments.start_time,
+                output,
+                graph,
+                read_faults(arguments.faults),
+            )
         else:
-            graph = read_graph(arguments.config / "topology.json")
             recorder = LifecycleRecorder(
                 endpoints,
                 arguments.start_time,

@@ -185,7 +185,9 @@ class SafetyChecker:
             yield from self.check_audit(answered.pop())
         else:
             yield Violation(
-                "durability", "the history does not end with a successful audit query"
+                "durability",
+                "the history does not end with a successful audit query, so writes of unknown outcome "
+                "count as not applied, which can cause false violations of monotonicity and atomicity",
             )
         for fragment in self.fragments.values():
             fragment.index_prefixes()

@@ -153,6 +153,10 @@ class Schedule:
             Fault("power_loss", list(self.graph), duration - 28, duration - 22)
         )
 
+    def add_long_partitions(self, duration: int) -> None:
+        for start, divisor in zip(range(10, duration - 70, 75), cycle([2, 4])):
+            self.add_partition(len(self.graph) // divisor, start, start + 60)
+
     def draw_lost_nodes(self) -> set[str]:
         """Returns random nodes without which the others are connected."""
         while True:
@@ -196,7 +200,10 @@ def main() -> None:
         ("lifecycle", True): schedule.add_machine_lifecycle_faults,
         ("blackout", False): partial(schedule.add_blackout_faults, "kill"),
         ("blackout", True): partial(schedule.add_blackout_faults, "power_loss"),
+        ("partition", True): schedule.add_long_partitions,
     }
+    if (arguments.scenario, arguments.dedicated_machines) not in generators:
+        parser.error(f"--scenario {arguments.scenario} requires --dedicated-machines")
     generators[arguments.scenario, arguments.dedicated_machines](arguments.duration)
     for fault in sorted(schedule.faults, key=lambda fault: fault.start):
         print(json.dumps(vars(fault)))

@@ -166,15 +166,23 @@ def format_checksum_query(table: str, condition: str) -> str:
     )
 
 
+def create_pruned_query(node: str, homes: list[str]) -> Query:
+    condition = f" WHERE cutwise_node IN ({', '.join(map(repr, homes))})"
+    sql = " UNION ALL ".join(
+        format_checksum_query(table, condition) for table in TABLES
+    )
+    return Query(node=node, sql=sql, kind="pruned", tables=TABLES, homes=homes)
+
+
 def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
     """Returns a query whose columns are a tag, a label, two integers and a probability."""
     query = Query(node=random.choice(nodes), kind=kind, tables=TABLES, homes=nodes)
-    condition = ""
-    branches = []
     if kind == "pruned":
-        query.homes = sorted({query.node, random.choice(nodes)})
-        condition = f" WHERE cutwise_node IN ({', '.join(map(repr, query.homes))})"
-    elif kind in JOINS:
+        return create_pruned_query(
+            query.node, sorted({query.node, random.choice(nodes)})
+        )
+    branches = []
+    if kind in JOINS:
         query.tables = list(JOINS[kind])
         branches.append(
             f"SELECT 'answer', (m.amount % {GROUP_COUNT})::text, count(*), sum(r.amount)::bigint, 0::float8 "
@@ -197,7 +205,7 @@ def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
             "SELECT 'answer', variable, state::bigint, 0::bigint, probability "
             f"FROM marginals('factors', ARRAY{names}, '{evidence}')"
         )
-    branches += [format_checksum_query(table, condition) for table in query.tables]
+    branches += [format_checksum_query(table, "") for table in query.tables]
     query.sql = " UNION ALL ".join(branches)
     return query
 
