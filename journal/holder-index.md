@@ -68,9 +68,35 @@ last pass. Now only the exchanges wait. With that and the other changes up to `c
 
 ## Persistence
 
-Indexes are not written to disk. The part that cannot be derived from a fragment is small, and is
-copied to the first replica candidate. `failover_and_restart_reuse_the_epoch` checks that a query after
-either moves under half the bytes of a build. After a restart of all nodes, indexes are built again.
+Version 0.1.0 kept indexes in memory, with a copy of the holder lists on the first replica candidate. A restart of
+all nodes rebuilt them, in 36 to 41 s for 16 nodes with 2 million random keys each, and any restart read all keys again.
+
+| Option | Assessment |
+| --- | --- |
+| Save the holder lists and the row-id watermarks | Not built. After a restore from backups, ids are reused and deleted rows return, so an unpublished key would count as private. It also still reads the fragment. |
+| A log of changes for each index, without a sync | Not built. After a power loss, the nodes would have no epoch in common. |
+| **A manifest for each epoch that names segments by content, and layers of keys named by hash** | Chosen. That join takes 0.94 to 1.16 s after a restart. Each epoch costs a node one sync, and one for each new large layer. |
+
+The keys are read into the memory budget instead of being mapped, so one checksum at the load covers every later lookup.
+A key takes 9 bytes instead of 16. The cost of the syncs at peak on 640 nodes was not measured.
+
+Remaining weaknesses, which cost time only: a blackout during a refresh can leave two epochs and so a build; a replica's
+copy is not saved, so a large node that stays off after a blackout causes a build; and a node that missed an epoch reads its keys again.
+
+## One node with most keys
+
+The root of a tree sends no keys, so a node with twice the keys of all others becomes the root of every tree of a build. For a
+fragmented model of 60 million rows on one node, a start that builds the index takes 5.1 to 6.9 s of CPU, against 0.15 s for a pinned
+model. A query after a restart takes 0.23 to 0.26 s, and after a write 0.11 to 0.30 s
+(`benchmarks/generated/marginals.py --fragmented`, three shapes, three seeds, two nodes on one core).
+
+## Not waiting for a build
+
+A query waits 1.5 s for a build, or half the predicted time of the best plan without the index, and then runs that plan.
+No gain was measured. In 57 first runs of three generated workloads on 16 nodes, the times with and without the rule differed by at most
+0.2 s; only three took over 1.5 s, and one of those timed out either way. An unfiltered join on 32 million random keys still waits 39 s for
+its build, so it misses the target of 5 s. A join with one in 1,009 of those keys fell from 35 to 0.8 s before the wait ends, so that gain
+is the planner's. Its second run takes 0.74 to 0.82 s, against 0.12 s with the index in 0.1.0.
 
 ## Known weakness
 
