@@ -40,7 +40,8 @@ The second to fourth were built just before their commits were rebased, so their
 
 Directed tests found losses on faf4dea that over 20,000 seeds had missed, because no seed removed a node, dropped a
 table, expired a row or kept a new replica incomplete for seconds. The operations schedule draws those steps together
-with the other faults, in 40% of the seeds. On the engine of faf4dea, 38 of the seeds 0 to 499 fail:
+with the other faults, in 40% of the seeds; the outage schedules now take a fifth of those. On the engine of faf4dea,
+38 of the seeds 0 to 499 fail:
 
 | Fault | Seeds |
 | --- | --- |
@@ -48,12 +49,19 @@ with the other faults, in 40% of the seeds. On the engine of faf4dea, 38 of the 
 | The last complete replica is dropped | 42, 434, 497 |
 | Rows expire by a stale retention or a wrong clock | 12 seeds; 33 and 417 by the retention alone, 106, 253 and 433 by the clock alone |
 | A removed node returns stale rows | 193, 211, 222, 266, 355, 438, 494 |
-| An old catalog omits a newer node | 334, on a removed node. No seed showed it with an old disk, nor did 35 more that add nodes |
+| An old catalog omits a newer node | 334, on a removed node. With an old disk, only later seeds: 3434, 3626, 3786 |
 | An insert is acknowledged into a dropped table | 13 seeds, such as 15, 17 and 36 |
 
 The draws are not uniform. By a rough estimate, uniform draws would drop a last replica in under one seed of 3,000. So
 steps concern one node and its candidates, and each seed has one of five biases, which were written with these faults
 in mind. The checker knows none of them.
+
+The old disk is the rarest case, and 500 seeds were too few for it. A node must be added and written to. Another must
+then be partitioned, restart from an image that predates the addition, and answer before the partition ends. A search
+of the seeds 0 to 9,999 on faf4dea stopped each seed once its draws left that sequence, and ran 63 to their end. The
+three above fail with "lacks acknowledged write", also without the search's filter. The draws were not widened: holding
+the faults up to 15 s longer found the same three seeds first. On c152f1c the three pass, as do the seeds 0 to 299. There
+3626 and 3786 draw the same partition and rollback, while 3434 runs an outage schedule.
 
 The schedule then found four faults that no directed test had:
 
