@@ -2,18 +2,46 @@
 
 ## Problem
 
-Directed fault tests found five states that lasted until someone intervened, and one that stranded rows.
-The table has one run of each, on ten unoptimized processes of one busy machine (a 3x3 grid and a leaf, 2 Mbit/s,
-5 ms), with five inserts a node a second. No acknowledged row was lost.
+Directed fault tests found six states that lasted until someone intervened, and one that stranded rows. A dead
+node's rows were also never copied again.
 
-| State | Now ends | First answer | Writes on every node |
+## Results
+
+Each state was run three times on optimized processes of `4d4be88`, following docs/operations.md. The mesh was a 3x3
+grid with leaf 9 on node 8, over TLS at 2 Mbit/s and 5 ms, with three inserts a node a second. All nodes shared one
+machine of 8 cores at a load average of 17 to 48. Fragments were small, so no time includes a large transfer.
+`cutwise recover` ran as soon as `cutwise status` named only nodes that were off.
+
+A time is the slowest of the three runs, from the last step until every running node had answered a whole-table
+query and written, and DDL had succeeded.
+
+| State | Ends | Time | Acknowledged rows missing |
 | --- | --- | ---: | ---: |
-| All nodes are killed, and one stays off | By `cutwise recover`, after the first 10 s refusal | 14.9 s | 14.9 s |
-| A neighbour restarts 2 s after a death | The same | 13.4 s | 13.4 s |
-| Both candidates die (with one more link) | By itself | 0.4 s | 24.3 s |
-| A home returns to one dead candidate | By itself | 0.3 s | 25.0 s |
+| All nodes are killed, and node 4 stays off | By the command | 5.2 s | 0 |
+| The same on three nodes | By the command | 4.6 s | 0 |
+| A neighbour restarts 2 s after a death | By the command | 2.8 s | 0 |
+| Voters 1 and 4 die 8 s apart, and all others restart | By the command | 5.8 s | 0 |
+| Voters 3 and 5 die together, and all others restart | By the command | 4.8 s | 0 |
+| Voters 1 and 4 die together, and all others restart | By the command | 6.1 s | **5 or 6** |
+| Both candidates of node 4 die: its own writes | By itself | 23.7 s | |
+| That also cuts off node 0, so link 0-4 is added | By the command | 21.9 s | 0 |
+| A home returns to one dead candidate | By itself | 24.9 s | 0 |
+| Node 8 dies, and link 7-9 is added | By the command | 24.2 s | 0 |
+| The same | By replacing node 8 | 2.7 s | 0 |
+| Node 4 dies, then its candidate: until two copies | By itself | 21.7 s | 0 |
+| The leaf dies: until two copies | By itself | 21.4 s | 0 |
+| Its only neighbour dies too: one copy after 70 s, and refusals after 90 s | By the command, run then | 0.8 s | 0 |
+| All nodes start on data directories of `faf4dea` | By itself | 2.8 s | 0 |
+| Then all are killed, and voters 0, 2 and 7 stay off | By the command | 24.8 s | 0 |
 
-The fifth was a dead node's rows, which were never copied again. They now are, after 20 s.
+Node 1 is the first candidate of node 4, and the second candidate gets a batch only every 4 s. The missing rows
+were therefore on no surviving disk. In a fourth run, every node returned them 8 s after both nodes had started again.
+
+The procedure for a cut-off node first ended with "replace the dead node, or remove it". The leaf refused writes
+until then, and removal discards rows, so it now names the command.
+
+Single earlier runs on unoptimized processes waited for the first 10 s refusal before the command. They took
+14.9 s for the blackout and 13.4 s for the restarted neighbour.
 
 ## A dropped candidate with the last complete copy
 

@@ -28,6 +28,33 @@ the original hang, and the three changes were not measured separately.
 | These changes | 12,266 | 88 ms | 1.79 s | 2.79 s |
 | `3271ea2`, with stages, the content cache and suspicion | 12,173 | 88 ms | 1.19 s | 2.29 s |
 
+### On real processes
+
+These runs used optimized builds and TLS links of 2 Mbit/s and 5 ms, on one busy machine of 8 cores.
+
+The original hang was reproduced on ten nodes, with a `Lookup` of 200,000 rows into 50,000: update the pinned table, pause
+a node for 3 s during the join, and join again.
+
+| Code | Pauses | Ranks left on the node | The next join |
+| --- | ---: | ---: | ---: |
+| `faf4dea` | The first of each of 3 runs | 1 | 119.1 s |
+| `4d4be88` | 12 | 0 | At most 0.18 s |
+
+Five 3x3 grids of `4d4be88` then shared 248 pauses and 252 kills of 0.2 to 6 s, one node at a time. Each got about three
+queries and three writes a second, open loop. The queries were the soak's and one for `ToNode`, half with perturbed plans.
+Sampled plans had every kind of exchange. Answers were compared with DuckDB, and marginals with enumeration. All were exact,
+none was refused, and no rank or query memory was left. Queries whose own node had the fault are not timed.
+
+| Queries | p50 | p99 | Slowest | Over 5 s | Load average |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 8,411 | 143 ms | 1.23 s | 5.31 s | 3 | 15 to 48, median 26 |
+
+So the limit of 5 s was missed. All three queries waited for the end of one pause of 5.2 s, at a load average of 29. Two
+neighbours took their links down after 1.6 s, and the third never did. In the other 128 pauses of 3 s or more, all links
+were down within 2.4 s. The probable cause is the failure detector's allowance for a long run queue or late timers, but it
+logs neither. By reading, one sample of a long run queue also suppresses a neighbour's suspicion for the whole silence.
+Sampling again on each tick, and trusting two other neighbours' verdicts, were not built.
+
 ## What streams
 
 A link carries 15 MB in the default time limit, so the rows that cross it are few. Memory goes to rows that
