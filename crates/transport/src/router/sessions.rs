@@ -19,6 +19,8 @@ use crate::{Class, MeshEvent};
 /// The encoded size of a typical advertisement with loads.
 const LOAD_REPORT_BYTES: usize = 16;
 const TICKS_PER_EXPIRY: u64 = 20;
+/// After fewer silent ticks, a neighbour may not have been due to send a heartbeat.
+const MIN_REPORTED_TICKS: u32 = 2;
 
 impl Router {
     /// Starts a session, and returns false if `neighbour` is no longer a neighbour.
@@ -145,9 +147,15 @@ impl Router {
         // Another node's loss of a silent neighbour counts as a tick. So all links of a dead node go
         // down together, and a query restarts once and not for each of them.
         for node in lost_nodes.iter() {
-            if self.links.get(&node).is_some_and(|link| link.is_up() && link.silent_tick_count >= 2)
+            if self
+                .links
+                .get(&node)
+                .is_some_and(|link| link.is_up() && link.silent_tick_count >= MIN_REPORTED_TICKS)
             {
                 self.count_silence(node, now);
+                // An overloaded machine postpones this node's verdict, but queries need not wait for it.
+                self.get_link(node).is_silence_reported = Some(true);
+                self.advertise_own_status(now);
             }
         }
         Ok(())
@@ -174,7 +182,9 @@ impl Router {
                 && link.get_silence(now).is_some_and(|silence| {
                     self.detector.is_heartbeat_overdue(silence, link.parameters.get_hop_time())
                 });
-            link.is_silence_reported = is_overdue.then(|| {
+            let is_still_silent =
+                was_reported && link.is_up() && link.silent_tick_count >= MIN_REPORTED_TICKS;
+            link.is_silence_reported = (is_overdue || is_still_silent).then(|| {
                 link.is_silence_reported.unwrap_or_else(|| !self.detector.is_machine_overloaded())
             });
             has_changed |= was_reported != (link.is_silence_reported == Some(true));
@@ -186,6 +196,8 @@ impl Router {
 
     fn count_silence(&mut self, neighbour: NodeId, now: Instant) {
         let link = self.get_link(neighbour);
+        // The run queue is sampled again after each tick.
+        link.is_silence_reported.take_if(|is_reported| !*is_reported);
         let (tick_count, hop_time) = (link.count_silent_tick(), link.parameters.get_hop_time());
         if self.detector.is_link_down(tick_count, hop_time) {
             self.close_session(neighbour, "the neighbour is silent", now);
@@ -300,5 +312,62 @@ impl Router {
             // Only a new session repairs a lost advertisement.
             self.close_session(destination, &error.message, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_runtime::MemoryBudget;
+
+    use super::*;
+    use crate::failure_detector::{FailureDetector, TICK_INTERVAL};
+    use crate::{MemoryNetwork, MeshConfig};
+
+    const SILENT_NODE: NodeId = NodeId(1);
+
+    /// Returns node 0 of a triangle on an overloaded machine, three ticks after the last input.
+    fn create_overloaded_router() -> (Router, Instant) {
+        let config = MeshConfig {
+            node: NodeId(0),
+            topology: Arc::new(Topology::from_pairs(3, &[(0, 1), (0, 2), (1, 2)]).unwrap()),
+            connector: MemoryNetwork::new().create_connector(NodeId(0)),
+            emulates_latency: false,
+            is_unreadable: false,
+            seed: 1,
+            memory: MemoryBudget::unlimited(),
+        };
+        let mut now = Instant::now();
+        let mut router = Router::new(&config, now);
+        router.detector = FailureDetector::new(|| true);
+        router.open_session(SILENT_NODE, 0, now);
+        for _ in 0..3 {
+            now += TICK_INTERVAL;
+            router.handle_tick(now);
+            router.report_silent_neighbours(now);
+        }
+        assert!(router.get_own_status().silent_neighbours.is_empty());
+        (router, now)
+    }
+
+    #[test]
+    fn silence_is_reported_once_the_run_queue_is_short() {
+        let (mut router, now) = create_overloaded_router();
+        router.detector = FailureDetector::new(|| false);
+        router.detector.record_lateness(TICK_INTERVAL / 4);
+        router.handle_tick(now + TICK_INTERVAL);
+        router.report_silent_neighbours(now + TICK_INTERVAL);
+        assert_eq!(router.get_own_status().silent_neighbours, NodeSet::single(SILENT_NODE));
+    }
+
+    #[test]
+    fn silence_is_reported_under_overload_once_another_neighbour_has_lost_its_link() {
+        let (mut router, now) = create_overloaded_router();
+        router.detector.record_lateness(4 * TICK_INTERVAL);
+        let status =
+            NodeStatus { down_neighbours: NodeSet::single(SILENT_NODE), ..NodeStatus::default() };
+        let payload = encode_message(&vec![Advertisement { node: NodeId(2), sequence: 1, status }]);
+        router.handle_advertisements(NodeId(2), &payload, now).unwrap();
+        router.report_silent_neighbours(now);
+        assert_eq!(router.get_own_status().silent_neighbours, NodeSet::single(SILENT_NODE));
     }
 }
