@@ -98,6 +98,9 @@ That change has one run, with a debug build and 6 million rows on 8 cores at a l
 as long there as a heavy one had before the load, so that the classes met. The backlog also counts CPU time,
 which understates the wait on a shared core. Raising a running rank's class with its age was not tried.
 
+On idle machines, with release builds of `c48bcda` and `4d4be88` and 30 million rows, four runs refused none of 100 small
+queries. Their p99 was 41 to 50 ms, and the last query ended 3.3 to 5.2 s after the load.
+
 ## Open
 
 Writes miss their target in the first table. A write waits for fences, and a fence lasts a round trip over

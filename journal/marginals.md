@@ -56,6 +56,8 @@ apply to the chain, whose difference is scheduling noise.
 
 ## Writes
 
+marginals-sections.md replaces the design of this section.
+
 Any write or compaction used to recompile the whole fragment. Three designs were considered:
 
 | Design | Verdict |

@@ -1,0 +1,50 @@
+# Marginals on 60 million rows
+
+## Problem
+
+A compiled binary chain took about 270 bytes a row, so `marginals` was refused at 6 million rows. A restart, or a query that
+needed the memory, discarded the compilation. The user's models have up to 60 million rows on a node with one core and 4 GiB.
+
+## How to divide a fragment
+
+Any summary of a part must keep the variables that other parts have, so the division decides everything.
+
+| Division | Verdict |
+| --- | --- |
+| By segment, or by range of `factor_id` | Not built. In a tree that is numbered from its root, a factor's parent is in another range, so half of all variables would be boundary. A segment also takes over a second to expand, and a compaction replaces it. |
+| Union-find with a size limit, in row order | Not built. A ladder whose rails come before its rungs is cut along every rung. |
+| Subtrees of a spanning tree | Not built. A search can follow the two rails of a ladder as separate branches. |
+| Subtrees of the elimination tree of a reverse breadth-first order | Chosen. It needs no fill and 60 bytes a factor. A test shuffles the ids and rows of five shapes. |
+
+Rows of one section are then scattered over the table, so the section file holds a copy of them, about 20 bytes a row.
+
+Changes are the difference of two sets of row ids. journal/marginals.md rejected row ids because a transaction that rolls back
+uses its ids again. That holds only for the provisional range, which now stays out of the file. The row hashes and the patching
+of a forest were removed; they are in `faf4dea`. A wide model that does not shrink in sections now compiles its whole local
+stage after a write. That case was not measured.
+
+## Measurements
+
+`benchmarks/generated/marginals.py`: release builds, two nodes on an idle 32-core machine, the home bound to one core, a pinned
+table, every answer checked. The commits alternated three times, with new seeds. Times are in seconds, over a 5 ms link.
+
+| 2 million rows, all three shapes | `faf4dea` | `d8c5a88` |
+| --- | --- | --- |
+| First query | 2.4 to 4.9 | 1.1 to 1.8 |
+| New evidence | 0.013 to 0.021 | 0.014 to 0.021 |
+| After a write | 0.029 to 0.086 | 0.021 to 0.034 |
+| After a restart | 2.4 to 5.2 | 0.028 to 0.041 |
+
+| First query on 60 million rows | Chain | Ladder | Random tree |
+| --- | --- | --- | --- |
+| `d8c5a88` | 47.2, 38.7, 36.6 | 49.5, 40.5, 39.2 | 73.4, 65.0, 62.5 |
+| `c48bcda`, with `44b5b39`, in a later series | 34.0 to 40.6 | 39.4 to 42.6 | 47.6 to 52.1 |
+
+New evidence costs about 5 ms more CPU than before, because its section is compiled on demand.
+
+- The tree's excess over the chain grew from 0.2 to 0.45 µs a row with the size, which points to cache misses in interning and in
+  the two traversals. `44b5b39` handles 256 items at a time, and loads their data first.
+- A priority queue and hash sets in the ordering had 15% of the profile. Taking safe variables in rounds, with small vectors as
+  sets, removed them from it. The time on a busy machine did not show a gain: 1.4 to 1.8 s before, and 1.6 to 1.8 s after.
+- The profile is now flat. The 128-bit arithmetic has 7% of it, so the floor is about 3 s for 60 million rows. Getting near that
+  needs a second compiler on flat arrays, and array columns that are not decoded into one allocation for each value.
