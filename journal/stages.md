@@ -93,6 +93,11 @@ knew of the suspicion. Flooding it at once gave 1.00 s. A node that was itself p
 for several seconds, which probably explains the unchanged maximum of 2.1 s. One silent link between two
 live nodes still takes the full timeout.
 
+On real processes at a load average of 29, one of 500 faults on `4d4be88` held three queries for the 5.2 s of a pause. Two
+neighbours took their links down, and the third neither did so nor reported the silence. Either one sample of a long run
+queue was kept for the whole silence, or its timers were late; the logs do not tell. `86c08e1` covers both: the run queue is
+sampled after each tick, and another neighbour's loss of its link overrides the overload.
+
 ## Fixed cost
 
 A rank's completion used to wait for the release, which made it a fifth pass over the tree. It now leaves
