@@ -55,6 +55,23 @@ The wider search costs planning time: a median of 35 ms for ten tables at `opt-l
 
 Weighted spanning trees, dropping unused columns and the choice of eager aggregation by cost have no switch, and were not measured apart.
 
+## All changes together
+
+Commit `e572e98`, which also has new operators and exchanges, on an idle 32-core machine. The large cases have 16
+nodes and a table of 60 million rows, with each large node bound to one core. Each figure is a first run on a new cluster.
+The first release's figures are from an earlier run on an 8-core machine.
+
+| Query | First release | Three runs, in seconds |
+| --- | --- | --- |
+| A selective dimension | out of memory | 0.41, 0.49, 0.47 |
+| The top rows of a join | 63 s | 0.15, 0.16, 0.15, with 7,825 bytes on all links |
+| A selective triangle | out of memory | 0.51, 0.63, 0.64 |
+| A path with an equal attribute | out of memory | 0.12, 0.14, 0.14 |
+| An unfiltered star | out of memory | 0.96, 0.99, 1.27 |
+
+The star misses its target of 1 s in one run. It waits 0.3 s for a dimension of 300,000 rows, and only then uses 0.6 to
+0.9 s of CPU time. TPC-H query 9, at scale factor 1 on 640 nodes, went from 55 s to 1.7 s.
+
 ## Wrong guesses
 
 | Guess | What happened | Change |
