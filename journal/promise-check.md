@@ -158,3 +158,69 @@ In the history of 65a5705, it detected a planted lost batch and a planted stale 
 | `lifecycle` | 0 of 21,597 | 0 of 104,498 | 3,596 |
 
 Both programs rely on the same recorder. Only `tools/history` checks the values of joins and marginals.
+
+## Blackouts, long partitions and privileges
+
+The documents came to promise healing, read leases, privileges, spilling and a new rule for upserts. The content
+cache, the indexes and retries on suspicion needed no new check: they are on by default, and the load repeats
+the same query texts while the rows change. The limits of the new claims were fixed before their first run.
+
+| Promise | Check |
+| --- | --- |
+| One command ends a blackout; a dead node's rows are copied again | The `blackout` scenario |
+| Read leases and handovers | The `partition` scenario. Random queries would rarely read a stale replica, so clients query across each cut link |
+| `GRANT`, `REVOKE` and `NOACCESS` | Three more versions of each role. Objects now run through all versions until one has done so, because `coverage` would otherwise depend on chance |
+| Upserts that name their fragment | They replace about half of the updates in `lifecycle`, with no further random draw |
+| Spilling | The `count(DISTINCT)` of 4 GB may now return its exact answer. An `array_agg` of 4 GB took its place as the query that must be refused |
+
+| Scenario | Build | Wrong answers | Lost writes | All queries | Required queries | Required writes | Violated |
+| --- | --- | --- | --- | ---: | ---: | ---: | --- |
+| `churn` | 544d09a | 0 of 1,589 | 0 of 29,242 | 93.4% | 100% | 99.90% | None |
+| | Rehearsal | 0 of 1,594 | 0 of 29,152 | 93.7% | 99.72% | 99.64% | None |
+| | 4d4be88 | 0 of 1,591 | 0 of 29,146 | 93.5% | 100% | 99.96% | None |
+| `lifecycle` | 544d09a | 0 of 1,430 | 0 of 26,141 | 95.1% | 99.81% | 99.93% | None |
+| | Rehearsal, without upserts | 0 of 1,452 | 0 of 26,078 | 94.5% | 99.91% | 99.99% | **`permanent_loss`** |
+| | 4d4be88 | 0 of 1,471 | 0 of 26,108 | 95.4% | 100% | 100% | None |
+| `blackout` | Rehearsal | 0 of 570 | 0 of 10,394 | 90.3% | 100% | 100% | None |
+| | 4d4be88 | 0 of 568 | 0 of 10,350 | 90.0% | 100% | 100% | None |
+| `partition` | 4d4be88 | 0 of 510 | 0 of 14,289 | 44.1% | **95.00%** | 99.83% | **`availability`** |
+
+All ran on 64 machines. The rehearsal used an optimized build with debug assertions, from shortly before 4d4be88.
+
+**The rehearsal's violation came from the fault injection.** One queue applied the machine faults of three
+clusters, and fell behind. The nodes were started 4.5 s late after the last power loss, and one refused a
+connection 5.003 s after the scheduled start. The next run offset the clusters so that their faults did not
+coincide. Its schedules and limits were the same.
+
+**The violation in `partition` is a cost of read leases.** No side of the even split had a catalog quorum, so the
+replicas of s049 stopped answering within 15 s. Version 0.1.0 needed no quorum for such reads. The check stays as it
+is, and the run was not repeated. The second partition had one handover, and no stale answer followed it.
+
+**A partition's refusals also name `cutwise recover`.** 200 did, with nodes that were running. The message
+makes the command conditional on their being switched off, and only the operator can know that.
+
+Both blackouts ended after 13.2 s, with the same three nodes, of which no two were neighbours. On nine local nodes with
+an unoptimized build, two of the three were neighbours. The command then took 19.8 s, queries returned after
+31.9 s, and no write was lost.
+
+**`lifecycle` failed once on a saturated machine** (commit d8c5a88, unoptimized, load average 100). The lost node was
+not sealed before all nodes restarted, so the final query was refused. Without that query, writes of unknown outcome count as
+not applied. That explains the printed violations of `monotonicity`, and would explain the one of `atomicity` if its
+fragment had two such writes. The history had been deleted, so this is unproven. CI now keeps it after a failure.
+
+### Tests that changed since faf4dea
+
+A model that wrote none of these changes reviewed them.
+
+| Change | As strict as before? |
+| --- | --- |
+| The simulation accepts `40001` for a write if the run added a node | **Slightly looser.** The write must still be invisible. But the engine's new refusal concerns only a statement that scans while the node is added, and the checker accepts any `40001` at any time of such a run |
+| The simulation's 300 seeds are shared with two new schedules | **Broader but thinner.** The original schedule gets about 144 seeds. Each planted fault must still be caught within 200 |
+| The simulation excuses missing rows of a home after its forced removal begins | Yes for the original schedule. The excuse covers only that home |
+| The simulation's queries set `content_cache = 'all'` | Yes. More answers can come from the cache; `tools/history` runs the default |
+| The simulation's blackouts keep more than a bare majority of voters | New, but narrowed after four seeds failed. The recovery of lost voters is not in that schedule |
+| The inference harness does not reuse row ids after a rollback | **Looser** for the harness: it no longer tests different rows under one id. Storage never reuses a committed id. In a one-off check on real nodes, 54 marginals in and after transactions and savepoints that were rolled back were exact. No permanent test does that |
+| The inference test uses sections and restarts | Stricter; the comparison is the same |
+| The overload test turns the content cache off | Yes. Its repeated query would otherwise load no link. The burst in `lifecycle` runs with the cache |
+| A silent crash may cost 1.4 s instead of 2.3 s | Stricter |
+| Three upsert tests name their fragment; 8 voters; the word "administrator"; the storage harness answers quorum reads | Yes. They follow documented changes, and other expected values are the same |
