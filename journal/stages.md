@@ -40,20 +40,23 @@ a node for 3 s during the join, and join again.
 | `faf4dea` | The first of each of 3 runs | 1 | 119.1 s |
 | `4d4be88` | 12 | 0 | At most 0.18 s |
 
-Five 3x3 grids of `4d4be88` then shared 248 pauses and 252 kills of 0.2 to 6 s, one node at a time. Each got about three
+Five 3x3 grids then shared 248 pauses and 252 kills of 0.2 to 6 s, one node at a time. Each got about three
 queries and three writes a second, open loop. The queries were the soak's and one for `ToNode`, half with perturbed plans.
 Sampled plans had every kind of exchange. Answers were compared with DuckDB, and marginals with enumeration. All were exact,
 none was refused, and no rank or query memory was left. Queries whose own node had the fault are not timed.
 
-| Queries | p50 | p99 | Slowest | Over 5 s | Load average |
-| ---: | ---: | ---: | ---: | ---: | --- |
-| 8,411 | 143 ms | 1.23 s | 5.31 s | 3 | 15 to 48, median 26 |
+| Code | Queries | p50 | p99 | Slowest | Over 5 s | Load average |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| `4d4be88` | 8,411 | 143 ms | 1.23 s | 5.31 s | 3 | 15 to 48, median 26 |
+| `86c08e1`, with the same seeds | 8,306 | 110 ms | 1.06 s | 2.24 s | 0 | 3 to 15, median 7 |
 
-So the limit of 5 s was missed. All three queries waited for the end of one pause of 5.2 s, at a load average of 29. Two
+`4d4be88` missed the limit of 5 s. All three queries waited for the end of one pause of 5.2 s, at a load average of 29. Two
 neighbours took their links down after 1.6 s, and the third never did. In the other 128 pauses of 3 s or more, all links
 were down within 2.4 s. The probable cause is the failure detector's allowance for a long run queue or late timers, but it
-logs neither. By reading, one sample of a long run queue also suppresses a neighbour's suspicion for the whole silence.
-Sampling again on each tick, and trusting two other neighbours' verdicts, were not built.
+logs neither. By reading, one sample of a long run queue also suppressed a neighbour's suspicion for the whole silence.
+
+`86c08e1` samples again on each tick, and reports a silent neighbour under any load once another node has lost its link to it.
+Unit tests cover both changes. The second run does not show their gain, because the machine was far less busy.
 
 ## What streams
 
