@@ -178,6 +178,7 @@ the same query texts while the rows change. The limits of the new claims were fi
 | `churn` | 544d09a | 0 of 1,589 | 0 of 29,242 | 93.4% | 100% | 99.90% | None |
 | | Rehearsal | 0 of 1,594 | 0 of 29,152 | 93.7% | 99.72% | 99.64% | None |
 | | 4d4be88 | 0 of 1,591 | 0 of 29,146 | 93.5% | 100% | 99.96% | None |
+| | 86c08e1 | 0 of 1,588 | 0 of 29,079 | 93.4% | 100% | 99.96% | None |
 | `lifecycle` | 544d09a | 0 of 1,430 | 0 of 26,141 | 95.1% | 99.81% | 99.93% | None |
 | | Rehearsal, without upserts | 0 of 1,452 | 0 of 26,078 | 94.5% | 99.91% | 99.99% | **`permanent_loss`** |
 | | 4d4be88 | 0 of 1,471 | 0 of 26,108 | 95.4% | 100% | 100% | None |
