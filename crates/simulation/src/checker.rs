@@ -30,7 +30,9 @@ pub fn check_history(history: &History) -> Result<(), String> {
     }
     history.writes.iter().try_for_each(|write| match &write.reply {
         Some((_, Err(error)))
-            if error.state == SqlState::SERIALIZATION_FAILURE && history.has_added_node =>
+            if error.state == SqlState::SERIALIZATION_FAILURE
+                && history.has_added_node
+                && error.message.contains("a node was added") =>
         {
             Ok(())
         }
