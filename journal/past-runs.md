@@ -1,0 +1,150 @@
+# Past runs
+
+Measurements of earlier commits that belong to no single decision. `docs/performance.md` has the current ones.
+
+## Holder index builds
+
+`python3 benchmarks/generated/first_join.py --set 'cutwise.content_cache = off'` joins two tables with 2 million keys on each
+of 16 nodes, over links of 2 Mbit/s. These are seconds in three runs of `c48bcda`, each beside one of version 0.1.0. The nodes
+shared 8 cores of an AMD EPYC virtual machine. Both starts ran `ANALYZE`, which builds none of these indexes.
+
+| Keys | First join | Second join | After a restart of all nodes | The same in 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Clustered by node | 3.0 to 4.7 | 0.56 to 0.69 | 0.45 to 0.67 | 4.5 to 4.8 |
+| Random | 39 to 40 | 0.97 to 1.23 | 0.94 to 1.16 | 36 to 41 |
+
+The first join on random keys is bound by the links: it takes 3.4 to 4.2 s of CPU on the busiest node, and the index 18 MB on each.
+With over 20 such nodes, the keys exceed the limit.
+
+## The reference mix on `4d4be88` and 0.1.0
+
+The two were compared by
+`benchmarks/reference.sh 64 200000 --scenario shapes,peak --duration 40`, with 64 nodes on an idle 8-core machine. Each
+of the seeds 9310, 9312 and 9313 had its own machine, which ran both versions once.
+
+| At peak, in seconds | 0.1.0 | `4d4be88` |
+| --- | --- | --- |
+| Query p50 | 0.172, 0.193, 0.191 | 0.173, 0.196, 0.196 |
+| Query p99 | 0.362, 0.485, 0.412 | 0.364, 0.490, 0.458 |
+| Write p99 | 0.131, 0.168, 0.161 | 0.127, 0.170, 0.164 |
+| CPU time of all nodes | 72, 79, 71 | 81, 91, 85 |
+
+## All nodes on one machine
+
+```sh
+SEED=4173 KIND=mesh taskset -c 0-7 benchmarks/reference.sh 640 50000 \
+    --scenario shapes,steady,burst,peak --duration 24 --timeout 30
+```
+
+This runs 640 nodes with 46 million rows, and links of 2 Mbit/s and 5 ms, on 8 cores of an AMD EPYC. In
+three runs of commit `1d07e9a`, every answer was exact and no statement timed out.
+
+| Figure | Range |
+| --- | --- |
+| Time and memory until ready | 11 to 15 s, 2.6 GiB |
+| First query of each of the 39 shapes | median 0.27 to 0.31 s, maximum 1.32 to 1.64 s |
+| 30 queries a minute (12 queries) | median 0.36 to 0.42 s, maximum 0.64 to 0.81 s |
+| Writes beside them | median 26 to 27 ms, p99 221 to 284 ms |
+| 30 queries at once | all within 3.08 to 3.47 s |
+| 24 s of peak (120 queries) | median 1.57 to 2.05 s, p99 3.87 to 5.90 s |
+| Writes at peak | median 1.5 to 3.0 s, p99 8.4 to 13.3 s |
+| Memory after the peak | 3.8 to 4.0 GiB |
+
+The peak overloads the 8 cores, so this set-up does not show the nodes' capacity. A line of 640 nodes
+has about 8 GiB when it becomes ready, and 3.1 to 3.6 GiB after its first query, once the nodes have
+returned freed memory.
+
+## Planning time
+
+From `cargo test -p cutwise-planner -- --include-ignored --nocapture search`, at `opt-level = 1` on one
+core of an overloaded 8-core machine.
+
+| Measure | Result |
+| --- | --- |
+| Predicted cost against exhaustive search, 100 joins of 3 to 5 tables | At least 95 within 1.2x |
+| CPU time for 10 tables on 1,000 nodes; 100 queries, best of 5 runs each | median 35 ms, worst 122 ms |
+| The same with no cached distances or cuts | median 39 ms, worst 172 ms |
+
+## Sixty statements on one node
+
+`benchmarks/scan/compare_statements.py`, just before `93f81da`. Single runs at a load average of 30 to 50, where CPU times of
+the same work vary by up to 4x.
+
+| Statement, CPU ms | cutwise, 6 million | DuckDB | cutwise, 60 million | DuckDB |
+| --- | --: | --: | --: | --: |
+| `count_filtered` | 25 | 21 | 224 | 116 |
+| `sum_numeric` | 11 | 13 | 80 | 71 |
+| `sum_double` | 12 | 30 | 176 | 190 |
+| `extremes` | 67 | 66 | 941 | 453 |
+| `text_extremes` | 670 | 267 | 6,733 | 2,952 |
+| `filtered_aggregates` | 48 | 62 | 565 | 612 |
+| `sum_of_case` | 39 | 48 | 416 | 293 |
+| `stddev_by_status` | 45 | 95 | 475 | 814 |
+| `correlation` | 42 | 146 | 406 | 957 |
+| `text_equality` | 46 | 105 | 666 | 1,344 |
+| `in_list` | 26 | 40 | 375 | 346 |
+| `like` | 44 | 191 | 731 | 1,956 |
+| `regular_expression` | 41 | 597 | 595 | 4,639 |
+| `disjunction` | 56 | 43 | 479 | 311 |
+| `sum_by_meter` | 23 | 93 | 227 | 578 |
+| `average_by_serial` | 103 | 230 | 1,183 | 2,113 |
+| `by_day` | 14 | 94 | 152 | 825 |
+| `by_hour_and_status` | 37 | 114 | 237 | 887 |
+| `by_meter_and_day` | 38 | 228 | 399 | 1,558 |
+| `by_serial_and_hour` | 269 | 998 | 3,921 | 9,480 |
+| `by_local_day` | 19 | 104 | 231 | 860 |
+| `by_formatted_day` | 20 | 153 | 310 | 890 |
+| `by_rounded_numeric` | 16 | 60 | 139 | 521 |
+| `by_rounded_double` | 28 | 51 | 336 | 481 |
+| `by_text_function` | 237 | 749 | 2,428 | 6,846 |
+| `numeric_division` | 335 | 57 | 3,298 | 433 |
+| `math_functions` | 28 | 110 | 332 | 785 |
+| `rollup` | 30 | 92 | 275 | 1,022 |
+| `duplicates` | 175 | 1,534 | 3,074 | 10,770 |
+| `distinct_few` | 68 | 323 | 432 | 2,396 |
+| `distinct_many` | 250 | 1,285 | 4,371 | 8,823 |
+| `distinct_by_meter` | 348 | 1,257 | 2,722 | 11,540 |
+| `distinct_rows` | 144 | 429 | 651 | 3,442 |
+| `median_numeric` | 15 | 100 | 245 | 1,265 |
+| `percentile_double` | 120 | 192 | 1,197 | 2,207 |
+| `median_by_meter` | 172 | 485 | 2,197 | 2,849 |
+| `mode_by_meter` | 42 | 559 | 369 | 2,732 |
+| `string_agg` | 587 | 2,360 | 9,034 | 39,574 |
+| `array_agg` | 60 | 124 | 899 | 1,467 |
+| `top_rows` | 11 | 83 | 35 | 56 |
+| `deep_offset` | 173 | 408 | 3,798 | 5,955 |
+| `latest_by_meter` | 36 | 341 | 336 | 3,083 |
+| `top_three_by_serial` | 75 | 447 | 706 | 5,155 |
+| `lag` | 222 | 1,740 | 5,374 | 12,474 |
+| `moving_sum` | 360 | 2,640 | 6,292 | 24,385 |
+| `moving_average` | 2,215 | 1,723 | 26,333 | 20,784 |
+| `moving_maximum_by_time` | 996 | 2,955 | 6,370 | 24,965 |
+| `partition_total` | 209 | 370 | 960 | 1,494 |
+| `running_total` | 1,045 | 1,360 | 7,001 | 10,933 |
+| `global_rank` | 820 | 2,244 | 8,294 | 10,707 |
+| `dimension_join` | 64 | 64 | 475 | 817 |
+| `text_join` | 112 | 319 | 496 | 2,882 |
+| `inequality_join` | 41 | 240 | 463 | 1,196 |
+| `outer_join` | 9 | 24 | 83 | 133 |
+| `semi_join` | 30 | 53 | 320 | 496 |
+| `anti_join` | 27 | 33 | 218 | 318 |
+| `self_join` | 592 | 2,045 | 6,842 | 12,734 |
+| `above_own_average` | 169 | 407 | 1,732 | 1,329 |
+| `intersect` | 111 | 232 | 1,747 | 1,597 |
+| `union` | 148 | 175 | 996 | 973 |
+
+## Wide factor models
+
+Version 0.1.0 on an overloaded machine, with all ranks on one thread and no link delays:
+
+```sh
+cargo test --release -p cutwise-inference -- --ignored measure --nocapture --test-threads 1
+```
+
+| Binary model | First query | New evidence, worst | All variables |
+| --- | ---: | ---: | ---: |
+| Failure model on 640 ranks | 0.16 s | 31 ms | |
+| The same, bytes on the busiest link | 27,564 | 1,776 | |
+| Clique of 21 (width 20), 16 ranks | 0.6 s | 0.2 s | 0.2 s |
+| Band of 60 (width 20), 16 ranks | 14 s | 8.3 s | 22 s |
+| 20 by 20 grid (width 20), 16 ranks | 9.0 s | 4.7 s | 18 s |
