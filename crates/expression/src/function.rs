@@ -55,9 +55,9 @@ pub enum Function {
     Zoned(ZonedFunction),
     /// Hashes all arguments but the last, a `BIGINT` literal, to a nonnegative integer below that.
     HashBucket,
-    /// Raises [`SqlState::PROBE_EXHAUSTED`](cutwise_types::SqlState) if its argument is true, and
+    /// Raises [`SqlState::PREFIX_EXHAUSTED`](cutwise_types::SqlState) if its argument is true, and
     /// otherwise returns false.
-    CheckProbe,
+    CheckPrefix,
     /// The arguments are a number or a time, a lower and an upper bound of its type, and a `BIGINT`
     /// literal `n`. The result is a nondecreasing function of the value, from -1 to `n + 1`, which
     /// divides the range evenly.

@@ -34,7 +34,7 @@ pub struct PlanFeedback {
     pub observed_sizes: BTreeMap<u32, ExchangeSize>,
     pub replan_count: usize,
     /// The attempts that stopped early and found too few rows.
-    pub failed_probe_count: u32,
+    pub failed_prefix_count: u32,
     /// The tables whose statistics were refreshed, and so are not checked again.
     pub refreshed_tables: BTreeSet<TableId>,
     pub max_pending_count: usize,
@@ -47,7 +47,7 @@ impl Default for PlanFeedback {
             allows_eager_aggregation: false,
             observed_sizes: BTreeMap::new(),
             replan_count: 0,
-            failed_probe_count: 0,
+            failed_prefix_count: 0,
             refreshed_tables: BTreeSet::new(),
             max_pending_count: INITIAL_PENDING_LIMIT,
         }
@@ -165,8 +165,8 @@ impl RetryState {
             SqlState::FLOATING_POINT_EXCEPTION => {
                 std::mem::take(&mut feedback.allows_eager_aggregation)
             }
-            SqlState::PROBE_EXHAUSTED => {
-                feedback.failed_probe_count += 1;
+            SqlState::PREFIX_EXHAUSTED => {
+                feedback.failed_prefix_count += 1;
                 true
             }
             // A node discards a segment that failed its checksum, so the next attempt reads a copy.

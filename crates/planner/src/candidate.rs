@@ -2,30 +2,21 @@
 //!
 //! Candidates share their inputs, so the search builds one without copying a subtree.
 
-use std::cell::{Cell, RefCell};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use cutwise_algebra::{
-    AggregateCall, ColumnAllocator, Combine, Join, Plan, RelationId, Scan, pass_fields,
-};
+use cutwise_algebra::{AggregateCall, Combine, Join, Plan, RelationId, Scan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, NodeId, NodeSet};
+use cutwise_types::{NodeId, NodeSet};
 
 use crate::cost::Cost;
-use crate::cpu_cost::estimate_output_seconds;
-use crate::explain::BlockTrace;
-use crate::network::{Network, Transfer};
-use crate::profile::{ColumnProfile, Origin, Profile};
-use crate::reduction::Reductions;
-use crate::scan_profile::profile_scan;
-use crate::search::SearchState;
+use crate::cost::cpu::estimate_output_seconds;
+use crate::cost::network::Transfer;
+use crate::estimation::profile::{ColumnProfile, Origin, Profile};
+use crate::estimation::scan_profile::profile_scan;
+use crate::output::explain::BlockTrace;
+use crate::planner::Planner;
 use crate::sharing::{SharedCosts, join_input_costs};
-use crate::{ObservedSize, PlannerOptions, PlanningContext};
-
-/// The bits of a fingerprint that identify the columns. The others identify the rows.
-const SHAPE_MASK: u32 = 0xfff;
 
 #[derive(Clone)]
 pub struct Candidate {
@@ -49,32 +40,10 @@ pub struct Candidate {
 
 pub type Candidates = Vec<Rc<Candidate>>;
 
-/// The state of one call of `plan_query`.
-pub struct Planner<'a> {
-    pub context: &'a PlanningContext<'a>,
-    pub options: PlannerOptions,
-    pub network: Network<'a>,
-    pub coordinator_nodes: Rc<NodeSet>,
-    /// The values of the enclosing `Let` and `Recursive` operators.
-    pub relations: RefCell<Vec<(RelationId, Rc<Candidate>)>>,
-    pub columns: RefCell<ColumnAllocator>,
-    /// The next relation id or scan index.
-    next_index: Cell<u32>,
-    pub search: SearchState,
-    /// Whether the sub-plan that is being planned is part of a probe.
-    pub is_probing: Cell<bool>,
-}
-
 pub fn compute_hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
     hasher.finish()
-}
-
-/// Returns the fingerprints of all projections and aggregates of the same rows.
-fn list_related_fingerprints(lineage: u64, reductions: &Reductions) -> RangeInclusive<u32> {
-    let hash = compute_hash((lineage, reductions.get_filtering_atoms())) as u32;
-    hash & !SHAPE_MASK..=hash | SHAPE_MASK
 }
 
 impl Candidate {
@@ -85,20 +54,6 @@ impl Candidate {
     /// Whether rows with equal `keys` are on one node.
     pub fn is_partitioned_by(&self, keys: &[Expr]) -> bool {
         self.nodes.len() == 1 || self.profile.is_partitioned_by(keys)
-    }
-
-    pub fn get_fingerprint(&self) -> u32 {
-        let columns = match self.combine {
-            Combine::Merge { key_count, .. } => &self.profile.columns[..key_count],
-            _ => &self.profile.columns,
-        };
-        let shape = (
-            columns.iter().map(|column| column.signature).fold(0, u64::wrapping_add),
-            self.nodes.len() > 1,
-            std::mem::discriminant(&self.combine),
-        );
-        let fingerprints = list_related_fingerprints(self.lineage, &self.profile.reductions);
-        fingerprints.start() | compute_hash(shape) as u32 & SHAPE_MASK
     }
 
     pub fn list_merge_keys(&self) -> Vec<Expr> {
@@ -135,37 +90,7 @@ impl Candidate {
     }
 }
 
-impl<'a> Planner<'a> {
-    pub fn new(plan: &Plan, context: &'a PlanningContext<'a>) -> Self {
-        let mut next_index = 0;
-        plan.visit_operators(&mut |operator| match operator {
-            Plan::Let { id, .. } | Plan::Reference { id, .. } => {
-                next_index = next_index.max(id.0 + 1)
-            }
-            Plan::Recursive(recursive) => next_index = next_index.max(recursive.id.0 + 1),
-            _ => {}
-        });
-        Self {
-            context,
-            options: context.options,
-            network: Network::new(context.graph),
-            coordinator_nodes: Rc::new(NodeSet::single(context.coordinator)),
-            relations: RefCell::default(),
-            columns: RefCell::new(ColumnAllocator::start_above(plan)),
-            next_index: Cell::new(next_index),
-            search: SearchState::default(),
-            is_probing: Cell::new(false),
-        }
-    }
-
-    pub fn allocate_field(&self, data_type: DataType) -> Field {
-        self.columns.borrow_mut().allocate_field(data_type)
-    }
-
-    pub fn allocate_index(&self) -> u32 {
-        self.next_index.replace(self.next_index.get() + 1)
-    }
-
+impl Planner<'_> {
     /// Returns an operator that starts when all `inputs` have finished, and costs nothing itself.
     pub fn create_candidate(
         &self,
@@ -196,66 +121,18 @@ impl<'a> Planner<'a> {
         }
     }
 
-    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<&ObservedSize> {
-        let observed_sizes = Some(self.context.observed_sizes).filter(|sizes| !sizes.is_empty())?;
-        observed_sizes.get(&candidate.get_fingerprint())
-    }
-
-    /// Returns the most rows that an earlier attempt found in a projection or an aggregate of the
-    /// rows that `lineage` and `profile` describe.
-    pub fn find_observed_row_count(&self, lineage: u64, profile: &Profile) -> f64 {
-        let count_rows = |(_, size): (_, &ObservedSize)| {
-            size.row_count as f64
-                / if size.is_from_one_sender() { profile.largest_share } else { 1.0 }
-        };
-        let fingerprints = list_related_fingerprints(lineage, &profile.reductions);
-        self.context.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
-    }
-
-    /// Replaces the estimates of `candidate` by what an earlier attempt measured.
-    pub fn finish_candidate(&self, mut candidate: Candidate) -> Rc<Candidate> {
-        if let Some(observed) = self.find_observed_size(&candidate) {
-            let profile = &mut candidate.profile;
-            let row_count = observed.row_count as f64;
-            let is_partial_report = observed.is_from_one_sender() && candidate.nodes.len() > 1;
-            profile.correct_row_count(if is_partial_report {
-                profile.row_count.max(row_count / profile.largest_share)
-            } else {
-                row_count
-            });
-            profile.known_row_count = match &candidate.combine {
-                Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
-                    .filter(|key| key.origin.is_stored_column())
-                    .map(|key| key.estimate.distinct_count.min(row_count))
-                    .fold(row_count / candidate.nodes.len() as f64, f64::max),
-                _ => row_count,
-            };
-        } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))
-            && candidate.profile.reductions.count_joined_atoms() <= 1
-            && candidate.combine == Combine::Concatenate
-            && !self.context.observed_sizes.is_empty()
-        {
-            // An aggregate of these rows has at most as many.
-            let row_count = self.find_observed_row_count(candidate.lineage, &candidate.profile);
-            if row_count > candidate.profile.row_count {
-                candidate.profile.correct_row_count(row_count);
-            }
-        }
-        Rc::new(candidate)
-    }
-
     pub fn create_scan(&self, scan: &Scan) -> Rc<Candidate> {
         if scan.homes.is_empty() {
             return self.create_leaf(Plan::empty(scan.get_fields()), 0.0);
         }
         let statistics = self.context.statistics.get_table(scan.table);
-        let profile = profile_scan(scan, statistics.as_deref(), self.allocate_index());
+        let profile = profile_scan(scan, statistics.as_deref(), self.names.allocate_index());
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
         candidate.cost.add_compute(estimate_output_seconds(&candidate.profile));
         candidate.lineage = compute_hash((scan.table, &scan.columns));
-        self.finish_candidate(candidate)
+        self.estimator.apply_feedback(candidate)
     }
 
     /// Places an operator without inputs on the coordinator.
@@ -264,17 +141,17 @@ impl<'a> Planner<'a> {
         let profile = Profile::guess(&fields, row_count);
         let candidate =
             self.create_candidate(operator, Vec::new(), self.coordinator_nodes.clone(), profile);
-        self.finish_candidate(Candidate { lineage: compute_hash(fields), ..candidate })
+        self.estimator.apply_feedback(Candidate { lineage: compute_hash(fields), ..candidate })
     }
 
     /// Runs the unary `operator` on each node of `input`.
     pub fn apply_operator(&self, operator: Plan, input: &Rc<Candidate>) -> Rc<Candidate> {
-        self.finish_candidate(self.derive_candidate(operator, input))
+        self.estimator.apply_feedback(self.derive_candidate(operator, input))
     }
 
     pub fn derive_candidate(&self, operator: Plan, input: &Rc<Candidate>) -> Candidate {
         let profile = derive_profile(&operator, &input.profile);
-        let seconds = self.estimate_operator_seconds(&operator, input, &profile);
+        let seconds = self.cpu.estimate_operator_seconds(&operator, input, &profile);
         let lineage = match &operator {
             Plan::Project { .. } | Plan::Aggregate(_) => 0,
             Plan::Sort { limit, .. } => compute_hash(limit),
@@ -322,12 +199,12 @@ impl<'a> Planner<'a> {
         let functions = calls.iter().map(|(_, call)| call.function.get_merge_function());
         let combine = Combine::Merge { key_count: group_by.len(), functions: functions.collect() };
         let candidate = self.derive_candidate(Plan::default().aggregate(group_by, calls), input);
-        self.finish_candidate(Candidate { combine, ..candidate })
+        self.estimator.apply_feedback(Candidate { combine, ..candidate })
     }
 
     /// Lets an exchange combine `subset`, which has some rows of `source`, as it would `source`.
     pub fn inherit_combine(&self, subset: Rc<Candidate>, source: &Candidate) -> Rc<Candidate> {
-        self.finish_candidate(Candidate {
+        self.estimator.apply_feedback(Candidate {
             combine: source.combine.clone(),
             ..Rc::unwrap_or_clone(subset)
         })
@@ -341,7 +218,7 @@ impl<'a> Planner<'a> {
         right: &Rc<Candidate>,
     ) -> Rc<Candidate> {
         let profile = left.profile.join(&right.profile, join);
-        self.finish_candidate(self.create_join_candidate(join, left, right, profile))
+        self.estimator.apply_feedback(self.create_join_candidate(join, left, right, profile))
     }
 
     pub fn create_join_candidate(
@@ -351,7 +228,8 @@ impl<'a> Planner<'a> {
         right: &Rc<Candidate>,
         profile: Profile,
     ) -> Candidate {
-        let seconds = self.estimate_join_seconds(join, [&left.profile, &right.profile], &profile);
+        let seconds =
+            self.cpu.estimate_join_seconds(join, [&left.profile, &right.profile], &profile);
         let (operator, inputs) =
             (Plan::Join(Box::new(join.clone())), vec![left.clone(), right.clone()]);
         let mut candidate = self.create_candidate(operator, inputs, left.nodes.clone(), profile);

@@ -81,7 +81,7 @@ pub struct PlannerOptions {
     /// Answers `LIMIT` and `EXISTS` over a join from the first rows of one input.
     pub early_stopping: bool,
     /// The attempts of this query in which those rows did not suffice.
-    pub failed_probe_count: u32,
+    pub failed_prefix_count: u32,
     /// Allows `Lookup`, whose slices are cached between queries.
     pub lookup: bool,
     /// Divides a join of two inputs with one home each between both homes.
@@ -112,7 +112,7 @@ impl Default for PlannerOptions {
             filter_passes: true,
             hashed_key_filters: true,
             early_stopping: true,
-            failed_probe_count: 0,
+            failed_prefix_count: 0,
             lookup: true,
             duplex_join: true,
             threshold_top_k: true,

@@ -8,10 +8,16 @@ use cutwise_expression::{Expr, Field};
 use cutwise_types::{Error, NodeSet, Result};
 use itertools::Itertools;
 
-use crate::block::is_join_tree;
-use crate::candidate::{Candidate, Candidates, Planner};
-use crate::join_placement::create_join;
-use crate::profile::{Origin, Profile};
+use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::estimation::profile::{Origin, Profile};
+use crate::joins::block::is_join_tree;
+use crate::joins::block_search::plan_join_rows;
+use crate::planner::Planner;
+use crate::strategies::aggregate::plan_aggregate;
+use crate::strategies::join_placement::{create_join, join_elsewhere};
+use crate::strategies::recursion::plan_recursive;
+use crate::strategies::sort::plan_sort;
+use crate::strategies::window::plan_window;
 
 /// The body of a `Let` is planned once for each placement of its value, so only this many
 /// enclosing ones try more than one.
@@ -19,21 +25,21 @@ const MAX_BRANCHING_LET_DEPTH: usize = 2;
 
 impl Planner<'_> {
     /// Returns at least one candidate, cheapest first. Each has the columns of `plan`.
-    pub fn distribute(&self, plan: &Plan) -> Result<Candidates> {
+    pub fn distribute_plan(&self, plan: &Plan) -> Result<Candidates> {
         self.check_limits()?;
         let apply_to_input = |operator: Plan, input: &Plan| -> Result<Candidates> {
             Ok(self
-                .distribute(input)?
+                .distribute_plan(input)?
                 .iter()
                 .map(|input| self.apply_operator(operator.clone(), input))
                 .collect())
         };
         let candidates = match plan {
-            _ if is_join_tree(plan, false) => self.plan_join_rows(plan)?,
+            _ if is_join_tree(plan, false) => plan_join_rows(self, plan)?,
             Plan::Scan(scan) => vec![self.create_scan(scan)],
             Plan::Values { rows, .. } => vec![self.create_leaf(plan.clone(), rows.len() as f64)],
             Plan::Filter { input, predicate } if let Plan::Window(window) = &**input => {
-                self.plan_window(window, predicate)?
+                plan_window(self, window, predicate)?
             }
             Plan::Filter { input, predicate } => {
                 apply_to_input(Plan::default().filter(predicate.clone()), input)?
@@ -53,20 +59,20 @@ impl Planner<'_> {
                 let join =
                     create_join(full_join.kind, full_join.keys.clone(), full_join.residual.clone());
                 let pairs = self
-                    .distribute(&full_join.left)?
+                    .distribute_plan(&full_join.left)?
                     .into_iter()
-                    .cartesian_product(self.distribute(&full_join.right)?);
-                pairs.flat_map(|(left, right)| self.join_elsewhere(&join, &left, &right)).collect()
+                    .cartesian_product(self.distribute_plan(&full_join.right)?);
+                pairs.flat_map(|(left, right)| join_elsewhere(self, &join, &left, &right)).collect()
             }
-            Plan::Aggregate(aggregate) => self.plan_aggregate(aggregate)?,
-            Plan::Window(window) => self.plan_window(window, &Expr::boolean(true))?,
+            Plan::Aggregate(aggregate) => plan_aggregate(self, aggregate)?,
+            Plan::Window(window) => plan_window(self, window, &Expr::boolean(true))?,
             Plan::Sort { input, keys, offset, limit } => {
-                vec![self.plan_sort(input, keys, *offset, *limit)?]
+                vec![plan_sort(self, input, keys, *offset, *limit)?]
             }
             Plan::UnionAll { inputs, fields } => self.plan_union(inputs, fields)?,
             Plan::Let { id, value, body } => self.plan_let(*id, value, body)?,
             Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
-            Plan::Recursive(recursive) => self.plan_recursive(recursive)?,
+            Plan::Recursive(recursive) => plan_recursive(self, recursive)?,
             Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)],
             Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) | Plan::NodeIndex(_) => {
                 return Err(Error::internal("the planner's input is already distributed"));
@@ -77,8 +83,9 @@ impl Planner<'_> {
 
     /// Returns the cheapest way to have the rows of one of `candidates` on the coordinator.
     pub fn gather_cheapest(&self, candidates: &[Rc<Candidate>]) -> Result<Rc<Candidate>> {
-        let gathered =
-            candidates.iter().map(|candidate| self.gather(candidate, self.context.coordinator));
+        let gathered = candidates
+            .iter()
+            .map(|candidate| self.gather_rows(candidate, self.context.coordinator));
         gathered
             .min_by(|left, right| left.cost.get_score().total_cmp(&right.cost.get_score()))
             .ok_or_else(|| Error::internal("the planner found no candidate"))
@@ -91,13 +98,13 @@ impl Planner<'_> {
         inputs: &[Rc<Candidate>],
         keys: &[Expr],
     ) -> Candidates {
-        let partitioned = inputs.iter().flat_map(|input| self.colocate(input, keys));
+        let partitioned = inputs.iter().flat_map(|input| self.colocate_rows(input, keys));
         partitioned.map(|input| self.apply_operator(operator.clone(), &input)).collect()
     }
 
     fn plan_union(&self, inputs: &[Plan], fields: &[Field]) -> Result<Candidates> {
         let inputs: Vec<Candidates> =
-            inputs.iter().map(|input| self.distribute(input)).try_collect()?;
+            inputs.iter().map(|input| self.distribute_plan(input)).try_collect()?;
         let cheapest = inputs.iter().map(|candidates| candidates[0].clone()).collect();
         let gathered =
             inputs.iter().map(|candidates| self.gather_cheapest(candidates)).try_collect()?;
@@ -113,15 +120,20 @@ impl Planner<'_> {
         let profile = Profile::union(&profiles, fields, nodes.len() as f64);
         let operator =
             Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields: fields.to_vec() };
-        self.finish_candidate(self.create_candidate(operator, inputs, Rc::new(nodes), profile))
+        self.estimator.apply_feedback(self.create_candidate(
+            operator,
+            inputs,
+            Rc::new(nodes),
+            profile,
+        ))
     }
 
     fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<Candidates> {
-        let candidates = self.distribute(value)?;
+        let candidates = self.distribute_plan(value)?;
         let (cheapest, gathered) = (candidates[0].clone(), self.gather_cheapest(&candidates)?);
         let values = if cheapest.nodes == gathered.nodes {
             vec![gathered]
-        } else if self.relations.borrow().len() < MAX_BRANCHING_LET_DEPTH {
+        } else if self.names.count_relations() < MAX_BRANCHING_LET_DEPTH {
             vec![cheapest, gathered]
         } else {
             vec![cheapest]
@@ -140,25 +152,11 @@ impl Planner<'_> {
         id: RelationId,
         value: &Rc<Candidate>,
     ) -> Result<Candidates> {
-        self.bind_relation(id, value, || self.distribute(plan))
-    }
-
-    /// Calls `plan_body` with `value` as the rows of relation `id`.
-    pub fn bind_relation(
-        &self,
-        id: RelationId,
-        value: &Rc<Candidate>,
-        plan_body: impl FnOnce() -> Result<Candidates>,
-    ) -> Result<Candidates> {
-        self.relations.borrow_mut().push((id, value.clone()));
-        let candidates = plan_body();
-        self.relations.borrow_mut().pop();
-        candidates
+        self.names.bind_relations([(id, value.clone())], || self.distribute_plan(plan))
     }
 
     fn plan_reference(&self, id: RelationId, fields: &[Field]) -> Result<Rc<Candidate>> {
-        let relations = self.relations.borrow();
-        let Some((_, value)) = relations.iter().rfind(|relation| relation.0 == id) else {
+        let Some(value) = &self.names.find_relation(id) else {
             return Err(Error::internal(format!(
                 "relation {} is referenced outside its definition",
                 id.0
@@ -169,16 +167,16 @@ impl Planner<'_> {
         }
         let mut reference = Rc::unwrap_or_clone(self.create_reference(id, value, fields.to_vec()));
         reference.combine = Combine::Concatenate;
-        reference.lineage = crate::candidate::compute_hash((value.lineage, fields));
+        reference.lineage = compute_hash((value.lineage, fields));
         // In a self join, two references stand for different stored rows.
         let mut new_indexes = BTreeMap::new();
         for column in &mut reference.profile.columns {
             if let Origin::Stored { scan_index, .. } = &mut column.origin {
                 *scan_index =
-                    *new_indexes.entry(*scan_index).or_insert_with(|| self.allocate_index());
+                    *new_indexes.entry(*scan_index).or_insert_with(|| self.names.allocate_index());
             }
         }
-        Ok(self.finish_candidate(reference))
+        Ok(self.estimator.apply_feedback(reference))
     }
 
     /// Inference plans its own messages, in about two round trips over the control tree.

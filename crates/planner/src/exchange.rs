@@ -8,13 +8,16 @@ use cutwise_topology::Direction;
 use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates, Planner, compute_hash};
-use crate::cpu_cost::MESSAGE_ROW_SECONDS;
-use crate::holder_exchange::list_key_subsets;
-use crate::network::{Collective, Transfer};
-use crate::partitioning::Partitioner;
-use crate::profile::Profile;
-use crate::simplify::build_merge;
+use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::cost::cpu::MESSAGE_ROW_SECONDS;
+use crate::cost::network::{Collective, Transfer};
+use crate::estimation::message_size::MessageSize;
+use crate::estimation::profile::Profile;
+use crate::output::simplify::build_merge;
+use crate::planner::Planner;
+use crate::strategies::directory::partition_by_directory;
+use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
+use crate::strategies::partitioning::Partitioner;
 
 /// The headers of one individually routed message.
 pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
@@ -26,39 +29,7 @@ const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
 /// Finding that a row stays on its node takes this share of the CPU time of sending it.
 const ROUTED_ROW_SHARE: f64 = 0.2;
 
-/// The predicted size of a candidate's rows as messages.
-pub struct MessageSize {
-    /// The sum over the senders.
-    pub sent_bytes: f64,
-    pub combined_bytes: f64,
-    /// What an aborted attempt would have sent from one sender, or zero.
-    pub one_sender_bytes: f64,
-    /// See [`Transfer::known_share`].
-    pub known_share: f64,
-}
-
 impl Planner<'_> {
-    pub fn estimate_message_size(&self, input: &Candidate) -> MessageSize {
-        let profile = &input.profile;
-        let combined_row_count = input.count_combined_rows();
-        let local_bytes = profile.estimate_bytes(profile.row_count / profile.node_count);
-        let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
-        let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
-        let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
-        let mut one_sender_bytes = 0.0;
-        if let Some(observed) = self.find_observed_size(input) {
-            let merged_bytes = observed.merged_byte_count as f64;
-            let row_bytes = observed.byte_count.max(1) as f64 / observed.row_count.max(1) as f64;
-            combined_bytes = (row_bytes * combined_row_count).max(merged_bytes);
-            sent_bytes = (row_bytes * profile.row_count).max(combined_bytes);
-            known_share = known_share.max(merged_bytes / combined_bytes);
-            if observed.is_from_one_sender() {
-                one_sender_bytes = merged_bytes;
-            }
-        }
-        MessageSize { sent_bytes, combined_bytes, one_sender_bytes, known_share }
-    }
-
     pub fn create_exchange(
         &self,
         input: &Rc<Candidate>,
@@ -89,23 +60,20 @@ impl Planner<'_> {
         candidate
     }
 
-    /// `salt` distinguishes the strategies that a perturbation chooses between.
+    /// `salt` identifies the kind of exchange.
     pub fn charge_transfer(&self, candidate: &mut Candidate, transfer: Transfer, salt: u64) {
         let node_count = candidate.nodes.len().max(candidate.inputs[0].nodes.len());
         let cost = &mut candidate.cost;
         cost.latency_seconds += transfer.latency_seconds;
         cost.transfer_seconds += transfer.busy_seconds;
         cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
-        if let Some(seed) = self.options.perturbation_seed {
-            let random = compute_hash((seed, salt, candidate.lineage, &candidate.nodes));
-            // Some costs are negative, so that strategies with many exchanges also win.
-            cost.overhead_seconds += (random % 1000) as f64 - 300.0;
-        }
+        cost.overhead_seconds +=
+            self.policy.get_exchange_bias_seconds((salt, candidate.lineage, &candidate.nodes));
         candidate.transfer = Some(transfer);
     }
 
     /// Moves all rows to `sink`, and combines them.
-    pub fn gather(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
+    pub fn gather_rows(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
         if input.get_only_node() == Some(sink) {
             return input.clone();
         }
@@ -114,9 +82,9 @@ impl Planner<'_> {
         {
             let unmerged =
                 Rc::new(Candidate { combine: Combine::Concatenate, ..Candidate::clone(input) });
-            return self.merge_locally(&self.gather(&unmerged, sink), &input.combine);
+            return self.merge_locally(&self.gather_rows(&unmerged, sink), &input.combine);
         }
-        let size = self.estimate_message_size(input);
+        let size = self.estimator.estimate_message_size(input);
         let (remote_share, largest_sender) = input.profile.find_remote_shares(sink);
         let get_bytes = |share: f64| (size.sent_bytes * share).min(size.combined_bytes).max(1.0);
         let sender_count = input.nodes.len() - usize::from(input.nodes.contains(sink));
@@ -135,7 +103,7 @@ impl Planner<'_> {
         let kind = ExchangeKind::Reduce {
             route: 0,
             combine: input.combine.clone(),
-            is_streamed: self.has_local_merge_key(input),
+            is_streamed: self.estimator.has_local_merge_key(input),
         };
         let profile = profile_combined_rows(input, 1.0);
         let exchange =
@@ -162,9 +130,9 @@ impl Planner<'_> {
     }
 
     /// Lists the ways to copy all rows to each of `receivers`.
-    pub fn broadcast(&self, input: &Rc<Candidate>, receivers: &Rc<NodeSet>) -> Candidates {
+    pub fn broadcast_rows(&self, input: &Rc<Candidate>, receivers: &Rc<NodeSet>) -> Candidates {
         if receivers.len() == 1 {
-            return receivers.iter().map(|sink| self.gather(input, sink)).collect();
+            return receivers.iter().map(|sink| self.gather_rows(input, sink)).collect();
         }
         if matches!(input.operator, Plan::Values { .. }) {
             return vec![Rc::new(Candidate {
@@ -175,10 +143,11 @@ impl Planner<'_> {
         let Some(root) = input.get_only_node() else {
             let sinks = self.list_sinks(receivers).into_iter();
             return sinks
-                .flat_map(|sink| self.broadcast(&self.gather(input, sink), receivers))
+                .flat_map(|sink| self.broadcast_rows(&self.gather_rows(input, sink), receivers))
                 .collect();
         };
-        let MessageSize { sent_bytes, known_share, .. } = self.estimate_message_size(input);
+        let MessageSize { sent_bytes, known_share, .. } =
+            self.estimator.estimate_message_size(input);
         let collective = Collective {
             root,
             terminals: receivers.clone(),
@@ -208,7 +177,7 @@ impl Planner<'_> {
         receivers: &Rc<NodeSet>,
         message_count: f64,
     ) -> Transfer {
-        let size = self.estimate_message_size(input);
+        let size = self.estimator.estimate_message_size(input);
         let total_bytes = size.sent_bytes + message_count * MESSAGE_OVERHEAD_BYTES;
         let farthest_receiver =
             self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
@@ -227,7 +196,7 @@ impl Planner<'_> {
     }
 
     /// Partitions the rows over `receivers` by a hash of `keys`, and combines them.
-    pub fn shuffle(
+    pub fn shuffle_rows(
         &self,
         input: &Rc<Candidate>,
         keys: &[Expr],
@@ -256,23 +225,23 @@ impl Planner<'_> {
     }
 
     /// Lists the ways to bring rows with equal `keys` to one node, and combine them.
-    pub fn colocate(&self, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
+    pub fn colocate_rows(&self, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
         if input.is_partitioned_by(keys) {
             return vec![input.clone()];
         }
         let sinks = self.list_meeting_nodes(input).into_iter();
-        let mut candidates: Candidates = sinks.map(|sink| self.gather(input, sink)).collect();
+        let mut candidates: Candidates = sinks.map(|sink| self.gather_rows(input, sink)).collect();
         if self.options.placement_search && !keys.is_empty() {
-            candidates.extend(self.send_to_owners(input, keys));
+            candidates.extend(send_to_owners(self, input, keys));
             candidates.extend(
                 list_key_subsets(keys)
-                    .filter_map(|keys| self.partition_by_directory(input, keys, true)),
+                    .filter_map(|keys| partition_by_directory(self, input, keys, true)),
             );
             let receivers = self.choose_shuffle_receivers(&input.nodes);
             let key_count: f64 =
                 keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();
             if key_count >= receivers.len() as f64 {
-                candidates.push(self.shuffle(input, keys, &receivers));
+                candidates.push(self.shuffle_rows(input, keys, &receivers));
             }
         }
         candidates

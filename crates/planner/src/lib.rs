@@ -1,64 +1,37 @@
 //! Decomposition, placement and routing of queries. The planner performs no I/O.
 //!
-//! `distribute` walks the logical plan and returns candidates: placed sub-plans with costs. It hands
-//! each tree of joins to `block_search`. `routing` then builds trees for the cheapest candidate.
+//! `distribute` walks the logical plan and returns candidates: placed sub-plans, with sizes from
+//! `estimation` and prices from `cost`. `joins` and `strategies` propose them, and `search` decides
+//! which to keep. `output` then builds trees for the cheapest.
 
-mod aggregate;
-mod block;
-mod block_search;
 mod candidate;
-mod cardinality;
 mod context;
 mod cost;
-mod cpu_cost;
-mod directory;
 mod distribute;
-mod duplex_join;
-mod equal_values;
+mod estimation;
 mod exchange;
-mod explain;
-mod factoring;
-mod filter_passes;
-mod holder_exchange;
 pub mod hypergraph;
-mod join_estimate;
-mod join_order;
-mod join_placement;
-mod key_filter;
-mod lookup;
-mod measure;
+mod joins;
+mod names;
 mod narrowing;
-mod network;
-mod partitioning;
-mod percentile;
-mod probe;
-mod profile;
-mod recursion;
-mod reduction;
-mod routing;
-mod sample;
-mod scan_profile;
+mod output;
+mod planner;
 mod search;
-mod selectivity;
 mod sharing;
-mod simplify;
-mod sort;
-mod top_groups;
-mod tuple_count;
-mod window;
+mod strategies;
 
 use cutwise_algebra::Plan;
 use cutwise_types::{NodeSet, Result};
 
-use crate::candidate::Planner;
 pub use crate::context::{
     ExplainedBag, Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext,
     Prediction,
 };
-use crate::explain::list_decompositions;
-
 use crate::narrowing::narrow_inputs;
-pub use crate::routing::SIZE_TOLERANCE;
+use crate::output::explain::{explain_plan, list_decompositions};
+pub use crate::output::routing::SIZE_TOLERANCE;
+use crate::output::routing::{check_time_budget, route_plan};
+use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
@@ -66,8 +39,8 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     let mut planner = Planner::new(plan, context);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
     let root = bind_shared_values(&planner.search_plans(&narrow_inputs(plan.clone()), &homes)?);
-    let routed = planner.route_plan(&root, &homes)?;
-    planner.check_time_budget(&routed.stages)?;
+    let routed = route_plan(&planner, &root, &homes)?;
+    check_time_budget(&planner, &routed.stages)?;
     let decompositions = list_decompositions(&root);
     let busy_seconds: f64 = routed
         .stages
@@ -97,6 +70,6 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     };
     let explanation = context
         .needs_explanation
-        .then(|| planner.explain_plan(&routed, &decompositions, &prediction, &homes));
+        .then(|| explain_plan(&planner, &routed, &decompositions, &prediction, &homes));
     Ok(PlannedQuery { plan: routed.plan, prediction, explanation })
 }

@@ -9,9 +9,10 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Plan, RelationId};
 
-use crate::candidate::{Candidate, Planner};
+use crate::candidate::Candidate;
 use crate::cost::Cost;
-use crate::cpu_cost::estimate_output_seconds;
+use crate::cost::cpu::estimate_output_seconds;
+use crate::planner::Planner;
 
 /// A pipeline whose rows take more than this share of a node's memory runs again for each reader.
 const MAX_MEMORY_SHARE: f64 = 0.02;
@@ -72,7 +73,7 @@ impl Planner<'_> {
                 > MATERIALIZATION_RATIO * estimate_output_seconds(profile);
         let is_streamed =
             matches!(value.operator, Filter { .. } | Project { .. } | Join(_) | UnionAll { .. });
-        if !is_streamed || self.perturb_choice(should_hold, value.lineage) {
+        if !is_streamed || self.policy.make_choice(should_hold, value.lineage) {
             return self.create_shared_value(value);
         }
         let inputs: Vec<_> = value.inputs.iter().map(|input| self.share_rows(input)).collect();
@@ -81,7 +82,7 @@ impl Planner<'_> {
     }
 
     pub fn create_shared_value(&self, value: &Rc<Candidate>) -> Rc<Candidate> {
-        let id = RelationId(self.allocate_index());
+        let id = RelationId(self.names.allocate_index());
         let own_cost = (id, value.get_unshared_cost());
         Rc::new(Candidate {
             operator: Plan::Reference { id, fields: value.profile.list_fields() },

@@ -95,7 +95,7 @@ define_states! {
     CONFIGURATION_ERROR = b"F0000",
     INTERNAL = b"XX000",
     DATA_CORRUPTED = b"XX001",
-    PROBE_EXHAUSTED = b"XXP01",
+    PREFIX_EXHAUSTED = b"XXP01",
 }
 
 impl SqlState {

@@ -155,7 +155,7 @@ impl QueryRun<'_> {
             options.planner.perturbation_seed =
                 Some(seed.wrapping_add(feedback.replan_count as u64));
         }
-        options.planner.failed_probe_count = feedback.failed_probe_count;
+        options.planner.failed_prefix_count = feedback.failed_prefix_count;
         let observed_sizes = feedback.observed_sizes.iter();
         let observed_sizes =
             observed_sizes.map(|(&fingerprint, size)| (fingerprint, convert_size(size))).collect();

@@ -113,9 +113,9 @@ impl<'a> Call<'a> {
             (RangeBucket, [value, low, high, Value::Integer(count)]) => Ok(Value::Integer(
                 crate::range_bucket::compute_range_bucket([value, low, high], *count),
             )),
-            (CheckProbe, [Value::Boolean(false)]) => Ok(Value::Boolean(false)),
-            (CheckProbe, _) => {
-                Err(Error::new(SqlState::PROBE_EXHAUSTED, "a probe found too few rows"))
+            (CheckPrefix, [Value::Boolean(false)]) => Ok(Value::Boolean(false)),
+            (CheckPrefix, _) => {
+                Err(Error::new(SqlState::PREFIX_EXHAUSTED, "a prefix join found too few rows"))
             }
             (CheckFinite, [value]) => cast::check_finite(value),
             (CheckSingleValue, [min, max, has_null, Value::Text(name)]) => {

@@ -96,15 +96,15 @@ fn check_seeds(seeds: Range<u64>) -> BTreeSet<String> {
                 let plan = fixture.plan_query(&logical_plan, options).unwrap().plan;
                 assert_eq!(plan.root.get_fields(), logical_plan.get_fields());
                 match simulator.run_distributed(&plan, fixture.coordinator) {
-                    Err(error) if error.state == SqlState::PROBE_EXHAUSTED => {
-                        options.failed_probe_count += 1
+                    Err(error) if error.state == SqlState::PREFIX_EXHAUSTED => {
+                        options.failed_prefix_count += 1
                     }
                     result => break (plan, result.map(format_sorted_rows)),
                 }
             };
             plan.root.visit_operators(&mut |operator| {
                 for expr in operator.list_expressions() {
-                    if let Some((function @ (Function::HashBucket | Function::CheckProbe), _)) =
+                    if let Some((function @ (Function::HashBucket | Function::CheckPrefix), _)) =
                         expr.as_call()
                     {
                         exchange_names.insert(format!("{function:?}"));
@@ -131,7 +131,7 @@ fn random_plans_match_centralized_evaluation() {
     let exchange_names = check_seeds(0..300);
     assert_eq!(
         exchange_names.iter().join(" "),
-        "Broadcast CheckProbe Duplex HashBucket Lookup Reduce Shuffle ToHolders ToNode ToOwner"
+        "Broadcast CheckPrefix Duplex HashBucket Lookup Reduce Shuffle ToHolders ToNode ToOwner"
     );
 }
 

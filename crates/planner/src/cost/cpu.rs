@@ -1,0 +1,129 @@
+//! The CPU time of each local operator, on the node that has the most rows.
+
+use cutwise_algebra::{Aggregate, Join, Plan};
+
+use crate::candidate::Candidate;
+use crate::estimation::profile::Profile;
+
+/// The time to decode, compare, copy or add one value.
+pub const VALUE_SECONDS: f64 = 1e-9;
+/// The time to sort, encode and decode one row of a message.
+pub const MESSAGE_ROW_SECONDS: f64 = 120e-9;
+const SORTED_ROW_SECONDS: f64 = 80e-9;
+/// The time to add one entry to a hash table, and to output it.
+const ENTRY_SECONDS: f64 = 25e-9;
+/// The time to find one key in a hash table: the least, and the addition for a cache miss.
+const LOOKUP_SECONDS: (f64, f64) = (2e-9, 25e-9);
+/// Half of the lookups in a table of this many entries miss the processor's cache.
+const CACHED_ENTRY_COUNT: f64 = 2e6;
+/// The time to write one value to disk and read it again.
+const SPILLED_VALUE_SECONDS: f64 = 60e-9;
+/// The memory for one value of a hash table or a sort.
+const HELD_VALUE_BYTES: f64 = 32.0;
+/// A scan's aggregate of up to this many groups is cached for each segment, and later queries
+/// share its cost.
+const MAX_CACHED_GROUP_COUNT: f64 = 130_000.0;
+const CACHED_COST_SHARE: f64 = 0.5;
+
+fn estimate_lookup_seconds(entry_count: f64) -> f64 {
+    LOOKUP_SECONDS.0 + LOOKUP_SECONDS.1 * entry_count / (entry_count + CACHED_ENTRY_COUNT)
+}
+
+/// The time to produce each value of `profile` once.
+pub fn estimate_output_seconds(profile: &Profile) -> f64 {
+    profile.get_largest_row_count() * profile.columns.len() as f64 * VALUE_SECONDS
+}
+
+fn is_scan_pipeline(candidate: &Candidate) -> bool {
+    match candidate.operator {
+        Plan::Filter { .. } | Plan::Project { .. } => is_scan_pipeline(&candidate.inputs[0]),
+        _ => matches!(candidate.operator, Plan::Scan(_)),
+    }
+}
+
+pub struct CpuModel {
+    /// The query memory of a node.
+    pub memory_bytes: usize,
+}
+
+impl CpuModel {
+    /// `operator` has the one input `input`.
+    pub fn estimate_operator_seconds(
+        &self,
+        operator: &Plan,
+        input: &Candidate,
+        output: &Profile,
+    ) -> f64 {
+        let row_count = input.profile.get_largest_row_count();
+        let mut call_count = 0.0;
+        for expr in operator.list_expressions() {
+            expr.visit(&mut |expr| call_count += f64::from(expr.as_call().is_some()));
+        }
+        let own_seconds = match operator {
+            Plan::Filter { .. } | Plan::Project { .. } => 0.0,
+            Plan::Aggregate(aggregate) => self.estimate_aggregate_seconds(aggregate, input, output),
+            Plan::Sort { keys, .. } if keys.is_empty() => 0.0,
+            Plan::Sort { .. } => row_count * VALUE_SECONDS + self.estimate_sort_seconds(output),
+            Plan::Window(_) => self.estimate_sort_seconds(output),
+            _ => estimate_output_seconds(output),
+        };
+        own_seconds + row_count * call_count * VALUE_SECONDS / 2.0
+    }
+
+    /// The smaller input of a join is its hash table.
+    pub fn estimate_join_seconds(
+        &self,
+        join: &Join,
+        mut inputs: [&Profile; 2],
+        output: &Profile,
+    ) -> f64 {
+        inputs.sort_by(|left, right| {
+            left.get_largest_row_count().total_cmp(&right.get_largest_row_count())
+        });
+        let [build_count, probe_count] = inputs.map(Profile::get_largest_row_count);
+        let key_seconds = join.keys.len() as f64 * estimate_lookup_seconds(build_count);
+        let pair_count = match join.residual {
+            Some(_) if join.keys.is_empty() => build_count * probe_count,
+            Some(_) => 3.0 * output.get_largest_row_count(),
+            None => 0.0,
+        };
+        build_count * ENTRY_SECONDS
+            + (build_count + probe_count) * key_seconds
+            + pair_count * 8.0 * VALUE_SECONDS
+            + estimate_output_seconds(output)
+            + self.estimate_spill_seconds(inputs[0], inputs[1])
+    }
+
+    fn estimate_aggregate_seconds(
+        &self,
+        aggregate: &Aggregate,
+        input: &Candidate,
+        output: &Profile,
+    ) -> f64 {
+        let group_count = output.get_largest_row_count();
+        let row_seconds = aggregate.group_by.len() as f64 * estimate_lookup_seconds(group_count)
+            + aggregate.calls.len() as f64 * estimate_lookup_seconds(group_count) / 2.0;
+        let seconds =
+            input.profile.get_largest_row_count() * row_seconds + group_count * ENTRY_SECONDS;
+        if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
+            seconds + self.estimate_sort_seconds(&input.profile) / 2.0
+        } else if group_count <= MAX_CACHED_GROUP_COUNT && is_scan_pipeline(input) {
+            seconds * CACHED_COST_SHARE
+        } else {
+            seconds + self.estimate_spill_seconds(output, &input.profile)
+        }
+    }
+
+    fn estimate_sort_seconds(&self, rows: &Profile) -> f64 {
+        rows.get_largest_row_count() * SORTED_ROW_SECONDS + self.estimate_spill_seconds(rows, rows)
+    }
+
+    /// If `state` exceeds half of a node's memory, the same share of `input` is written to disk.
+    fn estimate_spill_seconds(&self, state: &Profile, input: &Profile) -> f64 {
+        let count_values =
+            |rows: &Profile| rows.get_largest_row_count() * rows.columns.len() as f64;
+        let state_bytes = (count_values(state) * HELD_VALUE_BYTES).max(1.0);
+        let spilled_share = (1.0 - self.memory_bytes as f64 / 2.0 / state_bytes).max(0.0);
+        spilled_share * count_values(input) * SPILLED_VALUE_SECONDS
+    }
+}

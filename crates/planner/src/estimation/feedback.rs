@@ -1,0 +1,87 @@
+//! Corrects estimates by the sizes that earlier attempts measured.
+
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use cutwise_algebra::{Combine, Plan};
+
+use crate::ObservedSize;
+use crate::candidate::{Candidate, compute_hash};
+use crate::estimation::Estimator;
+use crate::estimation::profile::Profile;
+use crate::estimation::reduction::Reductions;
+
+/// The bits of a fingerprint that identify the columns. The others identify the rows.
+const SHAPE_MASK: u32 = 0xfff;
+
+/// Returns the fingerprints of all projections and aggregates of the same rows.
+fn list_related_fingerprints(lineage: u64, reductions: &Reductions) -> RangeInclusive<u32> {
+    let hash = compute_hash((lineage, reductions.get_filtering_atoms())) as u32;
+    hash & !SHAPE_MASK..=hash | SHAPE_MASK
+}
+
+impl Candidate {
+    pub fn get_fingerprint(&self) -> u32 {
+        let columns = match self.combine {
+            Combine::Merge { key_count, .. } => &self.profile.columns[..key_count],
+            _ => &self.profile.columns,
+        };
+        let shape = (
+            columns.iter().map(|column| column.signature).fold(0, u64::wrapping_add),
+            self.nodes.len() > 1,
+            std::mem::discriminant(&self.combine),
+        );
+        let fingerprints = list_related_fingerprints(self.lineage, &self.profile.reductions);
+        fingerprints.start() | compute_hash(shape) as u32 & SHAPE_MASK
+    }
+}
+
+impl Estimator<'_> {
+    pub fn find_observed_size(&self, candidate: &Candidate) -> Option<&ObservedSize> {
+        let observed_sizes = Some(self.observed_sizes).filter(|sizes| !sizes.is_empty())?;
+        observed_sizes.get(&candidate.get_fingerprint())
+    }
+
+    /// Returns the most rows that an earlier attempt found in a projection or an aggregate of the
+    /// rows that `lineage` and `profile` describe.
+    pub fn find_observed_row_count(&self, lineage: u64, profile: &Profile) -> f64 {
+        let count_rows = |(_, size): (_, &ObservedSize)| {
+            size.row_count as f64
+                / if size.is_from_one_sender() { profile.largest_share } else { 1.0 }
+        };
+        let fingerprints = list_related_fingerprints(lineage, &profile.reductions);
+        self.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
+    }
+
+    /// Replaces the estimates of `candidate` by what an earlier attempt measured.
+    pub fn apply_feedback(&self, mut candidate: Candidate) -> Rc<Candidate> {
+        if let Some(observed) = self.find_observed_size(&candidate) {
+            let profile = &mut candidate.profile;
+            let row_count = observed.row_count as f64;
+            let is_partial_report = observed.is_from_one_sender() && candidate.nodes.len() > 1;
+            profile.correct_row_count(if is_partial_report {
+                profile.row_count.max(row_count / profile.largest_share)
+            } else {
+                row_count
+            });
+            profile.known_row_count = match &candidate.combine {
+                Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
+                    .filter(|key| key.origin.is_stored_column())
+                    .map(|key| key.estimate.distinct_count.min(row_count))
+                    .fold(row_count / candidate.nodes.len() as f64, f64::max),
+                _ => row_count,
+            };
+        } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))
+            && candidate.profile.reductions.count_joined_atoms() <= 1
+            && candidate.combine == Combine::Concatenate
+            && !self.observed_sizes.is_empty()
+        {
+            // An aggregate of these rows has at most as many.
+            let row_count = self.find_observed_row_count(candidate.lineage, &candidate.profile);
+            if row_count > candidate.profile.row_count {
+                candidate.profile.correct_row_count(row_count);
+            }
+        }
+        Rc::new(candidate)
+    }
+}

@@ -1,0 +1,229 @@
+//! Derives the [`Profile`] of a join.
+
+use cutwise_algebra::{Join, JoinKey, JoinKind, has_distinguishable_equal_values};
+use cutwise_expression::{Expr, Field};
+use cutwise_types::DataType;
+
+use crate::estimation::profile::{ColumnProfile, Origin, Profile, UNIQUE_RATIO};
+use crate::estimation::tuple_count::{Determinant, TupleCount};
+
+/// Further equalities between two tables are correlated with their key to some degree.
+const EXTRA_KEY_EXPONENT: f64 = 0.8;
+/// An anti join is assumed to keep at least this share of its rows.
+const MIN_UNMATCHED_SHARE: f64 = 0.05;
+
+/// How the keys of two inputs match. Each array has the left input first.
+pub struct KeyMatch {
+    columns: [Vec<ColumnProfile>; 2],
+    pub key_counts: [TupleCount; 2],
+    /// The size of the set from which both inputs draw their keys.
+    domain_size: f64,
+    /// The factor by which frequent keys raise the number of matching pairs.
+    skew_factor: f64,
+}
+
+impl KeyMatch {
+    /// Returns the share of the rows of input `side` that have a match.
+    pub fn get_matched_share(&self, side: usize) -> f64 {
+        (self.key_counts[1 - side].total / self.domain_size).min(1.0)
+    }
+
+    /// Returns the id of the scan in which the keys of `side` identify one row, if they do.
+    fn find_identified_scan(&self, side: usize) -> Option<u64> {
+        let columns = &self.columns[side];
+        let row = columns.first()?.determinants.row?;
+        let domain_size: f64 = columns.iter().map(|key| key.estimate.domain_size).product();
+        let is_unique = columns.iter().any(|key| key.estimate.is_nearly_unique)
+            || domain_size >= UNIQUE_RATIO * columns[0].determinants.scanned_row_count;
+        let has_one_scan = columns.iter().all(|key| key.determinants.get_row_id() == Some(row.id));
+        (is_unique && has_one_scan).then_some(row.id)
+    }
+}
+
+type KeyPair<'a> = [&'a ColumnProfile; 2];
+
+/// Groups the keys that join the same two scans, whichever equal columns they name.
+fn group_by_scans<'a>(keys: impl Iterator<Item = KeyPair<'a>>) -> Vec<Vec<KeyPair<'a>>> {
+    let mut groups: Vec<Vec<KeyPair>> = Vec::new();
+    for key in keys {
+        let shares_scan = |other: &KeyPair, side: usize| {
+            let [own, other] = [key, *other].map(|key| key[side].determinants.equal_scans);
+            own == other || own & other != 0
+        };
+        match groups.iter_mut().find(|group| shares_scan(&group[0], 0) && shares_scan(&group[0], 1))
+        {
+            Some(group) => group.push(key),
+            None => groups.push(vec![key]),
+        }
+    }
+    groups
+}
+
+/// Estimates the domain of one group of `keys`, between inputs with `row_counts`.
+fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2]) -> f64 {
+    let get_size =
+        |[left, right]: &KeyPair| left.estimate.domain_size.max(right.estimate.domain_size);
+    keys.sort_by(|first, second| get_size(second).total_cmp(&get_size(first)));
+    let [left_count, right_count] = [0, 1].map(|side| {
+        let counts = keys.iter().map(|key| key[side].determinants.largest_row_count);
+        counts.filter(|&count| count > 0.0).reduce(f64::min).unwrap_or(row_counts[side])
+    });
+    let (smaller_count, larger_count) = (left_count.min(right_count), left_count.max(right_count));
+    keys[1..].iter().map(get_size).fold(get_size(&keys[0]), |total, size| {
+        if total >= UNIQUE_RATIO * smaller_count {
+            total * size.powf(EXTRA_KEY_EXPONENT)
+        } else if total * size > larger_count {
+            // The columns probably form the smaller table's key, and are correlated.
+            smaller_count
+        } else {
+            total * size
+        }
+    })
+}
+
+impl Profile {
+    pub fn match_keys(&self, right: &Self, keys: &[JoinKey], kind: JoinKind) -> KeyMatch {
+        let columns = [
+            self.profile_keys(keys.iter().map(|key| &key.left)),
+            right.profile_keys(keys.iter().map(|key| &key.right)),
+        ];
+        let pairs = columns[0].iter().zip(&columns[1]).map(KeyPair::from);
+        let domain_size: f64 = (group_by_scans(pairs).into_iter())
+            .map(|keys| estimate_domain(keys, [self.row_count, right.row_count]))
+            .product();
+        let share = self.reductions.get_common_share(&right.reductions, removes_left_rows(kind));
+        let mut key_counts = [self.count_tuples(&columns[0]), right.count_tuples(&columns[1])];
+        for count in &mut key_counts {
+            *count = count.min(TupleCount { total: domain_size, local: domain_size });
+        }
+        let skew_factor = match (&columns[0][..], &columns[1][..]) {
+            ([left], [right]) => {
+                1.0 + domain_size * (left.estimate.skew * right.estimate.skew).sqrt()
+            }
+            _ => 1.0,
+        };
+        KeyMatch { key_counts, skew_factor, domain_size: (domain_size * share).max(1.0), columns }
+    }
+
+    /// The rows of `self`, the left input, stay on their nodes.
+    pub fn join(&self, right: &Self, join: &Join) -> Self {
+        let key_match = self.match_keys(right, &join.keys, join.kind);
+        let matched_share = key_match.get_matched_share(0);
+        let mut profile = self.clone();
+        profile.reductions = self.reductions.join(&right.reductions, removes_left_rows(join.kind));
+        if removes_left_rows(join.kind) {
+            profile.keep_matches(&join.keys, &key_match, 0, matched_share);
+        }
+        match join.kind {
+            JoinKind::Semi => {
+                for (key, right_key) in join.keys.iter().zip(&key_match.columns[1]) {
+                    if let Some(column) = profile.find_column_mut(&key.left) {
+                        column.estimate.intersect(&right_key.estimate);
+                    }
+                }
+                profile.limit_distinct_counts();
+            }
+            JoinKind::Anti => profile.sample_rows((1.0 - matched_share).max(MIN_UNMATCHED_SHARE)),
+            JoinKind::Mark(id) => {
+                profile.columns.push(ColumnProfile::guess(Field::new(id, DataType::Boolean), 2.0));
+            }
+            _ => {
+                let fanout = right.row_count / key_match.domain_size * key_match.skew_factor;
+                let mut matches = right.clone();
+                matches.keep_matches(&join.keys, &key_match, 1, key_match.get_matched_share(1));
+                let [is_left_key_unique, is_right_key_unique] = (key_match.columns.each_ref())
+                    .map(|keys| keys.iter().any(|key| key.estimate.is_nearly_unique));
+                for column in &mut profile.columns {
+                    column.estimate.is_nearly_unique &= is_right_key_unique;
+                }
+                let local_match_count = key_match.key_counts[0].local * fanout;
+                for column in &mut matches.columns {
+                    column.estimate.is_nearly_unique &= is_left_key_unique;
+                    column.update_counts(|count| count.local = count.local.min(local_match_count));
+                }
+                profile.append_matches(matches, join, self.row_count, fanout);
+            }
+        }
+        profile
+    }
+
+    /// Keeps `share` of the keys of input `side`, with all their rows.
+    pub fn keep_matches(
+        &mut self,
+        keys: &[JoinKey],
+        key_match: &KeyMatch,
+        side: usize,
+        share: f64,
+    ) {
+        self.sample_rows(share);
+        let count = key_match.key_counts[side].scale(share);
+        let signatures = key_match.columns.iter().flatten().map(|key| key.signature);
+        let id = [side, 1 - side]
+            .into_iter()
+            .find_map(|side| key_match.find_identified_scan(side))
+            .unwrap_or(signatures.fold(0, u64::wrapping_add));
+        for key in keys {
+            if let Some(column) = self.find_column_mut([&key.left, &key.right][side]) {
+                let estimate = &mut column.estimate;
+                estimate.distinct_count = estimate.distinct_count.min(count.total);
+                estimate.local_distinct_count = estimate.local_distinct_count.min(count.local);
+                column.determinants.key = Some(Determinant { id, count });
+            }
+        }
+        self.limit_distinct_counts();
+    }
+
+    fn append_matches(&mut self, mut matches: Self, join: &Join, left_row_count: f64, fanout: f64) {
+        if join.kind != JoinKind::Inner {
+            // An unmatched row has NULLs, which no stored row accounts for.
+            matches.clear_placement();
+            for column in &mut matches.columns {
+                column.estimate.null_fraction = (1.0 - fanout).clamp(0.05, 0.999);
+            }
+        }
+        self.columns.extend(matches.columns);
+        self.row_count = left_row_count * fanout;
+        if join.kind == JoinKind::Inner {
+            for key in &join.keys {
+                self.equate_columns(&key.left, &key.right);
+                self.equate_columns(&key.right, &key.left);
+            }
+            self.limit_distinct_counts();
+            if let Some(residual) = &join.residual {
+                self.apply_filter(residual);
+            }
+            return;
+        }
+        let selectivity =
+            join.residual.as_ref().map_or(1.0, |residual| self.estimate_selectivity(residual));
+        self.row_count = (self.row_count * selectivity).max(left_row_count);
+        if join.kind == JoinKind::Full {
+            self.clear_placement();
+        }
+        self.limit_distinct_counts();
+    }
+
+    /// Gives the column `target` what is known about the equal value `source`.
+    fn equate_columns(&mut self, source: &Expr, target: &Expr) {
+        let (source_estimate, origin) = (self.estimate_expr(source), self.get_origin(source));
+        let equal = self.find_determinants(source);
+        let Some(column) = self.find_column_mut(target) else { return };
+        column.determinants.equal_scans |= equal.equal_scans;
+        column.determinants.largest_row_count =
+            column.determinants.largest_row_count.max(equal.largest_row_count);
+        column.estimate.intersect(&source_estimate);
+        if column.origin == Origin::Unknown {
+            column.origin = match has_distinguishable_equal_values(source.get_type())
+                || source.get_type() != target.get_type() && !target.get_type().is_integer()
+            {
+                true => origin.restrict_to_code(),
+                false => origin,
+            };
+        }
+    }
+}
+
+/// Whether a left row is output only if it has a match.
+fn removes_left_rows(kind: JoinKind) -> bool {
+    matches!(kind, JoinKind::Inner | JoinKind::Semi)
+}

@@ -1,0 +1,135 @@
+//! Estimates how the rows of a key are spread over the nodes.
+
+use cutwise_algebra::{HolderStatistics, KeySource};
+use cutwise_expression::{ColumnId, Expr};
+
+use crate::candidate::Candidate;
+use crate::estimation::Estimator;
+
+/// The assumed share of keys that a second node holds, when each key seems to have one holder.
+const MIN_SHARED_FRACTION: f64 = 0.03;
+/// A key with more holders than this is assumed to be widespread.
+const WIDESPREAD_HOLDER_COUNT: f64 = 16.0;
+/// Keys with at most this many holders on average are assumed to be shared between neighbours.
+const LOCAL_HOLDER_COUNT: f64 = 2.0;
+/// Rows whose key has at most this many holders on average gain less from merging than from streaming.
+const MAX_STREAMED_HOLDER_COUNT: f64 = 1.2;
+/// The bytes that building an index sends for each key, and in addition for each shared key.
+const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
+
+impl Estimator<'_> {
+    /// Whether the statistics of a stored key column show that few rows of `input` can merge. The
+    /// estimated group count is no evidence for that, because correlated keys inflate it.
+    pub fn has_local_merge_key(&self, input: &Candidate) -> bool {
+        let is_local = |key: &Expr| {
+            let source = input.profile.find_key_source(std::iter::once(key));
+            source.is_some_and(|source| {
+                source.keys[0].as_column().is_some()
+                    && self.statistics.get_table(source.table).is_some()
+                    && self.count_stored_keys(&source).1 <= MAX_STREAMED_HOLDER_COUNT
+            })
+        };
+        input.nodes.len() > 1 && input.list_merge_keys().iter().any(is_local)
+    }
+
+    /// Guesses the statistics of an index that is not built yet, and the bytes to build it.
+    pub fn guess_holders(
+        &self,
+        sender: &Candidate,
+        receiver: &Candidate,
+        source: &KeySource,
+        target: &KeySource,
+        eccentricity: f64,
+    ) -> (HolderStatistics, f64) {
+        let (key_count, source_holder_count) = self.count_stored_keys(source);
+        let (target_key_count, target_holder_count) = self.count_stored_keys(target);
+        let (sender_count, receiver_count) =
+            (sender.nodes.len() as f64, receiver.nodes.len() as f64);
+        let overlap = sender.nodes.intersection(&receiver.nodes).len() as f64
+            / sender_count.max(receiver_count);
+        let is_scattered = self.is_scattered(source) || self.is_scattered(target);
+        let overlap = if is_scattered && source != target {
+            overlap * target_holder_count / receiver_count
+        } else {
+            overlap
+        };
+        let holder_count = source_holder_count.max(target_holder_count);
+        let transfer_count = key_count * (target_holder_count - overlap).max(MIN_SHARED_FRACTION);
+        let is_local = holder_count <= LOCAL_HOLDER_COUNT && overlap > 0.5 && !is_scattered;
+        let peer_count = if is_local { receiver_count.min(4.0) } else { receiver_count };
+        let mut holders =
+            HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
+        let mut build_bytes = (key_count + target_key_count) * INDEX_BYTES.0;
+        if holder_count > WIDESPREAD_HOLDER_COUNT {
+            holders.widespread_key_count = holders.key_count;
+        } else {
+            holders.transfer_count = transfer_count as u64;
+            holders.pair_count = (sender_count * peer_count).min(transfer_count) as u64;
+            holders.max_hop_count =
+                if is_local { eccentricity.min(2.0) } else { eccentricity } as u32;
+            build_bytes += transfer_count * INDEX_BYTES.1;
+        }
+        if is_scattered {
+            build_bytes = build_bytes.max((key_count + target_key_count) * INDEX_BYTES.1 / 2.0);
+        }
+        (holders, build_bytes)
+    }
+
+    /// Whether keys have nearly as many holders as they would if rows were placed at random. Keys
+    /// with one row each give no evidence.
+    fn is_scattered(&self, source: &KeySource) -> bool {
+        let Some(table) = self.statistics.get_table(source.table) else { return false };
+        let fragment_count = table.fragment_row_counts.len().max(1) as f64;
+        let is_column_scattered = |id: ColumnId| {
+            table.columns.get(id.0 as usize).is_some_and(|column| {
+                let distinct_count = column.distinct_count.max(1) as f64;
+                let rows_per_key = table.row_count as f64 / distinct_count;
+                let random_count =
+                    fragment_count * (1.0 - (1.0 - 1.0 / fragment_count).powf(rows_per_key));
+                let holder_count = column.fragment_distinct_sum as f64 / distinct_count;
+                holder_count > random_count.midpoint(1.0).max(MAX_STREAMED_HOLDER_COUNT)
+            })
+        };
+        source.keys.iter().flat_map(Expr::get_columns).all(is_column_scattered)
+    }
+
+    /// Returns the sum over the fragments of their distinct keys, and the mean holders of a key.
+    pub fn count_stored_keys(&self, source: &KeySource) -> (f64, f64) {
+        let Some(table) = self.statistics.get_table(source.table) else {
+            return (1.0, 1.0);
+        };
+        let row_count = table.row_count.max(1) as f64;
+        let fragment_count = table.fragment_row_counts.len().max(1) as f64;
+        let (mut key_count, mut distinct_count) = (fragment_count, 1.0);
+        // The columns of a composite key may be correlated, so it counts as local only if one does.
+        let mut min_holder_count = WIDESPREAD_HOLDER_COUNT / 2.0;
+        for id in source.keys.iter().flat_map(Expr::get_columns) {
+            if let Some(column) = table.columns.get(id.0 as usize) {
+                key_count *= (column.fragment_distinct_sum as f64 / fragment_count).max(1.0);
+                distinct_count *= column.distinct_count.max(1) as f64;
+                min_holder_count = min_holder_count
+                    .min(column.fragment_distinct_sum as f64 / column.distinct_count.max(1) as f64);
+            }
+        }
+        let key_count = key_count.min(row_count);
+        (key_count, (key_count / distinct_count).max(min_holder_count).max(1.0))
+    }
+
+    /// Returns the share of the rows of `input` that are not on the node with most rows of their key,
+    /// if statistics describe a column of `keys`. Remote rows are assumed to go to random nodes.
+    pub fn estimate_remote_share(&self, input: &Candidate, keys: &[Expr]) -> Option<f64> {
+        let estimate_share = |key: &Expr| {
+            let source = input.profile.find_key_source(std::iter::once(key))?;
+            let table = self.statistics.get_table(source.table)?;
+            let (key_count, holder_count) = self.count_stored_keys(&source);
+            let other_count = (input.profile.node_count - 1.0).max(1.0);
+            let hits_per_node = -(-((holder_count - 1.0) / other_count).min(1.0)).ln_1p();
+            let remote_count = hits_per_node * other_count * key_count / holder_count;
+            Some(
+                (remote_count / table.row_count.max(1) as f64)
+                    .min(1.0 - input.profile.largest_share),
+            )
+        };
+        keys.iter().filter_map(estimate_share).reduce(f64::min)
+    }
+}

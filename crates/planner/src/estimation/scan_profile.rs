@@ -1,0 +1,113 @@
+//! Derives the [`Profile`] of a scan from its table's statistics.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics};
+use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::Value;
+
+use crate::candidate::compute_hash;
+use crate::estimation::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
+use crate::estimation::sample::RowSample;
+use crate::estimation::selectivity::convert_to_float;
+use crate::estimation::tuple_count::{Determinant, TupleCount};
+
+/// The assumed size of a fragment of a table without statistics.
+const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
+
+pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
+    let home_count = scan.homes.len() as f64;
+    let mut profile = Profile::guess(&scan.get_fields(), home_count * DEFAULT_FRAGMENT_ROW_COUNT);
+    profile.redistribute(home_count);
+    if let Some(statistics) = statistics {
+        size_scan(&mut profile, scan, statistics);
+    }
+    for (column, (scan_column, field)) in profile.columns.iter_mut().zip(&scan.columns) {
+        column.estimate = ColumnEstimate::guess(&field.data_type, profile.row_count);
+        let count =
+            TupleCount { total: profile.row_count, local: profile.row_count / profile.node_count };
+        column.determinants.row = Some(Determinant { id: scan_index.into(), count });
+        column.determinants.scanned_row_count = profile.row_count;
+        column.determinants.equal_scans = 1 << (scan_index % u64::BITS);
+        column.determinants.largest_row_count = profile.row_count;
+        column.signature = compute_hash(field.id);
+        match *scan_column {
+            ScanColumn::Stored(index) => {
+                let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));
+                column.origin =
+                    Origin::Stored { scan_index, table: scan.table, key, is_code_only: false };
+                if let Some((table, stored)) =
+                    statistics.and_then(|table| Some((table, table.columns.get(index)?)))
+                {
+                    column.estimate =
+                        estimate_stored_column(table, stored, field, profile.row_count);
+                }
+            }
+            ScanColumn::HomeName => {
+                column.origin = Origin::NodeName;
+                column.estimate = ColumnEstimate {
+                    local_distinct_count: 1.0,
+                    value_bytes: 3.0,
+                    ..ColumnEstimate::guess(&field.data_type, profile.node_count)
+                };
+            }
+            ScanColumn::RowId => column.estimate.is_nearly_unique = true,
+        }
+    }
+    profile.limit_distinct_counts();
+    profile
+}
+
+fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
+    let fragments =
+        statistics.fragment_row_counts.iter().filter(|(home, _)| scan.homes.contains(*home));
+    let row_count: u64 = fragments.clone().map(|(_, row_count)| row_count).sum();
+    profile.known_row_count = row_count as f64;
+    profile.row_count = profile.known_row_count.max(1.0);
+    profile.node_shares =
+        fragments.map(|&(home, row_count)| (home, row_count as f64 / profile.row_count)).collect();
+    profile.node_count = profile.node_shares.len().max(1) as f64;
+    profile.largest_share = profile.node_shares.first().map_or(1.0, |&(_, share)| share);
+    let samples = scan.columns.iter().filter_map(|(column, field)| {
+        let ScanColumn::Stored(index) = *column else { return None };
+        Some((field.id, statistics.columns.get(index)?.sample.clone()?))
+    });
+    let complete_row_count = (row_count == statistics.row_count).then_some(row_count);
+    profile.sample = RowSample::new(samples, complete_row_count).map(Rc::new);
+}
+
+fn estimate_stored_column(
+    table: &TableStatistics,
+    column: &ColumnStatistics,
+    field: &Field,
+    scanned_row_count: f64,
+) -> ColumnEstimate {
+    let table_row_count = table.row_count.max(1) as f64;
+    let domain_size = column.distinct_count.max(1) as f64;
+    let distinct_sum = (column.fragment_distinct_sum as f64).max(domain_size);
+    let range = column.range.as_ref();
+    let numeric_range =
+        range.and_then(|(low, high)| convert_to_float(low).zip(convert_to_float(high)));
+    // Stored values compress by their order and repetition, which a message may lack.
+    let unordered_bytes = match (range, numeric_range) {
+        (_, Some((low, high))) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
+        (Some((Value::Text(low), Value::Text(high))), _) => {
+            let prefix_length =
+                low.bytes().zip(high.bytes()).take_while(|(low, high)| low == high).count();
+            ((low.len() + high.len() - 2 * prefix_length) as f64 / 4.0)
+                .max(domain_size.log2() / 8.0)
+        }
+        _ => domain_size.log2() / 8.0,
+    };
+    ColumnEstimate {
+        distinct_count: domain_size.min(distinct_sum * scanned_row_count / table_row_count),
+        local_distinct_count: distinct_sum / table.fragment_row_counts.len().max(1) as f64,
+        domain_size,
+        null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
+        value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
+        range: numeric_range,
+        skew: (column.sample.as_ref())
+            .map_or(0.0, |sample| (sample.collision_probability - 1.0 / domain_size).max(0.0)),
+        is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
+    }
+}

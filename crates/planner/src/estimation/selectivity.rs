@@ -1,0 +1,248 @@
+//! Estimates for scalar expressions and predicates. They assume independent, uniform columns, and the
+//! table's sample corrects them.
+
+use std::rc::Rc;
+
+use cutwise_expression::{DatetimeFunction, Expr, Function};
+use cutwise_types::{DataType, Value};
+
+use crate::estimation::profile::{ColumnEstimate, Profile};
+
+const DEFAULT_SELECTIVITY: f64 = 1.0 / 3.0;
+/// A bound on a computed value usually selects exceptions.
+const THRESHOLD_SELECTIVITY: f64 = 0.1;
+const PATTERN_SELECTIVITY: f64 = 0.1;
+/// Statistics lag behind writes, so a range beyond the recorded one may still have rows.
+const MIN_RANGE_SELECTIVITY: f64 = 1e-5;
+
+/// For each datetime unit: its length in seconds, and how many values `extract` gives.
+const DATETIME_UNITS: [(&str, f64, f64); 11] = [
+    ("second", 1.0, 60.0),
+    ("minute", 60.0, 60.0),
+    ("hour", 3_600.0, 24.0),
+    ("day", 86_400.0, 31.0),
+    ("dow", 86_400.0, 7.0),
+    ("isodow", 86_400.0, 7.0),
+    ("doy", 86_400.0, 366.0),
+    ("week", 604_800.0, 53.0),
+    ("month", 2_629_800.0, 12.0),
+    ("quarter", 7_889_400.0, 4.0),
+    ("year", 31_557_600.0, f64::MAX),
+];
+
+pub fn convert_to_float(value: &Value) -> Option<f64> {
+    let number = match value {
+        Value::Integer(integer) => *integer as f64,
+        Value::Float(float) => *float,
+        Value::Numeric(numeric) => {
+            numeric.mantissa.to_f64().value() / 10f64.powi(numeric.scale.into())
+        }
+        _ => return None,
+    };
+    (number.abs() < 1e100).then_some(number)
+}
+
+impl Profile {
+    pub fn estimate_expr(&self, expr: &Expr) -> ColumnEstimate {
+        let Some((function, arguments)) = expr.as_call() else {
+            let column = expr.as_column().and_then(|id| self.find_column(id));
+            return column
+                .map_or(ColumnEstimate::guess(expr.get_type(), 1.0), |column| column.estimate);
+        };
+        let inputs: Vec<_> =
+            arguments.iter().map(|argument| self.estimate_expr(argument)).collect();
+        if function == Function::Cast && expr.get_type().is_number() {
+            return inputs[0];
+        }
+        let limit = limit_result_count(expr, &inputs).unwrap_or(f64::MAX);
+        let multiply = |get_count: fn(&ColumnEstimate) -> f64| {
+            inputs.iter().map(get_count).product::<f64>().min(limit)
+        };
+        let mut estimate =
+            ColumnEstimate::guess(expr.get_type(), multiply(|input| input.domain_size));
+        if let (Function::HashBucket, [.., Expr::Literal { value: Value::Integer(count), .. }]) =
+            (function, arguments)
+        {
+            estimate.value_bytes = (*count as f64).log2() / 8.0;
+        }
+        estimate.distinct_count =
+            multiply(|input| input.distinct_count).min(estimate.domain_size).min(self.row_count);
+        estimate.local_distinct_count =
+            multiply(|input| input.local_distinct_count).min(estimate.distinct_count);
+        estimate
+    }
+
+    pub fn apply_filter(&mut self, predicate: &Expr) {
+        let row_count = self.row_count;
+        let mut narrowed = self.clone();
+        let selectivity = narrowed.narrow_with_sample(predicate);
+        self.sample_rows(selectivity.max(1.0 / row_count));
+        for (column, narrowed) in self.columns.iter_mut().zip(&narrowed.columns) {
+            let (estimate, narrowed) = (&mut column.estimate, narrowed.estimate);
+            *estimate = ColumnEstimate {
+                distinct_count: estimate.distinct_count.min(narrowed.distinct_count),
+                local_distinct_count: estimate
+                    .local_distinct_count
+                    .min(narrowed.local_distinct_count),
+                ..narrowed
+            };
+        }
+        self.sample = narrowed.sample;
+        self.limit_distinct_counts();
+    }
+
+    pub fn estimate_selectivity(&self, predicate: &Expr) -> f64 {
+        self.clone().narrow_with_sample(predicate)
+    }
+
+    /// As [`Self::narrow_columns`], and also narrows the columns that correlate with `predicate`.
+    fn narrow_with_sample(&mut self, predicate: &Expr) -> f64 {
+        let Some(input) = self.sample.clone() else {
+            return self.narrow_columns(predicate).clamp(0.0, 1.0);
+        };
+        let conjuncts = match predicate.as_call() {
+            Some((Function::And, arguments)) => arguments,
+            _ => std::slice::from_ref(predicate),
+        };
+        let originals: Vec<_> = self.columns.iter().map(|column| column.estimate).collect();
+        let (mut sample, mut sampled_selectivity, mut other_selectivity) =
+            ((*input).clone(), None, 1.0);
+        for conjunct in conjuncts {
+            let product = match sample.apply_predicate(conjunct) {
+                true => sampled_selectivity.get_or_insert(1.0),
+                false => &mut other_selectivity,
+            };
+            *product *= self.narrow_columns(conjunct).clamp(0.0, 1.0);
+        }
+        let Some(sampled_selectivity) = sampled_selectivity else { return other_selectivity };
+        for (column, original) in self.columns.iter_mut().zip(originals) {
+            if let Some(share) = sample.bound_distinct_share(&input, column.field.id) {
+                let estimate = &mut column.estimate;
+                estimate.distinct_count =
+                    estimate.distinct_count.min(share * original.distinct_count);
+            }
+        }
+        let selectivity = sample.correct_selectivity(&input, sampled_selectivity);
+        self.sample = Some(Rc::new(sample));
+        selectivity * other_selectivity
+    }
+
+    /// Returns the selectivity of `predicate`, and narrows the columns that it compares with
+    /// literals, so that the two bounds of a range are not taken as independent.
+    fn narrow_columns(&mut self, predicate: &Expr) -> f64 {
+        let Some((function, arguments)) = predicate.as_call() else {
+            return match predicate.as_literal() {
+                Some(_) => f64::from(predicate.is_true()),
+                None => self.narrow_to_values(predicate, &[Expr::boolean(true)]),
+            };
+        };
+        match (function, arguments) {
+            (Function::And, _) => {
+                arguments.iter().map(|argument| self.narrow_columns(argument)).product()
+            }
+            (Function::Or, _) => {
+                let misses =
+                    arguments.iter().map(|argument| 1.0 - self.estimate_selectivity(argument));
+                1.0 - misses.product::<f64>()
+            }
+            (Function::Not, [column @ Expr::Column(_)]) => {
+                self.narrow_to_values(column, &[Expr::boolean(false)])
+            }
+            (Function::Not, [argument]) => (1.0 - self.estimate_selectivity(argument)).max(0.01),
+            (Function::IsNull, [argument]) => self.estimate_expr(argument).null_fraction.max(0.001),
+            (Function::IsNotNull, [argument]) => 1.0 - self.estimate_expr(argument).null_fraction,
+            (Function::InList, [value, list @ ..]) => self.narrow_to_values(value, list),
+            (
+                Function::Equal,
+                [value, literal @ Expr::Literal { .. }] | [literal @ Expr::Literal { .. }, value],
+            ) => self.narrow_to_values(value, std::slice::from_ref(literal)),
+            (Function::Equal | Function::IsNotDistinctFrom | Function::NotEqual, [left, right]) => {
+                let (left, right) = (self.estimate_expr(left), self.estimate_expr(right));
+                let probability =
+                    1.0 / left.domain_size.max(right.domain_size) + (left.skew * right.skew).sqrt();
+                if function == Function::NotEqual {
+                    (1.0 - probability).max(0.5)
+                } else {
+                    probability
+                }
+            }
+            (_, [value, Expr::Literal { value: bound, .. }]) if function.is_comparison() => {
+                self.narrow_range(value, function, bound).unwrap_or(THRESHOLD_SELECTIVITY)
+            }
+            (_, [Expr::Literal { value: bound, .. }, value]) => (function.commute_comparison())
+                .and_then(|commuted| self.narrow_range(value, commuted, bound))
+                .unwrap_or(THRESHOLD_SELECTIVITY),
+            (Function::Pattern(_) | Function::Any(_), _) => PATTERN_SELECTIVITY,
+            _ => DEFAULT_SELECTIVITY,
+        }
+    }
+
+    fn narrow_to_values(&mut self, value: &Expr, list: &[Expr]) -> f64 {
+        let (estimate, value_count) = (self.estimate_expr(value), list.len() as f64);
+        let domain_fraction = (value_count / estimate.domain_size).min(1.0);
+        self.narrow_domain(value, domain_fraction, estimate.range);
+        domain_fraction * (1.0 - estimate.null_fraction)
+    }
+
+    fn narrow_range(&mut self, value: &Expr, comparison: Function, bound: &Value) -> Option<f64> {
+        let estimate = self.estimate_expr(value);
+        let (low, high) = estimate.range.filter(|(low, high)| low < high)?;
+        let bound = convert_to_float(bound)?.clamp(low, high);
+        let is_upper_bound = matches!(comparison, Function::Less | Function::LessOrEqual);
+        let range = if is_upper_bound { (low, bound) } else { (bound, high) };
+        let min_fraction = (1.0 / estimate.domain_size).max(MIN_RANGE_SELECTIVITY);
+        let fraction = ((range.1 - range.0) / (high - low)).max(min_fraction);
+        self.narrow_domain(value, fraction, Some(range));
+        Some(fraction * (1.0 - estimate.null_fraction))
+    }
+
+    fn narrow_domain(&mut self, value: &Expr, fraction: f64, range: Option<(f64, f64)>) {
+        if let Some(column) = self.find_column_mut(value) {
+            let estimate = &mut column.estimate;
+            estimate.domain_size = (estimate.domain_size * fraction).max(1.0);
+            estimate.distinct_count *= fraction;
+            estimate.local_distinct_count *= fraction;
+            estimate.null_fraction = 0.0;
+            estimate.range = range;
+        }
+    }
+}
+
+/// Bounds the number of results of a call that maps many values to one.
+fn limit_result_count(call: &Expr, inputs: &[ColumnEstimate]) -> Option<f64> {
+    use DatetimeFunction::{DateBin, DatePart, DateTrunc, Extract};
+    let (function, arguments) = call.as_call()?;
+    let count_periods = |index: usize, period_seconds: f64| {
+        let (low, high) = inputs.get(index)?.range?;
+        let is_date = *arguments[index].get_type() == DataType::Date;
+        Some((high - low) * if is_date { 86_400.0 } else { 1e-6 } / period_seconds.max(1e-6) + 1.0)
+    };
+    let get_divisor = || Some(convert_to_float(arguments[1].as_literal()?)?.abs().max(1.0));
+    match function {
+        Function::Cast
+            if arguments[0].get_type().is_datetime() && *call.get_type() == DataType::Date =>
+        {
+            count_periods(0, 86_400.0)
+        }
+        Function::Modulo => get_divisor(),
+        Function::Divide if call.get_type().is_integer() => {
+            let (low, high) = inputs[0].range?;
+            Some((high - low) / get_divisor()? + 1.0)
+        }
+        Function::Case => {
+            Some(inputs.chunks(2).filter_map(<[_]>::last).map(|input| input.domain_size).sum())
+        }
+        Function::Datetime(DateBin) => {
+            let stride = arguments[0].as_literal()?.as_interval()?;
+            count_periods(1, stride.get_total_microseconds() as f64 / 1e6)
+        }
+        Function::Datetime(function @ (DateTrunc | DatePart | Extract)) => {
+            let unit = arguments[0].as_literal()?.as_text()?;
+            let &(_, seconds, cycle_length) =
+                DATETIME_UNITS.iter().find(|(name, ..)| name.eq_ignore_ascii_case(unit))?;
+            let period_count = count_periods(1, seconds).unwrap_or(f64::MAX);
+            Some(if function == DateTrunc { period_count } else { period_count.min(cycle_length) })
+        }
+        _ => None,
+    }
+}

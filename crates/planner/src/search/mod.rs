@@ -1,0 +1,98 @@
+//! Decides how much to search, and which candidates to keep.
+//!
+//! The first pass is narrow. Each wider pass runs only if the best plan so far is slow enough to
+//! repay it, and drops every sub-plan that alone costs more than that plan.
+
+pub mod policy;
+mod pruning;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use cutwise_algebra::Plan;
+use cutwise_types::{Error, NodeSet, Result, SqlState};
+
+use crate::candidate::Candidate;
+use crate::cost::Cost;
+use crate::planner::Planner;
+use crate::search::policy::MAX_CANDIDATE_COUNT;
+
+/// The share of a plan's time above one round trip that may be spent on improving it.
+const SEARCH_TIME_SHARE: f64 = 0.2;
+/// The [`SearchState::frontier_width`] of each pass after the first.
+const FRONTIER_WIDTHS: [usize; 3] = [0, 3, 12];
+
+#[derive(Default)]
+pub struct SearchState {
+    candidate_count: Cell<usize>,
+    /// Optional alternatives are tried while `candidate_count` is below this.
+    candidate_budget: usize,
+    /// The score of the best plan of the earlier passes.
+    best_score: Option<f64>,
+    /// How many sets of atoms of each size are joined with all their neighbours.
+    pub frontier_width: usize,
+    /// Whether a block has joins that the current pass did not try.
+    pub has_untried_joins: Cell<bool>,
+    /// Whether the sub-plan that is being planned is part of a prefix join.
+    pub is_in_prefix_join: Cell<bool>,
+}
+
+impl SearchState {
+    pub fn count_candidate(&self) {
+        self.candidate_count.update(|count| count + 1);
+    }
+}
+
+impl Planner<'_> {
+    /// Returns the cheapest plan that has the rows of `plan`, which scans `homes`, on the coordinator.
+    pub fn search_plans(&mut self, plan: &Plan, homes: &NodeSet) -> Result<Rc<Candidate>> {
+        self.search.candidate_budget = self.policy.get_first_pass_budget();
+        let span = self.network.get_span(self.context.coordinator, &Rc::new(homes.clone()));
+        let mut best = self.gather_cheapest(&self.distribute_plan(plan)?)?;
+        for frontier_width in FRONTIER_WIDTHS {
+            let score = best.cost.get_score();
+            let search_seconds = SEARCH_TIME_SHARE * (score - 2.0 * span.latency_seconds);
+            let search = &mut self.search;
+            search.candidate_budget = self.policy.get_later_pass_budget(search_seconds);
+            let has_untried_joins = search.has_untried_joins.take();
+            if search.candidate_budget < 2 * search.candidate_count.get()
+                || frontier_width > 0 && !has_untried_joins
+            {
+                break;
+            }
+            (search.best_score, search.frontier_width) = (Some(score), frontier_width);
+            let root = self.gather_cheapest(&self.distribute_plan(plan)?)?;
+            if root.cost.get_score() < score {
+                best = root;
+            }
+        }
+        Ok(best)
+    }
+
+    /// Fails if the query was cancelled, or its search is too large.
+    pub fn check_limits(&self) -> Result<()> {
+        if self.search.candidate_count.get() > MAX_CANDIDATE_COUNT
+            && !self.policy.keeps_all_candidates()
+        {
+            let message = format!(
+                "planning the query exceeds the limit of {MAX_CANDIDATE_COUNT} candidate sub-plans"
+            );
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        (self.context.check_cancellation)()
+    }
+
+    /// Whether to try alternatives that only a slow query needs.
+    pub fn has_search_budget(&self) -> bool {
+        self.search.candidate_count.get() < self.search.candidate_budget
+    }
+
+    pub fn get_best_score(&self) -> f64 {
+        self.search.best_score.unwrap_or_default()
+    }
+
+    /// Whether a sub-plan of `cost` can be part of a better plan than the best so far.
+    pub fn may_improve(&self, cost: &Cost) -> bool {
+        self.search.best_score.is_none_or(|score| cost.get_score() < score)
+    }
+}

@@ -1,0 +1,225 @@
+//! Finishes aggregates, and splits holistic ones into a mergeable histogram and a second stage.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, pass_fields,
+};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
+use cutwise_types::{DataType, Result};
+use itertools::Itertools;
+
+use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
+use crate::joins::measure::coalesce_count;
+use crate::planner::Planner;
+use crate::strategies::percentile::narrow_percentiles;
+
+type NamedCall = (ColumnId, AggregateCall);
+
+/// Two aggregates and a projection, of which the first aggregate computes a histogram.
+struct HistogramStages {
+    inner_keys: Vec<(ColumnId, Expr)>,
+    inner_calls: Vec<NamedCall>,
+    outer_keys: Vec<(ColumnId, Expr)>,
+    outer_calls: Vec<NamedCall>,
+    results: Vec<(ColumnId, Expr)>,
+}
+
+fn takes_multiplicity(call: &AggregateCall) -> bool {
+    use AggregateFunction::{Mode, PercentileCont, PercentileDisc};
+    matches!(call.function, PercentileCont | PercentileDisc | Mode)
+}
+
+/// Returns the value whose histogram determines the holistic `call`, if there is one. The call
+/// ignores NULLs, so the value is NULL where its filter fails.
+fn find_histogram_value(call: &AggregateCall) -> Option<Expr> {
+    let value = match call.function {
+        _ if takes_multiplicity(call) && call.multiplicity.is_none() => {
+            &call.order_by.first()?.expr
+        }
+        AggregateFunction::Count | AggregateFunction::Sum => {
+            call.arguments.iter().exactly_one().ok()?
+        }
+        _ => return None,
+    };
+    let Some(filter) = &call.filter else { return Some(value.clone()) };
+    let data_type = value.get_type().clone();
+    Some(Expr::call(
+        Function::Case,
+        vec![filter.clone(), value.clone(), Expr::null(data_type.clone())],
+        data_type,
+    ))
+}
+
+fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
+    group_by.iter().map(|(id, key)| Field::new(*id, key.get_type().clone())).collect()
+}
+
+pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
+    let (mergeable, holistic): (Vec<_>, Vec<_>) =
+        aggregate.calls.iter().cloned().partition(|(_, call)| call.is_mergeable());
+    if holistic.is_empty() {
+        let partials =
+            plan_partial_aggregate(planner, &aggregate.input, &aggregate.group_by, &mergeable)?;
+        return Ok(partials.iter().flat_map(|partial| merge_groups(planner, partial)).collect());
+    }
+    let values: Option<Vec<_>> =
+        holistic.iter().map(|(_, call)| find_histogram_value(call)).collect();
+    let Some(values) = values else { return aggregate_whole_groups(planner, aggregate) };
+    if let Ok(value) = values.iter().all_equal_value() {
+        return plan_holistic_calls(planner, aggregate, value, holistic, mergeable);
+    }
+    let mut mergeable = Some(mergeable);
+    let stages = values.iter().unique().map(|value| {
+        let calls =
+            holistic.iter().zip(&values).filter(|pair| pair.1 == value).map(|pair| pair.0.clone());
+        let calls = calls.chain(mergeable.take().unwrap_or_default()).collect();
+        aggregate.input.clone().aggregate(aggregate.group_by.clone(), calls)
+    });
+    let keys = list_key_fields(&aggregate.group_by);
+    let joined =
+        stages.reduce(|left, right| join_groups(planner, left, right, &keys)).unwrap_or_default();
+    let results = aggregate.calls.iter().map(|(id, call)| Field::new(*id, call.data_type.clone()));
+    planner.distribute_plan(&joined.select_fields(keys.iter().cloned().chain(results).collect()))
+}
+
+/// Lists the ways to merge the partial rows of each group, and compute the results.
+pub fn merge_groups(planner: &Planner, partial: &PartialAggregate) -> Candidates {
+    let finish = |merged: Rc<Candidate>| {
+        let lineage = merged.lineage.wrapping_add(compute_hash("merged"));
+        let merged =
+            Candidate { lineage, combine: Combine::Concatenate, ..Rc::unwrap_or_clone(merged) };
+        planner.apply_project(&planner.estimator.apply_feedback(merged), partial.results.clone())
+    };
+    planner
+        .colocate_rows(&partial.candidate, &partial.candidate.list_merge_keys())
+        .into_iter()
+        .map(finish)
+        .collect()
+}
+
+/// Plans `aggregate`, whose `holistic` calls all depend on the histogram of `value`.
+fn plan_holistic_calls(
+    planner: &Planner,
+    aggregate: &Aggregate,
+    value: &Expr,
+    holistic: Vec<NamedCall>,
+    mergeable: Vec<NamedCall>,
+) -> Result<Candidates> {
+    let build_stages = |value: &Expr| {
+        build_histogram_stages(planner, aggregate, value, holistic.clone(), mergeable.clone())
+    };
+    let stages = build_stages(value);
+    let histogram = aggregate.input.clone().aggregate(stages.inner_keys, stages.inner_calls);
+    let mut candidates = planner.distribute_plan(
+        &histogram.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results),
+    )?;
+    if !holistic.iter().all(|(_, call)| takes_multiplicity(call)) {
+        return Ok(candidates);
+    }
+    // A histogram of nearly unique values only adds work where no row has to move.
+    let input = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
+    let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect_vec();
+    if input.is_partitioned_by(&keys) && !keys.is_empty() {
+        let operator =
+            Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
+        candidates.push(planner.apply_operator(operator, &input));
+    }
+    if let Some((rows, clamped)) =
+        narrow_percentiles(planner, &input, &keys, value, holistic.iter().map(|(_, call)| call))
+    {
+        let stages = build_stages(&clamped.to_expr());
+        let candidate = planner.aggregate_partially(&rows, stages.inner_keys, stages.inner_calls);
+        let results = pass_fields(candidate.profile.list_fields());
+        let histograms = merge_groups(planner, &PartialAggregate { candidate, results });
+        let keys = stages.outer_keys.iter().map(|(_, key)| key.clone()).collect_vec();
+        let groups = planner.apply_to_partitions(
+            &Plan::default().aggregate(stages.outer_keys, stages.outer_calls),
+            &histograms,
+            &keys,
+        );
+        candidates.retain(|_| !planner.policy.forces_multi_round_strategies());
+        candidates.extend(
+            groups.iter().map(|groups| planner.apply_project(groups, stages.results.clone())),
+        );
+    }
+    Ok(candidates)
+}
+
+/// Moves all rows of each group to one node.
+fn aggregate_whole_groups(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
+    let Aggregate { input, group_by, calls, .. } = aggregate;
+    let inputs = if calls.iter().all(|(_, call)| call.is_distinct || call.function.is_idempotent())
+    {
+        plan_row_set(planner, input)?
+    } else {
+        planner.distribute_plan(input)?
+    };
+    let keys = group_by.iter().map(|(_, key)| key.clone()).collect_vec();
+    Ok(planner.apply_to_partitions(
+        &Plan::default().aggregate(group_by.clone(), calls.clone()),
+        &inputs,
+        &keys,
+    ))
+}
+
+/// Groups by the keys and `value` first, and then computes `holistic` from that histogram.
+fn build_histogram_stages(
+    planner: &Planner,
+    aggregate: &Aggregate,
+    value: &Expr,
+    mut holistic: Vec<NamedCall>,
+    mergeable: Vec<NamedCall>,
+) -> HistogramStages {
+    let value_field = planner.allocate_field(value.get_type().clone());
+    let multiplicity = planner.allocate_field(DataType::BigInt);
+    let mut inner_calls = Vec::new();
+    if holistic.iter().any(|(_, call)| takes_multiplicity(call)) {
+        inner_calls.push((multiplicity.id, AggregateCall::count_rows()));
+    }
+    let outer_keys = pass_fields(list_key_fields(&aggregate.group_by));
+    let mut results = outer_keys.clone();
+    for (id, call) in &mut holistic {
+        (call.filter, call.is_distinct) = (None, false);
+        if takes_multiplicity(call) {
+            call.order_by[0].expr = value_field.to_expr();
+            call.multiplicity = Some(multiplicity.to_expr());
+        } else {
+            (call.arguments, call.order_by) = (vec![value_field.to_expr()], Vec::new());
+        }
+        results.push((*id, Expr::column(*id, call.data_type.clone())));
+    }
+    let mut outer_calls = holistic;
+    for (id, call) in mergeable {
+        let [partial, total] = [(); 2].map(|()| planner.allocate_field(call.data_type.clone()));
+        let merge = AggregateCall::new(
+            call.function.get_merge_function(),
+            vec![partial.to_expr()],
+            partial.data_type,
+        );
+        let is_count = call.function == AggregateFunction::Count;
+        results.push((
+            id,
+            if is_count { coalesce_count(total.to_expr(), 0) } else { total.to_expr() },
+        ));
+        inner_calls.push((partial.id, call));
+        outer_calls.push((total.id, merge));
+    }
+    let inner_keys =
+        aggregate.group_by.iter().cloned().chain([(value_field.id, value.clone())]).collect();
+    results.sort_by_key(|(id, _)| aggregate.calls.iter().position(|call| call.0 == *id));
+    HistogramStages { inner_keys, inner_calls, outer_keys, outer_calls, results }
+}
+
+/// Joins two aggregates that have the same groups, and start with the same `keys`.
+fn join_groups(planner: &Planner, left: Plan, right: Plan, keys: &[Field]) -> Plan {
+    let mut columns = pass_fields(right.get_fields());
+    let rename_key = |((id, _), key): (&mut (ColumnId, Expr), &Field)| {
+        let renamed = planner.allocate_field(key.data_type.clone());
+        *id = renamed.id;
+        JoinKey { left: key.to_expr(), right: renamed.to_expr(), nulls_equal: true }
+    };
+    let join_keys = columns.iter_mut().zip(keys).map(rename_key).collect();
+    left.join(JoinKind::Inner, right.project(columns), join_keys, None)
+}

@@ -1,0 +1,200 @@
+//! Moves each row to the node that has most rows with its key, so that only remote rows cross links.
+//!
+//! A *directory* lists that node for each key. The query computes it from its own rows. So unlike the
+//! holder index, it covers keys that come from another table, and it knows where the rows are.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{
+    AggregateCall, AggregateFunction, ExchangeKind, JoinKey, JoinKind, Plan, pass_fields,
+};
+use cutwise_expression::{Expr, Field, Function};
+use cutwise_types::{DataType, NodeSet};
+
+use crate::candidate::{Candidate, compute_hash};
+use crate::estimation::profile::Profile;
+use crate::planner::Planner;
+use crate::strategies::join_placement::{create_join, has_large_message};
+use crate::strategies::partitioning::Partitioner;
+
+/// A directory is tried only if its keys have this many rows each.
+const MIN_ROWS_PER_KEY: f64 = 8.0;
+/// The assumed share of remote rows, if no statistic describes the keys. The executor stops an
+/// exchange that proves much larger, and the next plan knows its size.
+const ASSUMED_REMOTE_SHARE: f64 = 0.03;
+
+pub struct Directory {
+    /// The keys, and the index of each key's node. These rows are on one node.
+    entries: Rc<Candidate>,
+    /// The entries on every node that they may name.
+    copies: Rc<Candidate>,
+}
+
+fn combine_integers(function: Function, left: Expr, right: Expr) -> Expr {
+    Expr::call(function, vec![left, right], DataType::BigInt)
+}
+
+/// Brings the rows with equal `keys` together, and combines them. Unless `moves_nulls`, the caller
+/// discards rows with a NULL key. Returns `None` if the keys have no locality, or are too many.
+pub fn partition_by_directory(
+    planner: &Planner,
+    input: &Rc<Candidate>,
+    keys: &[Expr],
+    moves_nulls: bool,
+) -> Option<Rc<Candidate>> {
+    if !planner.options.key_directory || !planner.has_search_budget() || input.nodes.len() == 1 {
+        return None;
+    }
+    let key_count = input.profile.count_keys(keys).total;
+    let is_promising = key_count * MIN_ROWS_PER_KEY <= input.count_combined_rows()
+        && 2.0 * key_count >= input.profile.node_count
+        && planner.estimator.estimate_remote_share(input, keys).is_none_or(|share| share < 0.5)
+        && has_large_message(planner, input);
+    if !is_promising && !planner.policy.tries_all_strategies() {
+        return None;
+    }
+    let input = planner.share_rows(input);
+    let entries = planner.create_shared_value(&elect_nodes(planner, &input, keys));
+    let copies = planner.create_shared_value(&planner.broadcast_rows(&entries, &input.nodes)[0]);
+    let directory = Rc::new(Directory { entries, copies });
+    let mut rows = move_remote_rows(planner, &input, keys, &directory, moves_nulls);
+    let profile = &mut Rc::make_mut(&mut rows).profile;
+    profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+    profile.partitioner = Some(Partitioner::Directory(directory));
+    profile.row_count = input.count_combined_rows();
+    profile.limit_distinct_counts();
+    Some(planner.merge_locally(&rows, &input.combine))
+}
+
+/// Each node votes with its row count followed by its index, and the greatest vote wins.
+fn elect_nodes(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -> Rc<Candidate> {
+    let fields: Vec<Field> =
+        keys.iter().map(|key| planner.allocate_field(key.get_type().clone())).collect();
+    let [count, vote, winner] = [(); 3].map(|()| planner.allocate_field(DataType::BigInt));
+    let counts = planner.aggregate_partially(
+        input,
+        fields.iter().map(|field| field.id).zip(keys.iter().cloned()).collect(),
+        vec![(count.id, AggregateCall::count_rows())],
+    );
+    let (own_row, own_index) = create_node_index(planner, &input.nodes);
+    let counts =
+        planner.apply_join(&create_join(JoinKind::Inner, Vec::new(), None), &counts, &own_row);
+    let index_count = Expr::bigint(planner.context.graph.get_index_count() as i64);
+    let weight = combine_integers(Function::Multiply, count.to_expr(), index_count.clone());
+    let call = AggregateCall::new(
+        AggregateFunction::Max,
+        vec![combine_integers(Function::Add, weight, own_index)],
+        DataType::BigInt,
+    );
+    let votes =
+        planner.aggregate_partially(&counts, pass_fields(fields.clone()), vec![(vote.id, call)]);
+    let centre = planner.network.find_centre(&input.nodes).unwrap_or(planner.context.coordinator);
+    let mut columns = pass_fields(fields);
+    columns.push((winner.id, combine_integers(Function::Modulo, vote.to_expr(), index_count)));
+    planner.apply_project(&planner.gather_rows(&votes, centre), columns)
+}
+
+fn create_node_index(planner: &Planner, nodes: &Rc<NodeSet>) -> (Rc<Candidate>, Expr) {
+    let field = planner.allocate_field(DataType::BigInt);
+    let profile = Profile::guess(std::slice::from_ref(&field), 1.0);
+    let candidate =
+        planner.create_candidate(Plan::NodeIndex(field.id), Vec::new(), nodes.clone(), profile);
+    (Rc::new(candidate), field.to_expr())
+}
+
+/// Moves each row whose key is in `directory` to that key's node. The other rows stay in their
+/// pipeline, as do rows with a NULL key unless `moves_nulls`.
+pub fn move_remote_rows(
+    planner: &Planner,
+    input: &Rc<Candidate>,
+    keys: &[Expr],
+    directory: &Directory,
+    moves_nulls: bool,
+) -> Rc<Candidate> {
+    let (input, fields) = (&planner.share_rows(input), input.profile.list_fields());
+    let mut entry_fields = directory.entries.profile.list_fields();
+    let receiver = entry_fields.remove(keys.len());
+    let foreign_entries = select_foreign_entries(planner, directory, &receiver, &input.nodes);
+    let create_key = |(key, field): (&Expr, &Field)| JoinKey {
+        left: key.clone(),
+        right: field.to_expr(),
+        nulls_equal: moves_nulls,
+    };
+    let join_keys: Vec<_> = keys.iter().zip(&entry_fields).map(create_key).collect();
+    let select_rows = |kind, profile| {
+        planner.create_join_candidate(
+            &create_join(kind, join_keys.clone(), None),
+            input,
+            &foreign_entries,
+            profile,
+        )
+    };
+    let resident_rows = Rc::new(select_rows(JoinKind::Anti, input.profile.clone()));
+
+    let receivers = &directory.copies.nodes;
+    let signatures: Vec<_> =
+        input.profile.profile_keys(keys).iter().map(|key| key.signature).collect();
+    let lineage = compute_hash(signatures);
+    let known_share = planner.estimator.estimate_remote_share(input, keys);
+    let resident_share = input.nodes.intersection(receivers).len() as f64
+        / input.nodes.len().max(receivers.len()) as f64
+        * (1.0 - known_share.unwrap_or(ASSUMED_REMOTE_SHARE));
+    let mut profile = input.profile.clone();
+    profile.reductions = Default::default();
+    let remote_count = ((1.0 - resident_share) * input.count_combined_rows())
+        .max(planner.estimator.find_observed_row_count(lineage, &profile));
+    profile.sample_rows((remote_count / profile.row_count).min(1.0));
+    profile.columns.extend(foreign_entries.profile.columns.iter().cloned());
+    let remote_rows = Rc::new(Candidate { lineage, ..select_rows(JoinKind::Inner, profile) });
+    let remote_rows =
+        planner.select_fields(&remote_rows, [fields.clone(), vec![receiver.clone()]].concat());
+    let received_rows = send_to_nodes(planner, &remote_rows, receiver.to_expr(), receivers);
+
+    let inputs = vec![resident_rows, planner.select_fields(&received_rows, fields.clone())];
+    let mut union = Rc::unwrap_or_clone(planner.create_union(inputs, &fields));
+    union.profile = input.profile.clone();
+    union.profile.clear_placement();
+    union.lineage = input.lineage;
+    // If the rows prove to have no locality, this attempt was in vain.
+    union.cost.overhead_seconds += union.cost.latency_seconds;
+    Rc::new(union)
+}
+
+/// Returns, on each of `nodes`, the entries that name another node.
+fn select_foreign_entries(
+    planner: &Planner,
+    directory: &Directory,
+    receiver: &Field,
+    nodes: &Rc<NodeSet>,
+) -> Rc<Candidate> {
+    let entries = match nodes.is_subset(&directory.copies.nodes) {
+        true => directory.copies.clone(),
+        false => planner.broadcast_rows(&directory.entries, nodes).swap_remove(0),
+    };
+    let (own_row, own_index) = create_node_index(planner, &entries.nodes);
+    let key = JoinKey { left: receiver.to_expr(), right: own_index, nulls_equal: false };
+    let join = create_join(JoinKind::Anti, vec![key], None);
+    planner.create_shared_value(&planner.apply_join(&join, &entries, &own_row))
+}
+
+fn send_to_nodes(
+    planner: &Planner,
+    input: &Rc<Candidate>,
+    receiver: Expr,
+    receivers: &Rc<NodeSet>,
+) -> Rc<Candidate> {
+    let message_count = input.profile.row_count.min((input.nodes.len() * receivers.len()) as f64);
+    let mut transfer = planner.price_routed_rows(input, receivers, message_count);
+    // The receivers learn their senders by a pass up and down the central tree.
+    let centre = planner.network.find_centre(receivers).unwrap_or(planner.context.coordinator);
+    transfer.latency_seconds = 2.0 * planner.network.get_span(centre, receivers).latency_seconds;
+    let mut profile = input.profile.clone();
+    profile.redistribute(receivers.len() as f64);
+    Rc::new(planner.create_exchange(
+        input,
+        ExchangeKind::ToNode { receiver },
+        receivers.clone(),
+        profile,
+        transfer,
+    ))
+}

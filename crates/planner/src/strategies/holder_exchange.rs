@@ -1,0 +1,129 @@
+//! Exchanges that follow the holder index, so that only keys shared between nodes cross links.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{ExchangeKind, JoinKey, KeySource};
+use cutwise_expression::Expr;
+
+use crate::candidate::{Candidate, Candidates};
+use crate::cost::amortize_setup;
+use crate::cost::network::Transfer;
+use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
+use crate::planner::Planner;
+
+/// The number of queries that are expected to share the cost of an index.
+const AMORTIZATION_QUERY_COUNT: f64 = 100.0;
+/// How often a key that is newer than an index proves to be shared, so that the plan runs twice.
+const RERUN_PROBABILITY: f64 = 0.05;
+/// The traffic of one exchange, and this query's share of building its index.
+struct HolderCost {
+    transfer: Transfer,
+    overhead_seconds: f64,
+}
+
+/// Lists the ways to copy each row of `right` to the nodes where `left` may have a match.
+pub fn send_to_holders(
+    planner: &Planner,
+    left: &Candidate,
+    right: &Rc<Candidate>,
+    keys: &[JoinKey],
+) -> Candidates {
+    let keys: Vec<_> = keys.iter().filter(|key| !key.nulls_equal).collect();
+    let build_exchange = |keys: &[&JoinKey]| {
+        let source = right.profile.find_key_source(keys.iter().map(|key| &key.right))?;
+        let target = left.profile.find_key_source(keys.iter().map(|key| &key.left))?;
+        let cost = price_holder_exchange(planner, right, left, &source, &target)?;
+        let keys = keys.iter().map(|key| key.right.clone()).collect();
+        let kind =
+            ExchangeKind::ToHolders { keys, source, target, receivers: (*left.nodes).clone() };
+        let mut profile = right.profile.clone();
+        profile.clear_placement();
+        let mut exchange =
+            planner.create_exchange(right, kind, left.nodes.clone(), profile, cost.transfer);
+        exchange.cost.overhead_seconds += cost.overhead_seconds;
+        Some(Rc::new(exchange))
+    };
+    list_key_subsets(&keys).filter_map(build_exchange).collect()
+}
+
+/// Lists the ways to combine the rows with equal `keys` on a node that holds some of those keys.
+pub fn send_to_owners(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -> Candidates {
+    let build_exchange = |keys: &[Expr]| {
+        let source = input.profile.find_key_source(keys.iter())?;
+        let cost = price_holder_exchange(planner, input, input, &source, &source)?;
+        let mut profile = profile_combined_rows(input, input.profile.node_count);
+        profile.largest_share = input.profile.largest_share;
+        profile.partition_keys = keys.iter().map(Expr::as_column).collect();
+        for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
+            column.estimate.local_distinct_count = original.estimate.local_distinct_count;
+            // All composite keys with a NULL have one owner, which need not hold their parts.
+            if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
+                column.origin = original.origin.clone().restrict_to_code();
+            }
+        }
+        profile.limit_distinct_counts();
+        let kind =
+            ExchangeKind::ToOwner { keys: keys.to_vec(), source, combine: input.combine.clone() };
+        let mut exchange =
+            planner.create_exchange(input, kind, input.nodes.clone(), profile, cost.transfer);
+        exchange.cost.overhead_seconds += cost.overhead_seconds;
+        Some(Rc::new(exchange))
+    };
+    list_key_subsets(keys).filter_map(build_exchange).collect()
+}
+
+/// Returns `None` if the index is disabled, or cannot be built within the time budget.
+fn price_holder_exchange(
+    planner: &Planner,
+    sender: &Candidate,
+    receiver: &Candidate,
+    source: &KeySource,
+    target: &KeySource,
+) -> Option<HolderCost> {
+    if !planner.options.holder_index {
+        return None;
+    }
+    let network = &planner.network;
+    let span = network.get_span(planner.context.coordinator, &receiver.nodes);
+    let node_count = sender.nodes.len() as f64;
+    let (holders, build_bytes) = match planner.context.statistics.get_holders(source, target) {
+        Some(holders) => (holders, 0.0),
+        None => planner.estimator.guess_holders(sender, receiver, source, target, span.hop_count),
+    };
+    let build_seconds = build_bytes * network.estimate_busiest_share(span.hop_count, node_count)
+        / network.link_rate;
+    if build_seconds > planner.context.time_budget.as_secs_f64() {
+        return None;
+    }
+    let size = planner.estimator.estimate_message_size(sender);
+    let key_count = holders.key_count.max(1) as f64;
+    let shared_bytes = size.sent_bytes * holders.transfer_count as f64 / key_count;
+    let routed_bytes = shared_bytes + holders.pair_count as f64 * MESSAGE_OVERHEAD_BYTES;
+    let widespread_share = (holders.widespread_key_count as f64 / key_count).min(1.0);
+    let widespread_bytes = size.sent_bytes * widespread_share;
+    let max_hop_count = f64::from(holders.max_hop_count);
+    let busiest_bytes = (routed_bytes
+        * network.estimate_busiest_share(max_hop_count / 2.0, node_count))
+    .max(shared_bytes * sender.profile.largest_share)
+    .max(size.one_sender_bytes);
+
+    let widespread_seconds = if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };
+    let transfer = Transfer {
+        collective: None,
+        total_bytes: (routed_bytes + widespread_bytes).max(busiest_bytes),
+        known_share: size.known_share,
+        latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
+        busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
+        is_duplex: false,
+    };
+    let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
+    Some(HolderCost {
+        transfer,
+        overhead_seconds: amortize_setup(build_seconds, AMORTIZATION_QUERY_COUNT) + rerun_seconds,
+    })
+}
+
+/// Lists each key alone and, if there are several, all together.
+pub fn list_key_subsets<T>(keys: &[T]) -> impl Iterator<Item = &[T]> {
+    keys.chunks(1).chain((keys.len() > 1).then_some(keys))
+}

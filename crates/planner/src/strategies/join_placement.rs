@@ -1,0 +1,152 @@
+//! Enumerates the ways to bring the matching rows of two placed inputs together.
+//!
+//! Every strategy leaves each left row on exactly one node, with all its matches once each. So
+//! each is valid for every join kind but `Full`, which also needs each right row on one node.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
+use cutwise_expression::Expr;
+use itertools::Itertools;
+
+use crate::candidate::{Candidate, Candidates};
+use crate::planner::Planner;
+use crate::strategies::duplex_join::join_at_both_homes;
+use crate::strategies::holder_exchange::send_to_holders;
+use crate::strategies::key_filter::{apply_key_filter, is_selective};
+use crate::strategies::lookup::join_by_lookup;
+use crate::strategies::partitioning::join_in_partitions;
+
+/// A strategy that adds exchanges cannot pay for a message that a link carries in this many rounds.
+const SMALL_MESSAGE_ROUNDS: f64 = 3.2;
+
+/// Returns a join operator whose inputs are placeholders.
+pub fn create_join(kind: JoinKind, keys: Vec<JoinKey>, residual: Option<Expr>) -> Join {
+    Join { kind, left: Plan::default(), right: Plan::default(), keys, residual }
+}
+
+/// Returns the inner join with its sides exchanged.
+pub fn swap_sides(join: &Join) -> Join {
+    let mut swapped = join.clone();
+    for key in &mut swapped.keys {
+        std::mem::swap(&mut key.left, &mut key.right);
+    }
+    swapped
+}
+
+/// Lists the joins in which the left rows do not move.
+pub fn join_at_left(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    if !planner.options.placement_search {
+        return Vec::new();
+    }
+    let mut candidates = deliver_and_join(planner, join, left, right);
+    let is_same_node = left.nodes.len() == 1 && left.nodes == right.nodes;
+    if join.keys.is_empty() || is_same_node || !has_large_message(planner, right) {
+        return candidates;
+    }
+    if left.nodes.len() > 1 {
+        candidates.extend(join_in_partitions(planner, join, left, right));
+    }
+    if planner.options.lookup && left.nodes.len() > 1 {
+        candidates.extend(join_by_lookup(planner, join, left, right));
+    }
+    let keys = swap_sides(join).keys;
+    if planner.options.semijoin_reduction && is_selective(planner, right, left, &keys) {
+        // The keys of `left` go to the nodes of `right`, and only the matches come back.
+        let left = planner.share_rows(left);
+        for matches in apply_key_filter(planner, right, &left, &keys) {
+            candidates.extend(deliver_and_join(planner, join, &left, &matches));
+        }
+    }
+    candidates
+}
+
+/// Lists the joins in which both inputs move.
+pub fn join_elsewhere(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    let wider = if left.nodes.len() >= right.nodes.len() { left } else { right };
+    let join_at = |sink| {
+        planner.apply_join(
+            join,
+            &planner.gather_rows(left, sink),
+            &planner.gather_rows(right, sink),
+        )
+    };
+    // An inner join at the home of `right` is the swapped join at its left input.
+    let homes = [(right, join.kind != JoinKind::Inner), (left, join.kind == JoinKind::Full)]
+        .into_iter()
+        .filter(|(_, is_new)| *is_new && planner.options.placement_search)
+        .filter_map(|(input, _)| input.get_only_node());
+    let larger = if left.profile.row_count >= right.profile.row_count { left } else { right };
+    let sinks = planner
+        .list_sinks(&wider.nodes)
+        .into_iter()
+        .chain(planner.list_meeting_nodes(larger))
+        .chain(homes)
+        .unique();
+    let mut candidates: Candidates = sinks.map(join_at).collect();
+    if planner.options.placement_search && planner.options.duplex_join {
+        candidates.extend(join_at_both_homes(planner, join, left, right));
+    }
+    let can_shuffle =
+        planner.options.placement_search && !join.keys.is_empty() && wider.nodes.len() > 1;
+    if can_shuffle && has_large_message(planner, left) && has_large_message(planner, right) {
+        let receivers = planner.choose_shuffle_receivers(&wider.nodes);
+        let (left_keys, right_keys): (Vec<_>, Vec<_>) =
+            join.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
+        let left = planner.shuffle_rows(left, &left_keys, &receivers);
+        candidates.push(planner.apply_join(
+            join,
+            &left,
+            &planner.shuffle_rows(right, &right_keys, &receivers),
+        ));
+    }
+    candidates
+}
+
+pub fn has_large_message(planner: &Planner, input: &Candidate) -> bool {
+    planner.policy.tries_all_strategies()
+        || planner.estimator.estimate_message_size(input).combined_bytes
+            > SMALL_MESSAGE_ROUNDS * planner.network.get_round_bytes()
+}
+
+fn deliver_and_join(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    let deliveries = deliver_matches(planner, join, left, right);
+    deliveries.iter().map(|right| planner.apply_join(join, left, right)).collect()
+}
+
+/// Lists the ways to copy each row of `right` to the nodes where `left` has a match, cheapest first.
+pub fn deliver_matches(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    let is_node_key = |key: &JoinKey| {
+        [(left, &key.left), (right, &key.right)]
+            .iter()
+            .all(|(side, key)| side.profile.is_node_name(key))
+    };
+    if join.keys.iter().any(is_node_key) {
+        return vec![right.clone()];
+    }
+    let mut deliveries = planner.broadcast_rows(right, &left.nodes);
+    if left.nodes.len() > 1 && right.nodes.len() > 1 {
+        deliveries.extend(send_to_holders(planner, left, right, &join.keys));
+    }
+    planner.prune_candidates(deliveries)
+}

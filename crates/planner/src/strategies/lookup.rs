@@ -1,0 +1,174 @@
+//! Joins a fragmented input with a large table that has one home, through cached slices.
+//!
+//! The table's filters and aggregates move above the `Lookup`, so that the slices do not depend on
+//! literals. That is valid because the lookup key survives them unchanged: every row of a group
+//! with a requested key is in the slice, and any other group matches no local row.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn};
+use cutwise_expression::Expr;
+use cutwise_topology::Direction;
+use cutwise_types::NodeId;
+
+use crate::candidate::{Candidate, Candidates};
+use crate::cost::TRANSFER_WEIGHT;
+use crate::cost::cpu::MESSAGE_ROW_SECONDS;
+use crate::cost::network::Collective;
+use crate::estimation::profile::Origin;
+use crate::planner::Planner;
+
+/// The number of queries that share the cost of filling the slices. It is low because the queries
+/// that fill them wait.
+const AMORTIZATION_QUERY_COUNT: f64 = 5.0;
+/// A join without a unique key is less likely to recur, so later queries share no longer filling.
+const MAX_SHARED_FILL_SECONDS: f64 = 1.0;
+/// The size of the message that tells the requesters the table's version.
+const VERSION_BYTES: f64 = 32.0;
+
+pub fn join_by_lookup(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    let (Some(home), Some((table, scan))) = (right.get_only_node(), find_scan(right)) else {
+        return Vec::new();
+    };
+    // Beside a unique key, any other only multiplies the requests.
+    let is_unique = |key: &JoinKey| right.profile.estimate_expr(&key.right).is_nearly_unique;
+    let unique_key = join.keys.iter().find(|key| is_unique(key));
+    let (keys, scan_keys): (Vec<_>, Vec<_>) =
+        (unique_key.map_or(&join.keys[..], std::slice::from_ref).iter())
+            .filter_map(|key| Some((key.left.clone(), convert_to_scan_key(key, right, scan)?)))
+            .unzip();
+    if keys.is_empty() {
+        return Vec::new();
+    }
+    let left = planner.share_rows(left);
+    // Rows that are too many to hold are produced twice, and only their keys are held.
+    let (requests, keys) = if left.as_shared_value().is_some() {
+        (left.clone(), keys)
+    } else {
+        let name_key = |key: Expr| (planner.allocate_field(key.get_type().clone()).id, key);
+        let requests = planner.aggregate_partially(
+            &left,
+            keys.into_iter().map(name_key).collect(),
+            Vec::new(),
+        );
+        (requests.clone(), requests.list_merge_keys())
+    };
+    let lookup = Lookup {
+        input: Plan::default(),
+        requesters: (*left.nodes).clone(),
+        keys,
+        scan: scan.clone(),
+        scan_keys,
+        route: 0,
+    };
+    let join_slices = |slices| {
+        let mut matches = replace_scan(planner, right, &slices);
+        Rc::make_mut(&mut matches).profile.reductions = right.profile.reductions.clone();
+        planner.apply_join(join, &left, &matches)
+    };
+    create_lookup(planner, lookup, &requests, table, home).into_iter().map(join_slices).collect()
+}
+
+/// Returns `None` if the first transfer of the slices would exceed the time budget.
+fn create_lookup(
+    planner: &Planner,
+    lookup: Lookup,
+    requester: &Rc<Candidate>,
+    table: &Candidate,
+    home: NodeId,
+) -> Option<Rc<Candidate>> {
+    let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
+    // Other literals select other keys, until the slices cover the keys' whole domain.
+    let fill_query_count =
+        key_estimates.clone().map(|key| key.domain_size / key.distinct_count).fold(1.0, f64::max);
+    let local_key_count: f64 = key_estimates.map(|key| key.local_distinct_count).product();
+    let request_count =
+        (local_key_count * requester.profile.node_count).min(requester.profile.row_count);
+    let mut profile = table.profile.clone();
+    let table_key_count: f64 =
+        lookup.scan_keys.iter().map(|key| profile.estimate_expr(key).distinct_count).product();
+    let slice_row_count = request_count * (profile.row_count / table_key_count).max(1.0);
+    let slice_bytes = profile.estimate_bytes(slice_row_count / requester.profile.node_count);
+    let cold_bytes = slice_bytes * requester.profile.node_count;
+    let cold_seconds = cold_bytes / planner.context.graph.get_cut_capacity(home, &requester.nodes);
+    if cold_seconds > planner.context.time_budget.as_secs_f64() {
+        return None;
+    }
+    let has_unique_key =
+        lookup.scan_keys.iter().any(|key| profile.estimate_expr(key).is_nearly_unique);
+    // The keys go out before the rows come back.
+    let mut cold_share = 2.0 * TRANSFER_WEIGHT;
+    if has_unique_key || cold_seconds <= MAX_SHARED_FILL_SECONDS {
+        cold_share = cold_share.min(fill_query_count / AMORTIZATION_QUERY_COUNT);
+    }
+    profile.clear_placement();
+    profile.largest_share =
+        (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
+    let collective = Collective {
+        root: home,
+        terminals: requester.nodes.clone(),
+        direction: Direction::FromRoot,
+        terminal_bytes: VERSION_BYTES,
+        total_bytes: VERSION_BYTES,
+    };
+    let transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
+    // A key that is not cached costs a request and its reply. With filtered keys, every query has one.
+    let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
+    let operator = Plan::Lookup(Box::new(lookup));
+    let mut candidate = planner.create_candidate(
+        operator,
+        vec![requester.clone()],
+        requester.nodes.clone(),
+        profile,
+    );
+    // The version's broadcast starts when the plan reaches the home.
+    let ready_seconds =
+        candidate.cost.latency_seconds.max(table.cost.latency_seconds + transfer.latency_seconds);
+    candidate.lineage = table.lineage;
+    planner.charge_transfer(&mut candidate, transfer, 0);
+    candidate.cost.latency_seconds = ready_seconds;
+    candidate
+        .cost
+        .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
+    candidate.cost.overhead_seconds += cold_seconds * cold_share + miss_seconds;
+    Some(Rc::new(candidate))
+}
+
+/// Rebuilds the operators of `pipeline`, which `find_scan` accepted, on `slices`.
+fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>) -> Rc<Candidate> {
+    match pipeline.inputs.first() {
+        Some(input) if pipeline.as_shared_value().is_some() => replace_scan(planner, input, slices),
+        Some(input) => {
+            planner.apply_operator(pipeline.operator.clone(), &replace_scan(planner, input, slices))
+        }
+        None => slices.clone(),
+    }
+}
+
+/// Returns the scan below a chain of filters, projections and aggregates.
+fn find_scan(candidate: &Candidate) -> Option<(&Candidate, &Scan)> {
+    match &candidate.operator {
+        Plan::Scan(scan) => Some((candidate, scan)),
+        Plan::Filter { .. } | Plan::Project { .. } | Plan::Aggregate(_) => {
+            find_scan(&candidate.inputs[0])
+        }
+        _ => find_scan(candidate.as_shared_value()?.1),
+    }
+}
+
+/// Expresses the right side of `key` over the columns of `scan`.
+fn convert_to_scan_key(key: &JoinKey, right: &Candidate, scan: &Scan) -> Option<Expr> {
+    let Origin::Stored { key: stored_key, .. } = right.profile.get_origin(&key.right) else {
+        return None;
+    };
+    let scan_key = Expr::clone(&stored_key).substitute_columns(&|id| {
+        let stored = ScanColumn::Stored(id.0 as usize);
+        scan.columns.iter().find(|(column, _)| *column == stored).map(|(_, field)| field.to_expr())
+    });
+    (!key.nulls_equal).then_some(scan_key)
+}

@@ -1,0 +1,16 @@
+//! The ways to evaluate each operator. A strategy builds candidates, and the search chooses among them.
+
+pub mod aggregate;
+pub mod directory;
+pub mod duplex_join;
+pub mod holder_exchange;
+pub mod join_placement;
+pub mod key_filter;
+pub mod lookup;
+pub mod partitioning;
+pub mod percentile;
+pub mod prefix_join;
+pub mod recursion;
+pub mod sort;
+pub mod top_groups;
+pub mod window;

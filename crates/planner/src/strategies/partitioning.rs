@@ -1,0 +1,89 @@
+//! Joins two inputs that are partitioned by one function of their keys.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, JoinKind};
+use cutwise_types::NodeSet;
+use itertools::Itertools;
+
+use crate::candidate::{Candidate, Candidates};
+use crate::planner::Planner;
+use crate::strategies::directory::{Directory, move_remote_rows, partition_by_directory};
+use crate::strategies::holder_exchange::list_key_subsets;
+use crate::strategies::join_placement::{has_large_message, swap_sides};
+
+/// A function from keys to nodes.
+#[derive(Clone)]
+pub enum Partitioner {
+    Hash(Rc<NodeSet>),
+    Directory(Rc<Directory>),
+}
+
+impl std::fmt::Debug for Partitioner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(if matches!(self, Self::Hash(_)) { "Hash" } else { "Directory" })
+    }
+}
+
+/// Lists the joins that bring one input to the partitions of the other. `join` is not `Full`.
+pub fn join_in_partitions(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    let removes_nulls = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
+    let mut pairs = align_inputs(planner, &join.keys, left, right, removes_nulls);
+    // The caller also tries an inner join with its sides swapped.
+    if join.kind != JoinKind::Inner {
+        let swapped_pairs = align_inputs(planner, &swap_sides(join).keys, right, left, true);
+        pairs.extend(swapped_pairs.into_iter().map(|[right, left]| [left, right]));
+    }
+    pairs.iter().map(|[left, right]| planner.apply_join(join, left, right)).collect()
+}
+
+/// Lists placements in which all matching rows of `first` and `second` meet: by the partitioner of
+/// `first`, or else by a directory of its keys. `removes_nulls` tells that the join outputs no
+/// row of `first` without a match.
+fn align_inputs(
+    planner: &Planner,
+    keys: &[JoinKey],
+    first: &Rc<Candidate>,
+    second: &Rc<Candidate>,
+    removes_nulls: bool,
+) -> Vec<[Rc<Candidate>; 2]> {
+    let follow = |keys: &[JoinKey], partitioner: &Partitioner| {
+        let exprs = keys.iter().map(|key| key.right.clone()).collect_vec();
+        match partitioner {
+            Partitioner::Hash(receivers) => planner.shuffle_rows(second, &exprs, receivers),
+            Partitioner::Directory(directory) => move_remote_rows(
+                planner,
+                second,
+                &exprs,
+                directory,
+                keys.iter().any(|key| key.nulls_equal),
+            ),
+        }
+    };
+    if !has_large_message(planner, second) {
+        return Vec::new();
+    }
+    let find_key = |id| keys.iter().find(|key| key.left.as_column() == Some(id)).cloned();
+    if let (Some(ids), Some(partitioner)) =
+        (&first.profile.partition_keys, &first.profile.partitioner)
+        && let Some(keys) = ids.iter().copied().map(find_key).collect::<Option<Vec<_>>>()
+    {
+        return vec![[first.clone(), follow(&keys, partitioner)]];
+    }
+    let align_by_directory = |keys: &[JoinKey]| {
+        let exprs = keys.iter().map(|key| key.left.clone()).collect_vec();
+        let moves_nulls = !removes_nulls || keys.iter().any(|key| key.nulls_equal);
+        let first = partition_by_directory(planner, first, &exprs, moves_nulls)?;
+        let second = follow(keys, first.profile.partitioner.as_ref()?);
+        Some([first, second])
+    };
+    list_key_subsets(keys)
+        .filter(|_| second.nodes.len() > 1)
+        .filter_map(align_by_directory)
+        .collect()
+}
