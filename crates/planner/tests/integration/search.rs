@@ -141,25 +141,20 @@ fn factoring_replaces_gigabytes_by_one_small_message() {
     );
 }
 
-#[test]
-fn guessed_size_is_measured_before_it_is_refused() {
-    let mut fixture = create_separated_tables();
-    let plan = fixture.bind_query("SELECT count(*) FROM east JOIN west USING (signature) WHERE east.amount % 7 = 0 AND west.amount % 7 = 0");
-    let options = PlannerOptions { semijoin_reduction: false, ..PlannerOptions::default() };
-    let planned = fixture.plan_query(&plan, options).unwrap();
-    let mut exchanges: Vec<&Exchange> = Vec::new();
-    planned.plan.root.visit_operators(&mut |operator| {
-        if let Plan::Exchange(exchange) = operator {
-            exchanges.push(exchange);
-        }
-    });
-    let [exchange] = exchanges[..] else {
-        panic!("expected one exchange in\n{}", planned.plan.root)
-    };
-    // The cut carries 750 kB a second.
-    assert!((750_000..=1_500_000).contains(&(exchange.estimated_bytes * SIZE_TOLERANCE)));
-
-    let mut plan_after_measuring = |byte_count| {
+/// Plans again until no exchange that truly has `byte_count` bytes exceeds its limit.
+fn plan_until_sizes_fit(
+    fixture: &mut Fixture,
+    plan: &Plan,
+    byte_count: u64,
+) -> Result<(), SqlState> {
+    fixture.observed_sizes.clear();
+    for _ in 0..7 {
+        let planned =
+            fixture.plan_query(plan, PlannerOptions::default()).map_err(|error| error.state)?;
+        let exchanges = list_exchanges(&planned.plan.root);
+        let is_oversize =
+            |exchange: &&&Exchange| byte_count > exchange.estimated_bytes * SIZE_TOLERANCE;
+        let Some(exchange) = exchanges.iter().rfind(is_oversize) else { return Ok(()) };
         let size = ObservedSize {
             is_complete: false,
             row_count: byte_count / 5,
@@ -167,10 +162,39 @@ fn guessed_size_is_measured_before_it_is_refused() {
             merged_byte_count: byte_count,
         };
         fixture.observed_sizes.insert(exchange.fingerprint, size);
-        fixture.plan_query(&plan, options).map(drop).map_err(|error| error.state)
-    };
-    assert_eq!(plan_after_measuring(1_000_000), Ok(()));
-    assert_eq!(plan_after_measuring(1_000_000_000), Err(SqlState::LIMIT_EXCEEDED));
+    }
+    panic!("seven plans exceeded a limit");
+}
+
+fn list_exchanges(root: &Plan) -> Vec<&Exchange> {
+    let mut exchanges: Vec<&Exchange> = Vec::new();
+    root.visit_operators(&mut |operator| {
+        if let Plan::Exchange(exchange) = operator {
+            exchanges.push(exchange);
+        }
+    });
+    exchanges
+}
+
+#[test]
+fn guessed_size_is_measured_before_it_is_refused() {
+    let mut fixture = create_separated_tables();
+    let plan = fixture.bind_query("SELECT count(*) FROM east JOIN west USING (signature) WHERE east.amount % 7 = 0 AND west.amount % 7 = 0");
+    let root = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
+    let exchanges = list_exchanges(&root);
+    assert!(!exchanges.is_empty());
+    for exchange in exchanges {
+        // The cut carries 750 kB a second.
+        assert!(
+            (750_000..=1_500_000).contains(&(exchange.estimated_bytes * SIZE_TOLERANCE)),
+            "{root}"
+        );
+    }
+    assert_eq!(plan_until_sizes_fit(&mut fixture, &plan, 1_000_000), Ok(()));
+    assert_eq!(
+        plan_until_sizes_fit(&mut fixture, &plan, 1_000_000_000),
+        Err(SqlState::LIMIT_EXCEEDED)
+    );
 }
 
 #[test]
