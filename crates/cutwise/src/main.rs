@@ -8,6 +8,7 @@ mod commands;
 mod configuration;
 mod connection_string;
 mod credentials;
+mod file_arguments;
 mod files;
 mod output;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

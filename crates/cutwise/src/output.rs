@@ -2,15 +2,17 @@
 
 use std::io::{self, Write};
 
-use cutwise_formats::{CsvDialect, encode_csv_field};
+use cutwise_formats::encode_file_field;
 use serde_json::{Number, Value};
 use tokio_postgres::types::Type;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum OutputFormat {
     Table,
-    /// For spreadsheets: text that would be read as a formula gets a leading apostrophe.
+    /// Exact values, which `cutwise load` reads back.
     Csv,
+    /// CSV in which text that a spreadsheet would evaluate gets a leading apostrophe.
+    Spreadsheet,
     /// An array of objects. Decimals are strings, so that they keep their digits.
     Json,
 }
@@ -28,9 +30,9 @@ impl TextRows {
         let header: Vec<_> = self.names.iter().cloned().map(Some).collect();
         match format {
             OutputFormat::Table => self.write_table(output, &header),
-            OutputFormat::Csv => {
-                write_csv_row(output, &header, &[])?;
-                self.rows.iter().try_for_each(|row| write_csv_row(output, row, &self.types))
+            OutputFormat::Csv | OutputFormat::Spreadsheet => {
+                write_csv_row(output, &header, &[], format)?;
+                self.rows.iter().try_for_each(|row| write_csv_row(output, row, &self.types, format))
             }
             OutputFormat::Json => self.write_json(output),
         }
@@ -86,13 +88,15 @@ fn write_csv_row(
     output: &mut impl Write,
     row: &[Option<String>],
     types: &[Type],
+    format: OutputFormat,
 ) -> io::Result<()> {
     let mut line = Vec::new();
     for (index, text) in row.iter().enumerate() {
         if let Some(text) = text {
-            let escaped = is_formula(text, types.get(index)).then(|| format!("'{text}"));
-            let text = escaped.as_ref().unwrap_or(text);
-            encode_csv_field(text, CsvDialect::for_file(b','), "", &mut line);
+            match format == OutputFormat::Spreadsheet && is_formula(text, types.get(index)) {
+                true => encode_file_field(&format!("'{text}"), &mut line),
+                false => encode_file_field(text, &mut line),
+            }
         }
         line.push(b',');
     }
@@ -122,10 +126,34 @@ fn convert_to_json(text: &str, data_type: Option<&Type>) -> Value {
 
 #[cfg(test)]
 mod tests {
+    use cutwise_formats::{FileOptions, FileReader};
+    use cutwise_types::{ColumnSchema, DataType, Value};
+
     use super::*;
 
     #[test]
-    fn csv_escapes_formulas_in_text_but_keeps_negative_numbers() {
+    fn csv_export_loads_as_the_same_rows() {
+        let texts = ["+4712345678", "=1+1", "'-5", "", " ", " a ", "a,\"b\"\r\n", "\\.", "Total"];
+        let cells = Vec::from_iter([None].into_iter().chain(texts.map(Some)));
+        let rows = cells.iter().map(|cell| vec![cell.map(String::from)]).collect();
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let export = TextRows { names: vec!["note".into()], types: vec![Type::TEXT], rows };
+        export.write_to(&mut file, OutputFormat::Csv).unwrap();
+
+        let (name, data_type) = ("note".into(), DataType::Text);
+        let columns = [ColumnSchema { name, data_type, is_nullable: true, default_sql: None }];
+        let expected =
+            Vec::from_iter(cells.iter().map(|cell| vec![cell.map_or(Value::Null, Value::from)]));
+        for (keeps_empty_rows, skipped_row_count) in [(true, 0), (false, 1)] {
+            let options = FileOptions { keeps_empty_rows, ..FileOptions::default() };
+            let mut reader = FileReader::open(file.path(), &columns, options).unwrap();
+            assert_eq!(reader.next().unwrap().unwrap().to_rows(), expected[skipped_row_count..]);
+            assert_eq!(reader.get_skipped_row_count(), skipped_row_count);
+        }
+    }
+
+    #[test]
+    fn spreadsheet_format_escapes_formulas_in_text_but_keeps_negative_numbers() {
         for (types, expected) in [
             (vec![Type::TEXT, Type::INT4, Type::VARCHAR], "'@a,b,c\n'=1+1,-5,'-5\n"),
             (Vec::new(), "'@a,b,c\n'=1+1,-5,-5\n"),
@@ -133,7 +161,9 @@ mod tests {
             let names = ["@a", "b", "c"].map(String::from).into();
             let rows = vec![["=1+1", "-5", "-5"].map(|text| Some(text.into())).into()];
             let mut output = Vec::new();
-            TextRows { names, types, rows }.write_to(&mut output, OutputFormat::Csv).unwrap();
+            TextRows { names, types, rows }
+                .write_to(&mut output, OutputFormat::Spreadsheet)
+                .unwrap();
             assert_eq!(String::from_utf8(output).unwrap(), expected);
         }
     }

@@ -19,11 +19,16 @@ pub type FragmentFiles = BTreeMap<NodeId, Vec<FragmentFile>>;
 pub struct FragmentFile {
     table: Arc<TableSchema>,
     path: PathBuf,
+    options: FileOptions,
 }
 
 /// Lists `data/<node>/<table>.{parquet,csv}` and dataset directories. Other files are ignored, but
 /// one that looks like a misnamed fragment is an error, because its rows would be missing.
-pub fn list_fragment_files(bundle: &Path, catalog: &CatalogSnapshot) -> Result<FragmentFiles> {
+pub fn list_fragment_files(
+    bundle: &Path,
+    options: FileOptions,
+    catalog: &CatalogSnapshot,
+) -> Result<FragmentFiles> {
     let mut files = FragmentFiles::new();
     for directory in
         list_directory(&bundle.join("data"))?.into_iter().filter(|path| !is_hidden(path))
@@ -53,7 +58,7 @@ pub fn list_fragment_files(bundle: &Path, catalog: &CatalogSnapshot) -> Result<F
             if let Some(other) = home_files.iter().find(|other| other.table.id == table.id) {
                 bail!("{} and {} are the same fragment", other.path.display(), path.display());
             }
-            home_files.push(FragmentFile { table, path });
+            home_files.push(FragmentFile { table, path, options });
         }
     }
     Ok(files)
@@ -120,10 +125,10 @@ pub fn seed_disks(
 
 fn seed_table(
     seeder: &mut FragmentSeeder,
-    FragmentFile { table, path }: &FragmentFile,
+    FragmentFile { table, path, options }: &FragmentFile,
     interruption: &CancellationToken,
 ) -> Result<u64> {
-    let reader = FileReader::open(path, &table.columns, FileOptions::default())?;
+    let reader = FileReader::open(path, &table.columns, *options)?;
     let present_columns = reader.list_column_indexes();
     if let Some(index) = (0..table.columns.len()).find(|index| !present_columns.contains(index)) {
         bail!(

@@ -9,6 +9,7 @@ mod cursors;
 mod ddl;
 mod dml;
 mod dropped_tables;
+mod expiry_clock;
 mod export;
 mod genesis;
 mod login;

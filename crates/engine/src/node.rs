@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::dropped_tables::inspect_dropped_fragments;
+use crate::expiry_clock::ExpiryClock;
 use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
 use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
@@ -143,7 +144,7 @@ impl Node {
         node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
-        node.spawn_task(expire_rows_periodically(node.clone()));
+        node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)

@@ -11,17 +11,13 @@ use cutwise_types::{
     DataType, Error, Result, Retention, SqlState, TableSchema, Value, format_value,
     quote_identifier,
 };
-use futures::future::join_all;
 
-use crate::membership::read_wall_clock;
+use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
 use crate::{Node, Session};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
-const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
-/// Among this many clocks the earliest is ignored, so that one reset clock does not stop expiry.
-const MIN_CLOCK_COUNT_WITH_OUTLIER: usize = 4;
 
-pub async fn expire_rows_periodically(node: Node) {
+pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
     // The offset keeps the nodes from all scanning at the same instant.
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {
@@ -29,7 +25,7 @@ pub async fn expire_rows_periodically(node: Node) {
         for table in catalog.tables.values() {
             if let Some(retention) = &table.retention
                 && catalog.list_homes(table).contains(node.get_id())
-                && let Err(error) = expire_rows(&node, &catalog, table, retention).await
+                && let Err(error) = expire_rows(&node, &clock, &catalog, table, retention).await
             {
                 tracing::warn!(table = table.name, %error, "row expiry is postponed");
             }
@@ -48,6 +44,7 @@ pub fn may_lack_unit(Retention { period, .. }: &Retention) -> bool {
 
 async fn expire_rows(
     node: &Node,
+    clock: &ExpiryClock,
     catalog: &CatalogSnapshot,
     table: &TableSchema,
     retention: &Retention,
@@ -69,7 +66,7 @@ async fn expire_rows(
     );
     let mut session = Session::new(node.clone(), None);
     session.run_sql("BEGIN").await?;
-    session.transaction.start_time = Some(read_agreed_time(node, catalog).await?);
+    session.transaction.start_time = Some(clock.read_agreed_time(node, catalog).await?);
     if session.run_sql(&deletion).await?.tag == "DELETE 0" {
         return Ok(());
     }
@@ -81,29 +78,4 @@ async fn expire_rows(
         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
     }
     session.run_sql("COMMIT").await.map(drop)
-}
-
-/// Returns a time that the clocks of this node, of its reachable neighbours and of a majority of the
-/// voters have reached, except for one outlier.
-async fn read_agreed_time(node: &Node, catalog: &CatalogSnapshot) -> Result<i64> {
-    let own_time = (node.config.wall_clock)();
-    let mut peers = catalog.voters.clone();
-    peers.extend(catalog.topology.get_neighbours(node.get_id()).iter().copied());
-    peers.insert(node.get_id());
-    let replies = join_all(peers.iter().map(|peer| read_wall_clock(node, peer))).await;
-    let responders = peers.iter().zip(&replies).filter(|(_, reply)| reply.is_ok());
-    let voter_count = responders.filter(|&(peer, _)| catalog.voters.contains(peer)).count();
-    if 2 * voter_count <= catalog.voters.len() {
-        let message =
-            format!("{voter_count} of {} catalog voters reported their time", catalog.voters.len());
-        return Err(Error::new(SqlState::UNAVAILABLE, message));
-    }
-    let mut times: Vec<i64> = replies.into_iter().flatten().collect();
-    times.sort_unstable();
-    let agreed_time = own_time.min(times[usize::from(times.len() >= MIN_CLOCK_COUNT_WITH_OUTLIER)]);
-    let offset_minutes = own_time.saturating_sub(agreed_time) / MICROSECONDS_PER_MINUTE;
-    if offset_minutes > 0 {
-        tracing::warn!(offset_minutes, "rows expire by other nodes' clocks, which are earlier");
-    }
-    Ok(agreed_time)
 }

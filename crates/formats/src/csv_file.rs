@@ -7,10 +7,11 @@ use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState, Value};
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use crate::copy_decoder::{check_field_count, check_value, take_batch};
+use crate::copy_encoder::encode_csv_field;
 use crate::csv_header::{CsvLayout, FieldUse, detect_layout};
 use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
 use crate::options::FileOptions;
-use crate::record::{Field, Record};
+use crate::record::{CsvDialect, Field, Record};
 use crate::text_value::TextParser;
 
 const READ_BYTES: usize = 1 << 20;
@@ -47,6 +48,7 @@ pub struct CsvReader {
     line_number: usize,
     /// The line of the latest row, if it looks like a spreadsheet's total.
     total_line_number: Option<usize>,
+    skipped_row_count: usize,
 }
 
 impl CsvReader {
@@ -60,12 +62,17 @@ impl CsvReader {
         let layout = detect_layout(&input.buffer, columns, options)?;
         input.position = layout.data_offset;
         let mut parser = TextParser::new(options);
-        parser.decimal_comma_hint = (layout.dialect.delimiter == b';').then_some("semicolons");
+        parser.decimal_comma_hint = match layout.dialect.delimiter {
+            b',' => None,
+            b';' => Some("semicolons"),
+            _ => Some("a delimiter other than the comma"),
+        };
         Ok(Self {
             columns: layout.column_indexes.iter().map(|&index| columns[index].clone()).collect(),
             line_number: layout.data_line_number,
             record: Record::default(),
             total_line_number: None,
+            skipped_row_count: 0,
             input,
             file_bytes,
             layout,
@@ -85,10 +92,15 @@ impl CsvReader {
                 None => input.refill_buffer()?,
             }
         };
-        if !self.record.iter_fields().all(|field| is_blank(&field) && !field.is_literal) {
+        let is_empty = self.record.iter_fields().all(|field| is_blank(&field) && !field.is_literal);
+        let is_complete = self.record.get_field_count() == self.layout.field_uses.len();
+        if is_empty && !(is_complete && self.options.keeps_empty_rows) {
+            let may_be_data = is_complete && self.columns.iter().all(|column| column.is_nullable);
+            self.skipped_row_count += usize::from(may_be_data);
+        } else {
             self.parse_record(column_values)?;
-            let is_total =
-                self.line_number > self.layout.data_line_number && has_total_label(&self.record);
+            let is_total = self.line_number > self.layout.data_line_number
+                && has_total_label(&self.record, self.layout.is_header_quoted);
             self.total_line_number = is_total.then_some(self.line_number);
         }
         self.line_number += self.record.count_lines();
@@ -149,12 +161,23 @@ impl CsvReader {
     }
 }
 
-fn has_total_label(record: &Record) -> bool {
-    record.iter_fields().find(|field| !is_blank(field)).is_some_and(|field| {
-        TOTAL_LABELS
-            .iter()
-            .any(|label| field.bytes.trim_ascii().eq_ignore_ascii_case(label.as_bytes()))
-    })
+/// A writer that does not quote the header quotes a label only to mark it as data.
+fn has_total_label(record: &Record, is_header_quoted: bool) -> bool {
+    let label = record.iter_fields().find(|field| !is_blank(field));
+    label
+        .is_some_and(|field| is_total_label(field.bytes) && (is_header_quoted || !field.is_literal))
+}
+
+fn is_total_label(text: &[u8]) -> bool {
+    TOTAL_LABELS.iter().any(|label| text.trim_ascii().eq_ignore_ascii_case(label.as_bytes()))
+}
+
+/// Appends a field of a comma-separated file, which [`CsvReader`] reads as exactly `text`.
+pub fn encode_file_field(text: &str, output: &mut Vec<u8>) {
+    let needs_quotes = text.trim_ascii() != text || is_total_label(text.as_bytes());
+    // A field that equals the NULL marker is always quoted.
+    let null_text = if needs_quotes { text } else { "" };
+    encode_csv_field(text, CsvDialect::for_file(b','), null_text, output);
 }
 
 fn is_blank(field: &Field) -> bool {
@@ -185,6 +208,10 @@ impl FormatReader for CsvReader {
             }
         }
         Ok(Some(take_batch(&mut column_values)).filter(|batch| !batch.is_empty()))
+    }
+
+    fn get_skipped_row_count(&self) -> usize {
+        self.skipped_row_count
     }
 
     fn get_progress(&self) -> f64 {

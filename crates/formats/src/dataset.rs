@@ -13,20 +13,25 @@ use crate::options::FileOptions;
 use crate::text_value::TextParser;
 
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
-/// These formats keep obsolete data files beside the current ones.
-const TABLE_FORMAT_DIRECTORIES: [(&str, &str); 3] =
-    [("_delta_log", "Delta Lake"), (".hoodie", "Hudi"), ("metadata", "Iceberg")];
+
+/// Recognizes the formats that keep obsolete data files beside the current ones.
+fn find_table_format(directory: &Path) -> Option<&'static str> {
+    let mut metadata_files = directory.join("metadata").read_dir().into_iter().flatten().flatten();
+    if metadata_files.any(|file| file.file_name().to_string_lossy().contains(".metadata.json")) {
+        return Some("Iceberg");
+    }
+    let formats = [("_delta_log", "Delta Lake"), (".hoodie", "Hudi")];
+    formats.into_iter().find_map(|(name, format)| directory.join(name).is_dir().then_some(format))
+}
 
 /// Lists the data files at or below `path` in name order, without markers such as `_SUCCESS`.
 pub fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    if let Some((_, format)) =
-        TABLE_FORMAT_DIRECTORIES.iter().find(|(name, _)| path.join(name).is_dir())
-    {
+    if let Some(format) = find_table_format(path) {
         return Err(create_read_error(format_args!(
-            "a {format} table also holds obsolete files; export its current rows to Parquet"
+            "this {format} table also holds obsolete files; export its current rows to Parquet"
         )));
     }
     let mut files = Vec::new();

@@ -20,6 +20,10 @@ pub trait FormatReader: Send {
 
     fn read_batch(&mut self) -> Result<Option<Batch>>;
 
+    fn get_skipped_row_count(&self) -> usize {
+        0
+    }
+
     /// The fraction of the file that was read.
     fn get_progress(&self) -> f64;
 }
@@ -77,6 +81,8 @@ pub struct FileReader {
     options: FileOptions,
     path_index: usize,
     part: PartReader,
+    /// Covers the files before `part`.
+    skipped_row_count: usize,
 }
 
 impl FileReader {
@@ -89,12 +95,25 @@ impl FileReader {
         };
         let part = PartReader::open(path, first_path, columns, options)
             .map_err(|error| error.add_context(first_path.display()))?;
-        Ok(Self { root: path.into(), paths, columns: columns.into(), options, path_index: 0, part })
+        Ok(Self {
+            root: path.into(),
+            paths,
+            columns: columns.into(),
+            options,
+            path_index: 0,
+            part,
+            skipped_row_count: 0,
+        })
     }
 
     /// The ascending indexes of the table's columns that the file, and so each batch, has.
     pub fn list_column_indexes(&self) -> Vec<usize> {
         self.part.column_indexes.clone()
+    }
+
+    /// The number of empty rows so far that `keeps_empty_rows` would have loaded.
+    pub fn get_skipped_row_count(&self) -> usize {
+        self.skipped_row_count + self.part.reader.get_skipped_row_count()
     }
 
     /// The fraction of the input that was read.
@@ -122,6 +141,7 @@ impl FileReader {
                 );
                 return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
             }
+            self.skipped_row_count = self.get_skipped_row_count();
             self.part = part;
         }
     }

@@ -14,10 +14,12 @@ mod parquet_file;
 mod parquet_schema;
 mod record;
 mod text_value;
+mod zoned_text;
 
 pub use binary_value::{decode_binary_value, encode_binary_value};
 pub use copy_decoder::{CopyDecoder, CopyEncoding};
-pub use copy_encoder::{CopyEncoder, ValueFormat, encode_csv_field, encode_tuple};
+pub use copy_encoder::{CopyEncoder, ValueFormat, encode_tuple};
+pub use csv_file::encode_file_field;
 pub use file::FileReader;
 pub use options::{DateOrder, DecimalSeparator, FileOptions};
 pub use record::{CsvDialect, decode_text_value};

@@ -8,6 +8,8 @@ pub struct FileOptions {
     pub is_headerless: bool,
     /// Whether a file may have columns that the table lacks.
     pub ignores_extra_columns: bool,
+    /// Whether a CSV row of empty fields is a row of NULLs. Spreadsheets write such rows as padding.
+    pub keeps_empty_rows: bool,
     pub decimal_separator: Option<DecimalSeparator>,
     pub date_order: Option<DateOrder>,
     /// Whether `""` in a CSV text column is NULL. If `None`, it is the empty string, or an error if

@@ -24,6 +24,7 @@ struct RangeIndex {
     name: String,
     start: i64,
     step: i64,
+    label_count: u64,
 }
 
 fn find_range_index(metadata: &FileMetaData) -> Option<RangeIndex> {
@@ -32,14 +33,8 @@ fn find_range_index(metadata: &FileMetaData) -> Option<RangeIndex> {
     let index = &description["index_columns"][0];
     let [start, stop, step] = ["start", "stop", "step"].map(|key| index[key].as_i64());
     let (start, step) = (start?, step.filter(|&step| step != 0)?);
-    // Each file of a partitioned frame repeats the metadata of the whole frame.
     let label_count = stop?.abs_diff(start).div_ceil(step.unsigned_abs());
-    let name = index["name"].as_str()?.to_owned();
-    (i64::try_from(label_count) == Ok(metadata.num_rows())).then_some(RangeIndex {
-        name,
-        start,
-        step,
-    })
+    Some(RangeIndex { name: index["name"].as_str()?.to_owned(), start, step, label_count })
 }
 
 pub struct ParquetReader {
@@ -75,6 +70,15 @@ impl ParquetReader {
             .and_then(|range| find_column(&range.name, columns).map(|index| (range, index)))
             .filter(|(_, index)| !column_indexes.contains(index))
             .unzip();
+        // Each file of a partitioned frame repeats the metadata of the whole frame.
+        if let Some(RangeIndex { name, label_count, .. }) = &range_index
+            && i64::try_from(*label_count) != Ok(metadata.num_rows())
+        {
+            let message = format!(
+                "the file does not store the pandas index \"{name}\"; write the frame with index=True"
+            );
+            return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+        }
         column_indexes.extend(range_column_index);
         if column_indexes.is_empty() {
             let message = format!("the file has none of the columns {}", join_names(columns));

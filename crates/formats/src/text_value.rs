@@ -8,6 +8,7 @@ use cutwise_types::calendar::MONTH_NAMES;
 use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
 
 use crate::options::{DateOrder, DecimalSeparator, FileOptions};
+use crate::zoned_text::parse_zoned_text;
 
 /// What a column's values have shown about the meaning of a point.
 enum PointEvidence {
@@ -45,7 +46,10 @@ impl TextParser {
         match data_type {
             _ if text.is_empty() => Ok(Value::Null),
             _ if data_type.is_number() => self.parse_number(text, column_name, data_type),
-            _ if data_type.is_datetime() => parse_value(&self.normalize_date(text)?, data_type),
+            DataType::Time => parse_zoned_text(text, data_type),
+            _ if data_type.is_datetime() => {
+                parse_zoned_text(&self.normalize_date(text)?, data_type)
+            }
             DataType::Interval if text.parse::<f64>().is_ok_and(|number| number != 0.0) => {
                 let message = format!("the interval \"{text}\" is ambiguous: add its unit");
                 Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message))

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_disk::write_private_file;
+use cutwise_formats::FileOptions;
 use cutwise_storage::{Disk, FileSystemDisk};
 use cutwise_topology::Topology;
 use tokio_util::sync::CancellationToken;
@@ -61,6 +62,7 @@ impl ClusterDirectory {
     pub fn load_bundle_once(
         &self,
         bundle: &Path,
+        file_options: FileOptions,
         definition: &ClusterDefinition,
         catalog: &CatalogSnapshot,
         interruption: &CancellationToken,
@@ -83,18 +85,19 @@ impl ClusterDirectory {
                 path.display()
             );
         }
-        let result = self.load_bundle(bundle, definition, catalog, interruption);
+        let result = self.load_bundle(bundle, file_options, definition, catalog, interruption);
         result.and(self.remove_incomplete_load())
     }
 
     fn load_bundle(
         &self,
         bundle: &Path,
+        file_options: FileOptions,
         definition: &ClusterDefinition,
         catalog: &CatalogSnapshot,
         interruption: &CancellationToken,
     ) -> Result<()> {
-        let files = list_fragment_files(bundle, catalog)?;
+        let files = list_fragment_files(bundle, file_options, catalog)?;
         let (configuration, topology) =
             (self.path.join(INCOMPLETE_DIRECTORY), &definition.topology);
         fs::create_dir(&configuration)?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cutwise_disk::write_private_file;
+use cutwise_formats::FileOptions;
 use cutwise_topology::Topology;
 use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
@@ -36,6 +37,7 @@ impl LocalCluster {
     /// `interruption`, no node is left running.
     pub async fn start(
         bundle: &Path,
+        file_options: FileOptions,
         data_directory: &Path,
         base_port: u16,
         interruption: &CancellationToken,
@@ -52,7 +54,15 @@ impl LocalCluster {
         tokio::task::spawn_blocking({
             let (directory, bundle, interruption) =
                 (directory.clone(), bundle.to_owned(), interruption.clone());
-            move || directory.load_bundle_once(&bundle, &definition, &catalog, &interruption)
+            move || {
+                directory.load_bundle_once(
+                    &bundle,
+                    file_options,
+                    &definition,
+                    &catalog,
+                    &interruption,
+                )
+            }
         })
         .await??;
 

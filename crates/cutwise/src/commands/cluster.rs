@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::cluster::{DEFAULT_BASE_PORT, LocalCluster};
+use crate::file_arguments::FileArguments;
 use crate::process::{run_async, watch_termination_signals};
 
 #[derive(clap::Subcommand)]
@@ -20,13 +21,22 @@ pub enum Arguments {
         /// The first of the cluster's ports; each node takes four.
         #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
         base_port: u16,
+        #[command(flatten)]
+        file_options: FileArguments,
     },
 }
 
-pub fn run(Arguments::Up { bundle, data_dir, base_port }: Arguments) -> Result<()> {
+pub fn run(Arguments::Up { bundle, data_dir, base_port, file_options }: Arguments) -> Result<()> {
     run_async(async {
         let termination = watch_termination_signals()?;
-        let cluster = LocalCluster::start(&bundle, &data_dir, base_port, &termination).await?;
+        let cluster = LocalCluster::start(
+            &bundle,
+            file_options.to_options(),
+            &data_dir,
+            base_port,
+            &termination,
+        )
+        .await?;
         println!(
             "{} nodes are up; their connection strings are in {}",
             cluster.manifest.nodes.len(),

@@ -50,8 +50,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         );
         let queries = read_records(&bundle.join(QUERIES_FILE))?;
         let base_port = arguments.base_port.map_or_else(|| find_free_ports(&topology), Ok)?;
-        let cluster =
-            LocalCluster::start(&bundle, &data_directory, base_port, &termination).await?;
+        let cluster = LocalCluster::start(
+            &bundle,
+            Default::default(),
+            &data_directory,
+            base_port,
+            &termination,
+        )
+        .await?;
         let demonstrate = async {
             for (query, (_, question)) in queries.iter().zip(EXAMPLE_SHAPES) {
                 answer_query(&cluster.manifest, query, question).await?;

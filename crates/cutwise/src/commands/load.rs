@@ -6,15 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cutwise_formats::{
-    CopyEncoder, CopyEncoding, DateOrder, DecimalSeparator, FileOptions, FileReader,
-};
+use cutwise_formats::{CopyEncoder, CopyEncoding, FileReader};
 use cutwise_types::{ColumnSchema, DataType, TimeZone, quote_identifier};
 use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio_postgres::{Client, Row};
 
 use crate::client::ConnectionArguments;
+use crate::file_arguments::FileArguments;
 use crate::process::run_async;
 
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -26,45 +25,15 @@ pub struct Arguments {
     /// The table to add the rows to.
     #[arg(long, value_name = "NAME")]
     table: String,
-    /// The CSV field delimiter: one character, or "tab" [default: detected from the header].
-    #[arg(long, value_parser = parse_delimiter)]
-    delimiter: Option<u8>,
-    /// The CSV files have no header, and have the table's columns in order.
-    #[arg(long)]
-    no_header: bool,
-    /// Skip the columns that the table lacks.
-    #[arg(long)]
-    ignore_extra_columns: bool,
-    /// Numbers in text are written as 1.234,5.
-    #[arg(long)]
-    decimal_comma: bool,
-    /// Numbers in text are written as 1,234.5.
-    #[arg(long, conflicts_with = "decimal_comma")]
-    decimal_point: bool,
-    /// How to read a date such as 01/02/2024: dmy or mdy.
-    #[arg(long, value_name = "ORDER", value_parser = parse_date_order)]
-    date_order: Option<DateOrder>,
-    /// How to read "" in a text column of a CSV file [default: text, unless every field is quoted].
-    #[arg(long, value_name = "MEANING", value_parser = ["null", "text"])]
-    quoted_empty: Option<String>,
+    #[command(flatten)]
+    file_options: FileArguments,
     /// CSV files, Parquet files or dataset directories. Loading stops at the first one that fails.
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let options = FileOptions {
-        delimiter: arguments.delimiter,
-        is_headerless: arguments.no_header,
-        ignores_extra_columns: arguments.ignore_extra_columns,
-        decimal_separator: match (arguments.decimal_comma, arguments.decimal_point) {
-            (true, _) => Some(DecimalSeparator::Comma),
-            (_, true) => Some(DecimalSeparator::Point),
-            _ => None,
-        },
-        date_order: arguments.date_order,
-        is_quoted_empty_null: arguments.quoted_empty.as_ref().map(|meaning| meaning == "null"),
-    };
+    let options = arguments.file_options.to_options();
     run_async(async {
         let client = arguments.connection.connect().await?;
         let columns = fetch_columns(&client, &arguments.table).await?;
@@ -142,6 +111,12 @@ async fn copy_file(
         }
         progress.set_position((100.0 * reader.get_progress()) as u64);
     }
+    if let row_count @ 1.. = reader.get_skipped_row_count() {
+        eprintln!(
+            "warning: {}: skipped {row_count} empty rows; --keep-empty-rows loads them as NULLs",
+            path.display()
+        );
+    }
     encoder.encode_trailer(&mut data);
     sink.send(data.into()).await?;
     progress.set_message("replicating");
@@ -153,20 +128,4 @@ fn create_progress_bar(path: &Path) -> Result<ProgressBar> {
     let progress = ProgressBar::new(100).with_style(style).with_prefix(path.display().to_string());
     progress.enable_steady_tick(Duration::from_millis(200));
     Ok(progress)
-}
-
-fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
-    match text.as_bytes() {
-        b"tab" | b"\\t" => Ok(b'\t'),
-        &[delimiter] => Ok(delimiter),
-        _ => Err("expected one ASCII character or \"tab\""),
-    }
-}
-
-fn parse_date_order(text: &str) -> Result<DateOrder, &'static str> {
-    match text.to_ascii_lowercase().as_str() {
-        "dmy" => Ok(DateOrder::DayFirst),
-        "mdy" => Ok(DateOrder::MonthFirst),
-        _ => Err("expected dmy or mdy"),
-    }
 }

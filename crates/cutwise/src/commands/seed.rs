@@ -9,6 +9,7 @@ use cutwise_storage::{Disk, FileSystemDisk};
 use tokio_util::sync::CancellationToken;
 
 use crate::configuration::ClusterDefinition;
+use crate::file_arguments::FileArguments;
 use crate::seeding::{list_fragment_files, list_holders, seed_disks};
 
 #[derive(clap::Args)]
@@ -25,6 +26,8 @@ pub struct Arguments {
     /// Only print the nodes whose fragments this node stores: itself and those that it replicates.
     #[arg(long, conflicts_with = "data_dir")]
     list_homes: bool,
+    #[command(flatten)]
+    file_options: FileArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -39,7 +42,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         println!("{}", home_names.join("\n"));
         return Ok(());
     };
-    let files = list_fragment_files(&arguments.bundle, &catalog)?;
+    let files =
+        list_fragment_files(&arguments.bundle, arguments.file_options.to_options(), &catalog)?;
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open(&data_directory)?);
     ensure!(disk.list_files()?.is_empty(), "{} is not empty", data_directory.display());
     let result = seed_disks(

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cutwise_engine::TestCluster;
+use cutwise_topology::Topology;
 use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
 use tokio::time::sleep;
 
@@ -56,7 +58,41 @@ async fn retention_needs_a_unit() {
         "0: CREATE TABLE t (day DATE) WITH (retention = 90, retention_column = 'day') => 22023 no unit
          0: CREATE TABLE t (day DATE) WITH (retention = 'P90D', retention_column = 'day') => CREATE TABLE
          0: ALTER TABLE t SET (retention = '1.5') => 22023 no unit
+         0: ALTER TABLE t SET (retention = '6M') => 22023 months or minutes
+         0: ALTER TABLE t SET (retention = '1y 6 m') => 22023 months or minutes
+         0: ALTER TABLE t SET (retention = 'P6M') => ALTER TABLE
          0: ALTER TABLE t SET (retention = '36:00:00') => ALTER TABLE",
     )
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_correct_clock_limits_expiry_also_after_its_node_stops() {
+    for node_count in [3, 5] {
+        let links = (0..node_count).flat_map(|high| (0..high).map(move |low| (low, high)));
+        let topology = Topology::from_pairs(node_count, &Vec::from_iter(links)).unwrap();
+        let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+        check_script(&cluster, "1: INSERT INTO events VALUES (1, now()) => INSERT 0 1").await;
+        for node in (1..node_count as u16).map(NodeId) {
+            cluster.shift_wall_clock(node, 365 * MICROSECONDS_PER_DAY);
+        }
+        sleep(EXPIRY_TIME).await;
+        cluster.crash_node(NodeId(0));
+        sleep(EXPIRY_TIME).await;
+        cluster.crash_node(NodeId(1));
+        cluster.start_node(NodeId(1)).await.unwrap();
+        sleep(2 * EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events WHERE cutwise_node = 's001' => [1]").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stopped_voter_with_an_agreeing_clock_does_not_postpone_expiry() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    sleep(EXPIRY_TIME).await;
+    cluster.crash_node(cluster.genesis.voters.first().unwrap());
+    let insert = "9: INSERT INTO events VALUES (1, now() - INTERVAL '89 days 23:58') => INSERT 0 1";
+    check_script(&cluster, insert).await;
+    sleep(3 * EXPIRY_TIME).await;
+    check_script(&cluster, "9: SELECT id FROM events => []").await;
 }

@@ -154,3 +154,11 @@ fn point_that_may_separate_thousands_needs_an_option_or_evidence() {
         "2|b|2025-04-03|1234.000"
     );
 }
+
+#[test]
+fn point_before_three_digits_is_ambiguous_unless_commas_separate_the_fields() {
+    for delimiter in ["\t", "|"] {
+        let content = "meter_id,kwh\n1,1.234\n".replace(',', delimiter);
+        assert_error(read_csv(content, FileOptions::default()), "--decimal-point");
+    }
+}

@@ -32,7 +32,7 @@ fn every_numeric_date_follows_the_date_order() {
         "Thu {} 13:00",
         "Thursday, {} at 1:00 PM",
         "{}, 1:00:00\u{202f}PM",
-        "{} 13:00 America/Juneau",
+        "{} 9:00 America/Martinique",
     ];
     for (date, layout) in dates.iter().flat_map(|date| layouts.map(|layout| (date, layout))) {
         let text = layout.replace("{}", date);
@@ -66,6 +66,35 @@ fn two_digit_year_is_an_error() {
     for text in ["03/04/25, 13:00", "030425 13:00", "Thu 03.04.25"] {
         for result in read_text(text, DataType::Timestamp, Some(DateOrder::DayFirst)) {
             assert_error(result, "write it as YYYY-MM-DD");
+        }
+    }
+}
+
+#[test]
+fn offset_counts_east_of_utc_in_both_timestamp_types() {
+    let zones = ["GMT+2", "GMT+02:00", "utc+2", "UTC +02:00", "GMT+0200", "+02", "Etc/GMT-2"];
+    let texts = zones.map(|zone| format!("03/04/2025 14:00:00 {zone}"));
+    for text in texts.iter().map(String::as_str).chain(["3-Apr-2025 7:00GMT-5"]) {
+        for (data_type, expected) in [
+            (DataType::TimestampTz, "2025-04-03 12:00:00+00"),
+            (DataType::Timestamp, "2025-04-03 12:00:00"),
+        ] {
+            for result in read_text(text, data_type, Some(DateOrder::DayFirst)) {
+                assert_eq!(result.unwrap(), [expected], "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn offset_that_cannot_be_applied_is_an_error() {
+    for (text, data_type, expected) in [
+        ("2025-04-03 14:00 CET+1", DataType::TimestampTz, "ambiguous"),
+        ("14:00:00+02", DataType::Time, "offset"),
+        ("14:00:00 GMT+2", DataType::Time, "offset"),
+    ] {
+        for result in read_text(text, data_type, None) {
+            assert_error(result, expected);
         }
     }
 }

@@ -25,11 +25,18 @@ pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
     }
 }
 
-/// An interval reads a bare number as seconds, which would delete rows that were to stay for days.
+/// An interval reads a bare number as seconds and `M` as minutes, which would delete rows early.
 fn parse_retention(text: &str) -> Result<Option<Interval>> {
     if !text.contains(|character: char| character.is_alphabetic() || character == ':') {
         return Err(Error::invalid_parameter(format!(
             "retention {} has no unit; write an interval such as '90 days'",
+            quote_literal(text)
+        )));
+    }
+    let mut units = text.split(|character: char| !character.is_alphabetic());
+    if !text.starts_with('P') && units.any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err(Error::invalid_parameter(format!(
+            "the unit \"m\" of retention {} is ambiguous; write months or minutes",
             quote_literal(text)
         )));
     }

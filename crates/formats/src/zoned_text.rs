@@ -1,0 +1,48 @@
+//! Applies the time zone in a file's text value. SQL input differs in two ways that would shift a
+//! time silently: it counts `GMT+2` westwards, and a type without a zone ignores any offset.
+
+use std::borrow::Cow;
+
+use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
+
+/// A `TIMESTAMP` with a zone is converted to UTC, as it is in a Parquet file.
+pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
+    let normalized = remove_offset_prefix(text)?;
+    match data_type {
+        DataType::Timestamp => parse_value(&normalized, &DataType::TimestampTz),
+        DataType::Time if has_nonzero_offset(&normalized) => {
+            let message = format!("a TIME column cannot store the offset of \"{text}\": remove it");
+            Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message))
+        }
+        _ => parse_value(&normalized, data_type),
+    }
+}
+
+fn has_nonzero_offset(time: &str) -> bool {
+    let differs_from_utc = |text: &str| {
+        parse_value(text, &DataType::Timestamp).ok()
+            != parse_value(text, &DataType::TimestampTz).ok()
+    };
+    time.contains(|character| !matches!(character, '0'..='9' | ':' | '.'))
+        && (differs_from_utc(time) || differs_from_utc(&format!("2000-01-01 {time}")))
+}
+
+/// Rewrites a final `GMT+2` or `UTC +02:00` as its offset.
+fn remove_offset_prefix(text: &str) -> Result<Cow<'_, str>> {
+    let before_digits = text.trim_end_matches(|character| matches!(character, '0'..='9' | ':'));
+    let Some(before_sign) = before_digits.strip_suffix(['+', '-']) else { return Ok(text.into()) };
+    let named = before_sign.trim_end();
+    let before_name = named.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let (name, offset) = (&named[before_name.len()..], &text[before_sign.len()..]);
+    let is_one_of = |names: &[&str]| names.iter().any(|other| name.eq_ignore_ascii_case(other));
+    // `Etc/GMT+2` is the name of a zone, and `3-Apr-2025` a date.
+    if is_one_of(&["", "am", "pm"]) || before_name.ends_with(['/', '-']) {
+        return Ok(text.into());
+    }
+    if is_one_of(&["gmt", "utc"]) {
+        return Ok(format!("{before_name} {offset}").into());
+    }
+    let message =
+        format!("the time zone of \"{text}\" is ambiguous: write only its offset from UTC");
+    Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message))
+}
