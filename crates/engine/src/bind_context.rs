@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::Expr;
+use cutwise_operators::{LocalContext, execute_local};
 use cutwise_sql::{
     BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
     OutputColumn, ParsedStatement, Privilege,
 };
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TimeZone};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 
 use crate::Node;
 use crate::cursors::create_missing_cursor_error;
 use crate::prepared::PreparedStatements;
+use crate::readable_nodes::NodeSelection;
 use crate::settings::{SCOPE, Settings};
 use crate::system_tables::{
     CATALOG_FUNCTIONS, build_internal_call, list_objects, read_system_table,
@@ -30,6 +33,7 @@ pub struct SessionContext {
     pub is_catalog_current: bool,
     /// The names of the views that the binder has resolved.
     pub bound_views: Arc<Mutex<BTreeSet<String>>>,
+    pub node_selection: Arc<NodeSelection>,
     pub user: Arc<str>,
     pub is_administrator: bool,
     pub settings: Settings,
@@ -46,6 +50,7 @@ impl SessionContext {
             catalog,
             is_catalog_current: true,
             bound_views: Arc::default(),
+            node_selection: Arc::default(),
             user: "".into(),
             is_administrator: true,
             settings: Settings::default(),
@@ -113,6 +118,17 @@ impl BindContext for SessionContext {
         }
         let message = format!("{description} is unknown, and the catalog's voters are unreachable");
         Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
+    fn record_pruned_homes(&self, homes: &NodeSet) {
+        self.node_selection.record_pruned_homes(homes);
+    }
+
+    fn evaluate_constant_plan(&self, plan: &Plan) -> Result<Batch> {
+        let node =
+            self.node.as_ref().ok_or_else(|| Error::unsupported("a query without a node"))?;
+        let context = LocalContext::new(node.get_id(), node.get_name(), node.resources.clone());
+        Ok(execute_local(plan, &context)?.batch)
     }
 
     fn get_current_node(&self) -> NodeId {

@@ -20,6 +20,7 @@ mod node;
 mod passwords;
 mod prepared;
 mod query;
+mod readable_nodes;
 mod replica_controller;
 mod result;
 mod retention;

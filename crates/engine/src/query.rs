@@ -78,7 +78,12 @@ impl Session {
         self.transaction.write_guard = None;
         let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(plan)?;
-        let output = self.node.executor.run_query(request).await?;
+        let outage = self.node_selection.clone().wait_for_outage(&self.node, &request.plan);
+        let output = tokio::select! {
+            biased;
+            output = self.node.executor.run_query(request) => output?,
+            error = outage => return Err(error),
+        };
         self.notices.extend(output.notices);
         Ok(output.batch)
     }

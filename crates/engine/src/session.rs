@@ -18,6 +18,7 @@ use crate::command::{Command, parse_request};
 use crate::cursors::Cursor;
 use crate::login::Login;
 use crate::prepared::PreparedStatements;
+use crate::readable_nodes::NodeSelection;
 use crate::result::check_local_times;
 use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
@@ -26,6 +27,8 @@ use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
 const MAX_ATTEMPT_COUNT: usize = 5;
+/// How often a statement may start again because a node that it selected became unreadable.
+const MAX_RESTART_COUNT: usize = 32;
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
 const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
 const UNKNOWN_NAME_STATES: [SqlState; 3] =
@@ -58,6 +61,7 @@ pub struct Session {
     /// The catalog that the current statement was bound against.
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
     pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
+    pub(crate) node_selection: Arc<NodeSelection>,
     statement_deadline: Option<Instant>,
     cancel_handle: CancelHandle,
     reported_settings: BTreeMap<&'static str, String>,
@@ -80,6 +84,7 @@ impl Session {
             latest_savepoint_id: 0,
             notices: Vec::new(),
             statement_text: "".into(),
+            node_selection: Arc::default(),
             statement_deadline: None,
             cancel_handle: CancelHandle::default(),
             reported_settings: BTreeMap::new(),
@@ -169,18 +174,7 @@ impl Session {
         is_retry: bool,
     ) -> Result<Outcome> {
         let interruption = self.wait_for_interruption();
-        let execution = async {
-            let parameters = parameters.to_vec();
-            let statement = self
-                .run_binder(command, move |statement, context| {
-                    cutwise_sql::bind(statement, context, &parameters)
-                })
-                .await?;
-            if let Some(description) = &command.description {
-                description.check_result_types(&statement)?;
-            }
-            self.execute_statement(command, statement, is_retry).await
-        };
+        let execution = self.bind_and_execute(command, parameters, is_retry);
         let mut outcome = tokio::select! {
             biased;
             outcome = Box::pin(execution) => outcome?,
@@ -194,6 +188,35 @@ impl Session {
             self.commit_implicit_transaction().await?;
         }
         Ok(outcome)
+    }
+
+    async fn bind_and_execute(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+        is_retry: bool,
+    ) -> Result<Outcome> {
+        let mut restart_count = 0;
+        loop {
+            let parameters = parameters.to_vec();
+            let statement = self
+                .run_binder(command, move |statement, context| {
+                    cutwise_sql::bind(statement, context, &parameters)
+                })
+                .await?;
+            if let Some(description) = &command.description {
+                description.check_result_types(&statement)?;
+            }
+            let outcome = self.execute_statement(command, statement, is_retry).await;
+            if outcome.is_ok() {
+                let topology = &self.bound_catalog.topology;
+                self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
+            }
+            if !self.node_selection.is_outdated() || restart_count == MAX_RESTART_COUNT {
+                return outcome;
+            }
+            restart_count += 1;
+        }
     }
 
     /// Has no effect outside the session, so it may be dropped at any point.
@@ -335,6 +358,7 @@ impl Session {
             let context = SessionContext { is_catalog_current, ..self.create_context() };
             self.bound_catalog = context.catalog.clone();
             self.bound_views = context.bound_views.clone();
+            self.node_selection = context.node_selection.clone();
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind());
             let error =
@@ -363,6 +387,7 @@ impl Session {
             catalog: self.get_catalog(),
             is_catalog_current: false,
             bound_views: Arc::default(),
+            node_selection: Arc::default(),
             user: self.get_user(),
             is_administrator: self.is_administrator(),
             prepared_statements: self.prepared_statements.clone(),

@@ -12,5 +12,8 @@ pub use cutwise_job::{
     Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, SnapshotOverlay,
 };
 pub use executor::Executor;
-pub use query::{Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest};
+pub use query::{
+    Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest,
+    format_node_names,
+};
 pub use stage::{CacheMode, StageProfile};

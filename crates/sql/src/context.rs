@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
 use cutwise_types::{
-    DataType, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone, Value,
+    Batch, DataType, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone, Value,
     ViewEnvironment,
 };
 
@@ -28,6 +29,14 @@ pub trait BindContext {
     /// Fails unless it is certain that the catalog has every node. `description` names a missing one.
     fn confirm_node_is_absent(&self, _description: &str) -> Result<()> {
         Ok(())
+    }
+
+    /// Reports `homes`, whose fragments of some table a predicate on `cutwise_node` excludes.
+    fn record_pruned_homes(&self, _homes: &NodeSet) {}
+
+    /// Returns the rows of `plan`, which reads no fragment.
+    fn evaluate_constant_plan(&self, _plan: &Plan) -> Result<Batch> {
+        Err(Error::unsupported("evaluating a plan without a session"))
     }
 
     fn get_current_node(&self) -> NodeId;

@@ -42,7 +42,7 @@ pub fn read_system_table(
     }
     let node = context.node.as_ref()?;
     Some(match name {
-        "nodes" => operations::list_nodes(node),
+        "nodes" => operations::list_nodes(node, context),
         "links" => operations::list_links(node),
         "fragments" => operations::list_fragments(node),
         "replicas" => operations::list_replicas(node),

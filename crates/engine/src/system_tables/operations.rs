@@ -8,11 +8,13 @@ use cutwise_types::NodeId;
 
 use super::{TableBuilder, Timestamp};
 use crate::Node;
+use crate::bind_context::SessionContext;
+use crate::readable_nodes::list_readable_nodes;
 
-pub fn list_nodes(node: &Node) -> CatalogRelation {
-    let (catalog, state) = (node.catalog.get_snapshot(), node.mesh.get_link_state());
+pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
+    let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));
     let topology = &catalog.topology;
-    let readable_nodes = state.get_reachable_nodes().difference(state.get_unreadable_nodes());
+    let readable_nodes = list_readable_nodes(state);
     TableBuilder::new(topology.list_nodes().iter())
         .add_column("node", |&node| topology.get_name(node).to_owned())
         .add_column("address", |&node| topology.get_address(node).map(str::to_owned))

@@ -13,6 +13,7 @@ mod membership;
 mod outages;
 mod overload;
 mod privileges;
+mod readable_nodes;
 mod replica_changes;
 mod retention;
 mod roles;

@@ -41,19 +41,24 @@ pub(super) fn create_unavailable_error(
     let schemas = scans.filter_map(|scan| catalog.get_table_by_id(scan.table));
     let table_names: BTreeSet<String> =
         schemas.map(|schema| format!("\"{}\"", schema.name)).collect();
-    let mut node_names: Vec<String> = homes
-        .iter()
-        .take(MAX_NAMED_NODE_COUNT)
-        .map(|home| catalog.topology.get_name(home).to_owned())
-        .collect();
-    if homes.len() > MAX_NAMED_NODE_COUNT {
-        node_names.push(format!("and {} more", homes.len() - MAX_NAMED_NODE_COUNT));
-    }
-    let (table_names, node_names) = (Vec::from_iter(table_names).join(", "), node_names.join(", "));
+    let table_names = Vec::from_iter(table_names).join(", ");
+    let node_names = format_node_names(&catalog.topology, homes);
     let message = format!(
-        "no current copy of the fragments of {table_names} on {node_names} was reachable for {timeout:?}"
+        "no current copy of the fragments of {table_names} on {node_names} was reachable for \
+         {timeout:?}; to leave them out, add the predicate cutwise_node IN (SELECT node FROM \
+         cutwise.nodes WHERE is_readable)"
     );
     Error::new(SqlState::UNAVAILABLE, message)
+}
+
+/// Lists the names of `nodes` for a message, and counts those beyond a limit.
+pub fn format_node_names(topology: &Topology, nodes: &NodeSet) -> String {
+    let names = nodes.iter().take(MAX_NAMED_NODE_COUNT).map(|node| topology.get_name(node));
+    let names = Vec::from_iter(names).join(", ");
+    match nodes.len().saturating_sub(MAX_NAMED_NODE_COUNT) {
+        0 => names,
+        omitted_count => format!("{names}, and {omitted_count} more"),
+    }
 }
 
 pub(super) fn describe_replica_read(

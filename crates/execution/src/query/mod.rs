@@ -22,6 +22,7 @@ pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::costs::ShapeCosts;
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryRecord};
+pub use self::messages::format_node_names;
 pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
 pub(crate) use self::warming::WarmedShapes;
 use crate::{CacheMode, StageProfile};

@@ -158,6 +158,9 @@ impl Binder<'_> {
     /// Binds `ARRAY(query)`.
     pub(super) fn bind_array_subquery(&mut self, query: &ast::Query) -> Result<Expr> {
         let (plan, column) = self.bind_one_column_query(query)?;
+        if let Some(names) = self.fold_node_list(&plan) {
+            return Ok(names);
+        }
         let data_type = super::aggregate::get_array_type(column.get_type())?;
         let call = AggregateCall::new(AggregateFunction::ArrayAgg, vec![column], data_type.clone());
         let [array] = self.add_aggregate_join(plan, [call]);
@@ -183,6 +186,14 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let left = self.bind_row(left)?;
         let plan = self.bind_subquery(query)?;
+        if let [(_, value)] = &left[..]
+            && matches!((operator, is_all), ("=", false) | ("<>", true))
+            && value.get_type() == Some(&DataType::Text)
+            && let Some(names) = self.fold_node_list(&plan)
+        {
+            let value = self.copy_operand(value)?;
+            return self.resolver.resolve_quantified(operator, is_all, value, names.into());
+        }
         let copy = self.factory.copy_plan(&plan)?;
         let test = self.build_row_test(&left, operator, is_all, &plan)?;
         let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;

@@ -1,16 +1,14 @@
-//! Set-returning functions, and `marginals`.
+//! Set-returning functions.
 
-use cutwise_algebra::{Marginals, Plan};
+use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
-use cutwise_types::{DataType, Error, Result, SqlState, Value};
+use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::Binder;
 use super::literal::build_integer;
 use super::scope::Relation;
-use super::table::find_column_index;
-use crate::Privilege;
-use crate::parser::{fold_identifier, parse_object_name};
+use crate::parser::fold_identifier;
 
 pub struct TableCall<'a> {
     pub name: String,
@@ -74,76 +72,4 @@ impl Binder<'_> {
         let fields = plan.get_fields().split_off(input_width);
         Ok(Relation::new(plan.select_fields(fields), Some(name), names))
     }
-
-    fn bind_marginals(&mut self, arguments: &[&ast::Expr]) -> Result<Relation> {
-        let types = [DataType::Text, DataType::Text.to_array(), DataType::Text];
-        if !(1..=types.len()).contains(&arguments.len()) {
-            let message =
-                "marginals takes a table name, an array of variables and optional evidence";
-            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
-        }
-        let mut values = [const { Value::Null }; 3];
-        for (index, argument) in arguments.iter().enumerate() {
-            let argument = match argument {
-                ast::Expr::Cast {
-                    expr,
-                    data_type: ast::DataType::JSON | ast::DataType::JSONB,
-                    ..
-                } => expr,
-                _ => *argument,
-            };
-            values[index] =
-                self.bind_constant(argument, &types[index], "the arguments of marginals")?;
-        }
-        let fields = [DataType::Text, DataType::Integer, DataType::Double]
-            .map(|data_type| self.factory.columns.allocate_field(data_type))
-            .into();
-        let plan = match values[0].as_text() {
-            None if self.is_describing() => Plan::empty(fields),
-            None => return Err(Error::invalid_parameter("the table name of marginals is NULL")),
-            Some(table_name) => Plan::Marginals(Box::new(Marginals {
-                factors: self.scan_factors(table_name)?,
-                variables: values[1].as_array().map(list_variables).transpose()?,
-                evidence: parse_evidence(values[2].as_text().unwrap_or("{}"))?,
-                fields,
-            })),
-        };
-        Ok(Relation::new(plan, Some("marginals"), ["variable", "state", "probability"]))
-    }
-
-    fn scan_factors(&mut self, table_name: &str) -> Result<cutwise_algebra::Scan> {
-        let table = self.find_table(&parse_object_name(table_name)?)?;
-        self.check_privilege(&table.name, Privilege::Select)?;
-        let (mut scan, _) = self.build_scan(&table);
-        let all_columns = std::mem::take(&mut scan.columns);
-        for (name, expected_type) in Marginals::list_model_columns() {
-            let column = all_columns[find_column_index(&table, name)?].clone();
-            if !cutwise_expression::is_identity_cast(&column.1.data_type, &expected_type) {
-                let message = format!(
-                    "column \"{name}\" of factor model \"{}\" has type {}, not {expected_type}",
-                    table.name, column.1.data_type
-                );
-                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
-            }
-            scan.columns.push(column);
-        }
-        Ok(scan)
-    }
-}
-
-fn list_variables(elements: &[Value]) -> Result<Vec<String>> {
-    let names = elements.iter().map(|element| element.as_text().map(String::from));
-    names
-        .collect::<Option<_>>()
-        .ok_or_else(|| Error::invalid_parameter("a query variable of marginals is NULL"))
-}
-
-fn parse_evidence(text: &str) -> Result<Vec<(String, i32)>> {
-    let states: std::collections::BTreeMap<String, i32> =
-        serde_json::from_str(text).map_err(|error| {
-            Error::invalid_parameter(format!(
-                "evidence must be a JSON object that maps variables to integer states: {error}"
-            ))
-        })?;
-    Ok(states.into_iter().collect())
 }

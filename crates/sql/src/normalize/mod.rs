@@ -9,6 +9,7 @@
 mod constraints;
 mod exact_product;
 mod inline_projections;
+mod node_lists;
 mod prune_columns;
 mod prune_homes;
 mod push_filters;
@@ -21,6 +22,7 @@ use crate::BindContext;
 use crate::plan_factory::PlanFactory;
 use crate::properties::{NotNullColumns, get_column_set};
 use inline_projections::inline_projections;
+pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
 
 /// Preserves the output columns and their order.
@@ -35,8 +37,11 @@ pub fn normalize_plan(
     plan = prune_columns(plan, &columns);
     // The second pass transfers the predicates that the first one placed, and merges the
     // projections below outer joins that the first one made inner.
-    for _ in 0..2 {
+    for pass_index in 0..2 {
         plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
+        if pass_index == 1 {
+            plan = node_lists::filter_joined_homes(plan, context);
+        }
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }
     plan = prune_homes::prune_homes(plan, context)?;

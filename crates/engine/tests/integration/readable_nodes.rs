@@ -1,0 +1,109 @@
+//! Queries that select their fragments through `cutwise.nodes`.
+
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{check_script, run_statement};
+
+const SCHEMA: &str = "
+    CREATE TABLE readings (meter_id INTEGER, kw BIGINT);
+    CREATE TABLE meters (meter_id INTEGER, region TEXT) WITH (nodes = 's000');
+    CREATE TABLE model (factor_id BIGINT, variables TEXT[], states INTEGER[], weight FLOAT8)";
+const NODE_COUNT: u16 = 10;
+
+/// Starts a ring of `s000` to `s005` with the spurs `s006`, `s007` and `s008`, `s009`. Node `i` has
+/// one reading of `2^i` kW, and a factor that doubles the odds of a storm.
+async fn start_grid() -> TestCluster {
+    let pairs = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 0), (2, 6), (6, 7), (4, 8), (8, 9)];
+    let topology = Topology::from_pairs(NODE_COUNT.into(), &pairs).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    for index in 0..NODE_COUNT {
+        let text = format!(
+            "INSERT INTO readings VALUES ({index}, 1 << {index});
+             INSERT INTO model VALUES (1, '{{storm}}', '{{0}}', 1), (1, '{{storm}}', '{{1}}', 2)"
+        );
+        cluster.run_sql(NodeId(index), &text).await.unwrap();
+    }
+    let predicate = "cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)";
+    let text = format!(
+        "INSERT INTO meters SELECT id, 'north' FROM generate_series(0, 9) AS id;
+         CREATE VIEW live_readings AS SELECT * FROM readings WHERE {predicate};
+         CREATE VIEW live_model AS SELECT * FROM model WHERE {predicate}"
+    );
+    cluster.run_sql(NodeId(0), &text).await.unwrap();
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_form_of_the_node_list_prunes_a_disconnected_spur() {
+    let cluster = start_grid().await;
+    cluster.crash_node(NodeId(6));
+    sleep(Duration::from_secs(3)).await;
+    let mut session = cluster.open_session(NodeId(0));
+    for source in [
+        "live_readings",
+        "readings WHERE cutwise_node = ANY (ARRAY(SELECT node FROM cutwise.nodes WHERE is_readable))",
+        "readings WHERE cutwise_node NOT IN (SELECT node FROM cutwise.nodes WHERE NOT is_readable)",
+        "readings JOIN cutwise.nodes ON node = cutwise_node WHERE is_readable",
+        "cutwise.nodes LEFT JOIN readings ON node = cutwise_node WHERE is_readable",
+        "readings WHERE EXISTS (SELECT FROM cutwise.nodes WHERE node = cutwise_node AND is_readable)",
+    ] {
+        let actual = run_statement(&mut session, &format!("SELECT sum(kw) FROM {source}")).await;
+        assert_eq!(actual, "[831]", "{source}");
+        assert_eq!(session.take_notices(), ["left out the unreadable nodes s006, s007"]);
+    }
+    let script = "0: SELECT sum(kw) FROM readings => 57P03 cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)
+        0: SELECT count(*) FROM readings LEFT JOIN cutwise.nodes ON node = cutwise_node AND is_readable => 57P03 s007
+        0: SELECT * FROM marginals('model', ARRAY['storm']) => 57P03 s007";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_over_views_stay_exact_while_spurs_fail_silently_and_return() {
+    /// Each returns the sum of `2^i` over the included nodes.
+    const QUERIES: [&str; 9] = [
+        "SELECT sum(kw) FROM live_readings",
+        "SELECT sum(DISTINCT kw) FROM live_readings",
+        "SELECT sum(kw) FROM live_readings JOIN meters USING (meter_id) GROUP BY region",
+        "SELECT sum(kw) FROM meters LEFT JOIN live_readings USING (meter_id)",
+        "SELECT sum(a.kw) FROM live_readings a JOIN live_readings b USING (meter_id)",
+        "SELECT sum(1 << meter_id) FROM meters WHERE meter_id IN (SELECT meter_id FROM live_readings)",
+        "SELECT sum(peak) FROM (SELECT max(kw) AS peak FROM live_readings GROUP BY meter_id) peaks",
+        "SELECT sum(kw) OVER (ORDER BY kw) FROM live_readings ORDER BY 1 DESC LIMIT 1",
+        "SELECT sum(kw) FROM (SELECT * FROM live_readings UNION SELECT * FROM live_readings) merged",
+    ];
+    const ODDS_QUERY: &str = "SELECT round(probability / (1 - probability))
+        FROM marginals('live_model', ARRAY['storm']) WHERE state = 1";
+    let cluster = &start_grid().await;
+    let check_query = async |text: &str| {
+        let (mut session, start_time) = (cluster.open_session(NodeId(0)), Instant::now());
+        let actual = run_statement(&mut session, text).await;
+        assert!(
+            start_time.elapsed() < Duration::from_secs(3),
+            "{text}: {:?}",
+            start_time.elapsed()
+        );
+        let notices = session.take_notices();
+        let notice = notices.iter().find(|notice| notice.starts_with("left out"));
+        let is_included =
+            |index: &u16| notice.is_none_or(|notice| !notice.contains(&format!("s{index:03}")));
+        let mask: u32 = (0..NODE_COUNT).filter(is_included).map(|index| 1 << index).sum();
+        let expected = if text == ODDS_QUERY { 1 << mask.count_ones() } else { mask };
+        assert_eq!(actual, format!("[{expected}]"), "{text}: {notices:?}");
+        mask
+    };
+    let steps = [(6, true, 831), (8, true, 63), (6, false, 255), (8, false, 1023), (8, true, 255)];
+    for (node, is_paused, expected_mask) in steps {
+        cluster.get_pause_switch(NodeId(node)).set_paused(is_paused);
+        for is_settled in [false, false, true] {
+            let queries = QUERIES.into_iter().chain([ODDS_QUERY]).map(&check_query);
+            let (masks, ()) =
+                tokio::join!(futures::future::join_all(queries), sleep(Duration::from_secs(5)));
+            assert!(!is_settled || masks == [expected_mask; 10], "{masks:?}");
+        }
+    }
+}
