@@ -148,3 +148,40 @@ cargo test --release -p cutwise-inference -- --ignored measure --nocapture --tes
 | Clique of 21 (width 20), 16 ranks | 0.6 s | 0.2 s | 0.2 s |
 | Band of 60 (width 20), 16 ranks | 14 s | 8.3 s | 22 s |
 | 20 by 20 grid (width 20), 16 ranks | 9.0 s | 4.7 s | 18 s |
+
+## Generated workloads, second generator
+
+That generator had no writes, and ran `EXPLAIN` before each first run.
+
+These are single runs of commit `c67227d`, with `run.py --rows 10000000 --fragmented-rows 10000000
+--timeout 10` on seeds that nothing was tuned on. Links have 2 Mbit/s and 5 ms. Up to five clusters shared
+one 32-core AMD EPYC machine: 3 to 6 cores for 16 nodes, and 14 for 640. Large nodes were bound to one core.
+DuckDB was timed while all cores were busy, which may lengthen the reference times. No answer was wrong.
+
+| First run of a shape | Queries | Refused or timed out | Latency over reference: median, p99 | CPU over DuckDB's: median | Predicted within 3x |
+| --- | --- | --- | --- | --- | --- |
+| Target | | 0 | 1.5, 3 | 0.5 | 90% |
+| Seeds 4174, 4175 and 4177 to 4183 | 450 | 23 | 1.36, infinite | 0.96 | 340 of 427 |
+| Of these, 4177 and 4178, on 640 nodes | 100 | 8 | 1.53, infinite | 0.74 | 82 of 92 |
+| Seed 4184, pinned, `--rows 60000000 --fragmented-rows 30000000 --shapes 20` | 20 | 0 | 1.05, 6.8 | 0.73 | 16 of 20 |
+
+No printed bound exceeded the measured rounds. The p99 of planning and index builds was 10.5 s. Seed 4176
+is missing because its run did not end within 330 s, on either version.
+
+| Seed 4175, 16 nodes | 0.1.0 | `c67227d` | Target |
+| --- | --- | --- | --- |
+| First run: refused or timed out, of 50 | 3 | 1 | 0 |
+| First run: median latency over reference | 1.83 | 1.37 | 1.5 |
+| New literals: median latency over reference | 1.78 | 1.43 | |
+| CPU over DuckDB's: median, maximum | 3.47, infinite | 1.14, 18 | 0.5, 2 |
+| 30 queries a minute: median, p99 | 0.25 s, 5.9 s | 0.19 s, 3.5 s | p99 2 s |
+| 30 at once: median, slowest | 1.36 s, one refused or timed out | 1.73 s, 5.02 s | slowest 5 s |
+| Printed bounds above the measured rounds | 10 | 0 | 0 |
+
+| The 23 misses | Count |
+| --- | --- |
+| `row_number() = 1` over a join. Such a join is now planned without its duplicates, which these runs predate. | 5 |
+| `lag` over a join with many duplicate rows, which is enumerated | 3 |
+| `EXPLAIN` timed out too, in planning or an index build | 3 |
+| Refused for its cost, with a reference time of 9 s | 1 |
+| Other timeouts; 8 of them are cycles or self-joins | 11 |

@@ -5,6 +5,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -19,15 +20,17 @@ from mesh import Mesh
 from oracle import Oracle
 from reference import QueryGenerator, Record
 from rows import write_table
-from schema import Schema, SchemaGenerator, format_schema
+from schema import Schema, SchemaGenerator, format_schema, repeat_fact_rows
+from writes import WriteGenerator, get_default_write_rate
 
 # Raise it with any change to what a seed draws or to the reference time.
-GENERATOR_VERSION = 2
+GENERATOR_VERSION = 3
 FULL_SIZE_ROWS = 60_000_000
 MAX_REFERENCE_SECONDS = 30
 INTERACTIVE_REFERENCE_SECONDS = 1
 CONCURRENT_QUERY_COUNT = 30
 MAX_VARIANT_COUNT = 30
+WRITE_SECONDS_PER_SHAPE = 20
 
 worker_generator: QueryGenerator
 
@@ -39,12 +42,13 @@ class BundleOptions:
     max_rows: int
     fragmented_rows: int
     shape_count: int
+    rows_per_node: int
     # Whether there are phases after the first.
     has_repeats: bool = True
 
     def get_name(self) -> str:
         suffix = "" if self.has_repeats else "-first"
-        return f"v{GENERATOR_VERSION}-seed{self.seed}-{self.node_count}n-{self.max_rows}r-{self.fragmented_rows}f-{self.shape_count}q{suffix}"
+        return f"v{GENERATOR_VERSION}-seed{self.seed}-{self.node_count}n-{self.max_rows}r-{self.fragmented_rows}f-{self.rows_per_node}p-{self.shape_count}q{suffix}"
 
 
 def start_worker(
@@ -119,10 +123,10 @@ def draw_records(pool: Executor, shape_count: int, has_repeats: bool) -> list[Re
     return list(records.values())
 
 
-def write_bundle(
-    options: BundleOptions, binary: Path, bundle: Path, job_count: int
-) -> None:
-    """queries.jsonl appears last, and marks the bundle as complete."""
+def write_definitions(
+    options: BundleOptions, binary: Path, bundle: Path
+) -> tuple[Mesh, Schema]:
+    """Writes topology.json and schema.sql."""
     bundle.mkdir(parents=True, exist_ok=True)
     kind = Random(f"topology {options.seed}").choice(["mesh", "mesh", "two-meshes"])
     arguments = [
@@ -145,21 +149,48 @@ def write_bundle(
     schema = SchemaGenerator(
         options.seed, mesh, options.max_rows, options.fragmented_rows
     ).draw_schema()
+    schema = repeat_fact_rows(schema, options.rows_per_node)
     (bundle / "schema.sql").write_text(format_schema(schema, mesh))
+    return mesh, schema
+
+
+def write_data(
+    seed: int,
+    mesh: Mesh,
+    schema: Schema,
+    bundle: Path,
+    job_count: int,
+    database: duckdb.DuckDBPyConnection | None = None,
+) -> None:
+    shutil.rmtree(bundle / "data", ignore_errors=True)
+    with ThreadPoolExecutor(job_count) as threads:
+        list(
+            threads.map(
+                lambda table: write_table(seed, schema, table, mesh, bundle, database),
+                schema.tables,
+            )
+        )
+
+
+def write_bundle(
+    options: BundleOptions, binary: Path, bundle: Path, job_count: int
+) -> None:
+    """queries.jsonl appears last, and marks the bundle as complete."""
+    mesh, schema = write_definitions(options, binary, bundle)
+    generator = WriteGenerator(options.seed, schema, mesh)
+    write_count = (
+        get_default_write_rate(mesh.node_count)
+        * WRITE_SECONDS_PER_SHAPE
+        * options.shape_count
+    )
+    with (bundle / "writes.jsonl").open("w") as file:
+        file.writelines(
+            json.dumps(generator.draw_write()) + "\n" for _ in range(write_count)
+        )
     with tempfile.TemporaryDirectory(dir=bundle) as directory:
         database_path = Path(directory) / "oracle.duckdb"
-        with (
-            duckdb.connect(database_path, config={"threads": job_count}) as database,
-            ThreadPoolExecutor(job_count) as threads,
-        ):
-            list(
-                threads.map(
-                    lambda table: write_table(
-                        options.seed, schema, table, mesh, bundle, database
-                    ),
-                    schema.tables,
-                )
-            )
+        with duckdb.connect(database_path, config={"threads": job_count}) as database:
+            write_data(options.seed, mesh, schema, bundle, job_count, database)
         # Idle BLAS threads spin, which would count as DuckDB's CPU time.
         os.environ["OPENBLAS_NUM_THREADS"] = "1"
         with ProcessPoolExecutor(

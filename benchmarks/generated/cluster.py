@@ -1,22 +1,30 @@
 """Starts a cluster on this machine, and observes its processes."""
 
+import base64
 import contextlib
 import itertools
 import json
 import os
+import re
+import ssl
 import subprocess
 import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import urlsplit
+from urllib.request import Request, urlopen
 
 import psycopg
 import pyarrow.parquet as pq
+from psycopg.conninfo import make_conninfo
 from reference import Record
 
 # A node is large if it has at least this fraction of the largest node's rows.
 LARGE_NODE_FRACTION = 1 / 30
 TIMEOUT_REFERENCE_FACTOR = 3
+STARTUP_TIMEOUT_SECONDS = 600
+LINK_BYTES_PATTERN = r'cutwise_link_sent_bytes_total\{peer="(.*)"\} (\S+)'
 
 
 class Cluster:
@@ -27,24 +35,79 @@ class Cluster:
             node["id"]: node for node in json.loads(manifest_path.read_text())["nodes"]
         }
         self.settings, self.timeout_seconds = settings, timeout_seconds
+        self.ca_path = manifest_path.parent / "credentials/ca.pem"
 
     def connect_to_node(self, node: str) -> psycopg.Connection:
         return self.open_session({"node": node})
 
     def open_session(self, query: Record) -> psycopg.Connection:
-        connection = psycopg.connect(self.nodes[query["node"]]["dsn"], autocommit=True)
+        dsn = self.nodes[query["node"]]["dsn"]
+        if self.ca_path.exists():
+            dsn = make_conninfo(
+                dsn, sslmode="verify-full", sslrootcert=str(self.ca_path)
+            )
+        connection = psycopg.connect(dsn, autocommit=True)
         seconds = self.timeout_seconds + TIMEOUT_REFERENCE_FACTOR * query.get(
             "reference_seconds", 0
         )
-        for setting in [f"statement_timeout = {round(1000 * seconds)}", *self.settings]:
+        for setting in [
+            f"statement_timeout = {round(1000 * seconds)}",
+            *self.settings,
+            *query.get("settings", []),
+        ]:
             connection.execute(f"SET {setting}")
         return connection
 
+    def wait_until_ready(self) -> None:
+        """Returns when every node can read every fragment."""
+        deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+        for name in self.nodes:
+            while cause := self.find_unready_cause(name):
+                if time.monotonic() > deadline:
+                    sys.exit(
+                        f"node {name} is not ready after {STARTUP_TIMEOUT_SECONDS} s: {cause}"
+                    )
+                time.sleep(0.2)
+
+    def find_unready_cause(self, name: str) -> str | None:
+        try:
+            with self.connect_to_node(name) as connection:
+                row = connection.execute(
+                    "SELECT node FROM cutwise.nodes WHERE NOT is_readable LIMIT 1"
+                ).fetchone()
+        except psycopg.Error as error:
+            return str(error)
+        return f"it cannot read from {row[0]}" if row else None
+
+    def read_link_bytes(self, names: list[str]) -> dict[str, float]:
+        """Returns the bytes that the nodes `names` have sent on each of their links."""
+        sent_bytes = {}
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if self.ca_path.exists():
+            context.load_verify_locations(self.ca_path)
+        for name in names:
+            url, dsn = (
+                self.nodes[name]["metrics_url"],
+                urlsplit(self.nodes[name]["dsn"]),
+            )
+            request = Request(url)
+            if url.startswith("https:"):
+                login = base64.b64encode(f"{dsn.username}:{dsn.password}".encode())
+                request.add_header("Authorization", f"Basic {login.decode()}")
+            with urlopen(
+                request, timeout=self.timeout_seconds, context=context
+            ) as response:
+                for peer, value in re.findall(
+                    LINK_BYTES_PATTERN, response.read().decode()
+                ):
+                    sent_bytes[f"{name} {peer}"] = float(value)
+        return sent_bytes
+
     def read_cpu_seconds(self) -> dict[str, float]:
-        """Leaves out a node that has exited."""
+        """Leaves out a node that has exited, or that has no pid because it is on another machine."""
         seconds = {}
         for name, node in self.nodes.items():
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, KeyError):
                 # The clock that clock_getcpuclockid(3) returns on Linux.
                 seconds[name] = time.clock_gettime(~node["pid"] << 3 | 2)
         return seconds
@@ -54,7 +117,7 @@ class Cluster:
         row_counts = {
             name: sum(
                 pq.read_metadata(path).num_rows
-                for path in (bundle / "data" / name).glob("*.parquet")
+                for path in (bundle / "data" / name).rglob("*.parquet")
             )
             for name in self.nodes
         }

@@ -1,13 +1,13 @@
 """Draws filters. A template belongs to a query's shape, and its literals to one submission."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date
 from random import Random
 from typing import Any
 
 from query import Query
-from schema import draw_log_uniform
+from schema import STATUSES, WRITE_DATE, draw_log_uniform
 
 Row = dict[str, Any]
 
@@ -50,6 +50,8 @@ def draw_templates(random: Random, query: Query) -> list[FilterTemplate]:
             choices += [
                 ("list", [random.choice(["code", "label"])]),
                 ("equal", ["event_date", "category"]),
+                ("rare", ["status"]),
+                ("rare", ["status"]),
             ]
         templates.append(
             FilterTemplate(
@@ -63,6 +65,24 @@ def format_literal(value: object) -> str:
     if isinstance(value, date):
         return f"DATE '{value}'"
     return f"'{value}'" if isinstance(value, str) else str(value)
+
+
+def add_predicate(query: Query, atom: int, predicate: str) -> Query:
+    text = (
+        f"{query.filters[atom]} AND {predicate}" if atom in query.filters else predicate
+    )
+    return replace(query, filters=query.filters | {atom: text})
+
+
+def exclude_written_rows(query: Query, atom: int) -> Query:
+    """Written rows join only with each other, so a predicate on one preserved atom removes them all."""
+    if not query.tables[atom].list_growing_keys() or "event_date" in query.filters.get(
+        atom, ""
+    ):
+        return query
+    return add_predicate(
+        query, atom, f"t{atom}.event_date < {format_literal(WRITE_DATE)}"
+    )
 
 
 def draw_predicate(random: Random, template: FilterTemplate, sample: list[Row]) -> str:
@@ -81,6 +101,8 @@ def draw_predicate(random: Random, template: FilterTemplate, sample: list[Row]) 
             return f"{column} LIKE '{row[name].split()[0]}%'"
         case "substring":
             return f"{column} LIKE '% {row[name].split()[1]} %'"
+        case "rare":
+            return f"{column} = {format_literal(random.choice(STATUSES[1:]))}"
         case "unequal":
             return f"{column} <> {format_literal(row[name])}"
     terms = [

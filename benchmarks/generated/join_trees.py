@@ -69,7 +69,7 @@ def renumber_atoms(query: Query) -> Query:
         ],
     )
     comparisons = [
-        Comparison(rename_column(item.left), item.operator, rename_column(item.right))
+        replace(item, left=rename_column(item.left), right=rename_column(item.right))
         for item in query.comparisons
     ]
     filters = {

@@ -25,7 +25,8 @@ class Measurement:
     attempt_count: int = 0
     predicted_seconds: float = math.nan
     bound_rounds: float = math.nan
-    explain_seconds: float = math.nan
+    # The latency of the shape's later run or, in the phase "forms", of its fastest form.
+    comparison_seconds: float = math.nan
     plan: str = ""
 
     def get_latency(self) -> float:
@@ -73,10 +74,6 @@ def find_number(pattern: str, text: str) -> float:
 
 def measure_alone(cluster: Cluster, query: Record) -> Measurement:
     with cluster.open_session(query) as connection:
-        # EXPLAIN builds the plan's missing indexes, and runs no part of the query.
-        start_time = time.monotonic()
-        plan = fetch_plan(connection, "EXPLAIN", query)
-        explain_seconds = time.monotonic() - start_time
         start_cpu = cluster.read_cpu_seconds()
         result = submit_query(connection, query, time.monotonic())
         usage = [
@@ -84,18 +81,25 @@ def measure_alone(cluster: Cluster, query: Record) -> Measurement:
             for node, seconds in cluster.read_cpu_seconds().items()
         ]
         measurement = check_result(query, *result)
-        measurement.cpu_seconds, measurement.busiest_node = max(usage)
+        measurement.cpu_seconds, measurement.busiest_node = max(
+            usage, default=(math.nan, "")
+        )
         if measurement.outcome == "exact":
-            history = "SELECT rounds, attempt_count FROM cutwise.queries WHERE NOT is_running ORDER BY started_at DESC LIMIT 1"
+            history = "SELECT rounds, attempt_count FROM cutwise.queries WHERE NOT is_running AND query NOT LIKE 'INSERT%' ORDER BY started_at DESC LIMIT 1"
             measurement.rounds, measurement.attempt_count = connection.execute(
                 history
             ).fetchone() or (math.nan, 0)
-    measurement.plan, measurement.explain_seconds = plan, explain_seconds
+    return measurement
+
+
+def add_prediction(cluster: Cluster, measurement: Measurement) -> None:
+    """EXPLAIN may gather statistics and build indexes, so it must follow all measurements."""
+    with cluster.open_session(measurement.query) as connection:
+        measurement.plan = fetch_plan(connection, "EXPLAIN", measurement.query)
     measurement.predicted_seconds = (
         find_number(r"([\d.]+) ms with CPU time", measurement.plan) / 1000
     )
     measurement.bound_rounds = find_number(r"Lower bound: ([\d.]+)", measurement.plan)
-    return measurement
 
 
 def measure_schedule(

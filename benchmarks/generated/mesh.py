@@ -45,12 +45,18 @@ class Mesh:
             self.minimum_cuts[source, target] = self.measure_cut(list(side))
         return self.minimum_cuts[source, target]
 
-    def find_balanced_cuts(self) -> list[Cut]:
-        """Returns the sparsest cut along each of the Laplacian's first eigenvectors."""
+    def list_spectral_orders(self) -> list[list[int]]:
+        """Sorts the nodes along each of the Laplacian's first eigenvectors."""
         _, vectors = np.linalg.eigh(np.diag(self.node_capacities) - self.capacities)
+        return [
+            np.argsort(vector).tolist()
+            for vector in vectors.T[1 : 1 + BALANCED_CUT_COUNT]
+        ]
+
+    def find_balanced_cuts(self) -> list[Cut]:
+        """Returns the sparsest cut in each spectral order."""
         cuts = []
-        for vector in vectors.T[1 : 1 + BALANCED_CUT_COUNT]:
-            order = np.argsort(vector).tolist()
+        for order in self.list_spectral_orders():
             sweep = (self.measure_cut(order[:size]) for size in range(1, len(order)))
             cuts.append(
                 min(sweep, key=lambda cut: cut[1] / cut[0].sum() / (~cut[0]).sum())

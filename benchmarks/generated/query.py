@@ -1,6 +1,8 @@
 """A generated query: a join tree, further predicates, and an output."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from datetime import date
 from typing import NamedTuple
 
 from schema import Key, Table
@@ -30,6 +32,12 @@ class Comparison:
     left: Column
     operator: str
     right: Column
+    # Added to the right side.
+    offset: int = 0
+
+    def format_sql(self, format_column: Callable[[Column], str] = str) -> str:
+        text = f"{format_column(self.left)} {self.operator} {format_column(self.right)}"
+        return f"{text} + {self.offset}" if self.offset else text
 
     def get_atoms(self) -> set[int]:
         return {self.left.atom, self.right.atom}
@@ -84,6 +92,8 @@ class Query:
     output: Output
     # The SQL predicate of each filtered atom.
     filters: dict[int, str]
+    # The first and last day of the calendar that the query joins, if any.
+    calendar: tuple[date, date] | None = None
 
     def get_join(self, atom: int, neighbour: int) -> Join:
         return self.joins[max(atom, neighbour) - 1]

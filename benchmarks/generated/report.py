@@ -4,21 +4,30 @@
 import json
 import math
 import sys
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
+from bundle import INTERACTIVE_REFERENCE_SECONDS
 from measure import Measurement
 
 MIN_DUCKDB_SECONDS = 0.1
 MAX_PREDICTION_FACTOR = 3
+MAX_REFERENCE_FACTOR = 3
 # Release 0.1.0 prints whole rounds.
 BOUND_ROUNDING = 0.5
 PHASE_TITLES = {
     "first": "First run of a shape",
     "new_literals": "Repeated shape with new literals",
+    "forms": "Equivalent forms of the first runs, without the content cache",
     "open_loop": "Reference time under 1 s, 30 queries a minute",
     "burst": "Reference time under 1 s, all at once",
+}
+# A title, and the factor and seconds by which a latency may exceed its comparison_seconds.
+COMPARISONS = {
+    "first": ("latency over that of the run with new literals", 2.0, 0.3),
+    "forms": ("latency over that of the fastest form", 1.5, 0.2),
 }
 
 
@@ -35,13 +44,12 @@ def format_distribution(values: Iterable[float]) -> str:
 
 def format_line(item: Measurement) -> str:
     query = item.query
-    text = f"{query['id']:7} {query['class']:30} {item.elapsed_seconds:6.2f} s"
+    text = f"{query['id']:7} {query['class']:30} {query.get('form', ''):10} {item.elapsed_seconds:6.2f} s"
     if "reference_seconds" in query:
         text += f" {item.get_ratio():6.1f}x (network {query['network_seconds']:.2f} + DuckDB {query['duckdb_seconds']:.2f})"
-    return (
-        f"{text} cpu {item.cpu_seconds:.2f} on {item.busiest_node}, predicted {item.predicted_seconds:.2f},"
-        f" explain {item.explain_seconds:.2f}, rounds {item.rounds:.0f}, attempts {item.attempt_count}: {item.outcome[:100]}"
-    )
+    if item.busiest_node:
+        text += f" cpu {item.cpu_seconds:.2f} on {item.busiest_node},"
+    return f"{text} rounds {item.rounds or 0:.0f}, attempts {item.attempt_count}: {item.outcome[:100]}"
 
 
 def format_details(item: Measurement) -> str:
@@ -57,40 +65,80 @@ def format_details(item: Measurement) -> str:
     )
 
 
-def summarize_phase(items: list[Measurement]) -> list[str]:
-    answered = [item for item in items if item.outcome == "exact"]
-    wrong_count = sum(item.outcome == "WRONG" for item in items)
-    lines = [
-        f"{len(items)} queries, {wrong_count} wrong, {len(items) - len(answered) - wrong_count} refused or timed out",
-        f"latency in seconds: {format_distribution(item.get_latency() for item in items)}",
+def summarize_references(items: list[Measurement]) -> Iterator[str]:
+    interactive = (
+        item.get_latency()
+        for item in items
+        if item.query["reference_seconds"] < INTERACTIVE_REFERENCE_SECONDS
+    )
+    yield f"the same where the reference time is under {INTERACTIVE_REFERENCE_SECONDS} s: {format_distribution(interactive)}"
+    yield f"latency over reference time: {format_distribution(item.get_ratio() for item in items)}"
+    slow_count = sum(item.get_ratio() > MAX_REFERENCE_FACTOR for item in items)
+    yield f"above {MAX_REFERENCE_FACTOR}x the reference time: {slow_count} of {len(items)} ({slow_count / len(items):.0%})"
+    cpu_ratios = [
+        item.cpu_seconds / item.query["duckdb_seconds"]
+        if item.outcome == "exact"
+        else math.inf
+        for item in items
+        if item.busiest_node and item.query["duckdb_seconds"] >= MIN_DUCKDB_SECONDS
     ]
-    if not items[0].busiest_node:
-        return lines
-    if "reference_seconds" in items[0].query:
-        cpu_ratios = (
-            item.cpu_seconds / item.query["duckdb_seconds"]
-            if item.outcome == "exact"
-            else math.inf
-            for item in items
-            if item.query["duckdb_seconds"] >= MIN_DUCKDB_SECONDS
-        )
-        lines.append(
-            f"latency over reference time: {format_distribution(item.get_ratio() for item in items)}"
-        )
-        lines.append(
-            f"busiest node's CPU over DuckDB's: {format_distribution(cpu_ratios)}"
-        )
-    ratios = [item.predicted_seconds / item.elapsed_seconds for item in answered]
+    if cpu_ratios:
+        yield f"busiest node's CPU over DuckDB's: {format_distribution(cpu_ratios)}"
+
+
+def summarize_comparison(
+    items: list[Measurement], title: str, factor: float, slack_seconds: float
+) -> Iterator[str]:
+    yield f"{title}: {format_distribution(item.get_latency() / item.comparison_seconds for item in items)}"
+    slow = [
+        item.query["id"]
+        for item in items
+        if item.get_latency() > factor * item.comparison_seconds + slack_seconds
+    ]
+    yield f"above {factor}x plus {slack_seconds} s of that: {len(slow)} of {len(items)} {' '.join(slow)}"
+
+
+def summarize_predictions(items: list[Measurement]) -> Iterator[str]:
+    ratios = [item.predicted_seconds / item.elapsed_seconds for item in items]
     accurate_count = sum(
         1 / MAX_PREDICTION_FACTOR <= ratio <= MAX_PREDICTION_FACTOR for ratio in ratios
     )
-    return [
-        *lines,
-        f"planning and index builds in seconds: {format_distribution(item.explain_seconds for item in items)}",
-        f"predicted over measured time: {format_distribution(filter(math.isfinite, ratios))}",
-        f"predictions within {MAX_PREDICTION_FACTOR}x: {accurate_count} of {len(ratios)}",
-        f"printed bounds above the measured rounds: {sum(item.bound_rounds > item.rounds + BOUND_ROUNDING for item in answered)}",
-    ]
+    yield f"predicted over measured time: {format_distribution(ratios)}"
+    yield f"predictions within {MAX_PREDICTION_FACTOR}x: {accurate_count} of {len(ratios)}"
+    yield f"printed bounds above the measured rounds: {sum(item.bound_rounds > item.rounds + BOUND_ROUNDING for item in items)}"
+
+
+def summarize_phase(items: list[Measurement]) -> Iterator[str]:
+    answered = [item for item in items if item.outcome == "exact"]
+    wrong_count = sum(item.outcome == "WRONG" for item in items)
+    yield f"{len(items)} queries, {wrong_count} wrong, {len(items) - len(answered) - wrong_count} refused or timed out"
+    yield f"latency in seconds: {format_distribution(item.get_latency() for item in items)}"
+    if "reference_seconds" in items[0].query:
+        yield from summarize_references(items)
+    if attempts := Counter(item.attempt_count for item in items if item.attempt_count):
+        yield "answers by attempt count: " + ", ".join(
+            f"{attempts[count]} with {count}" for count in sorted(attempts)
+        )
+    if compared := [item for item in items if math.isfinite(item.comparison_seconds)]:
+        yield from summarize_comparison(compared, *COMPARISONS[items[0].query["phase"]])
+    if predicted := [
+        item for item in answered if math.isfinite(item.predicted_seconds)
+    ]:
+        yield from summarize_predictions(predicted)
+
+
+def add_comparisons(measurements: list[Measurement]) -> None:
+    """Sets comparison_seconds. The measurements must be of one bundle."""
+    for phase, other_phase in (("first", "new_literals"), ("forms", "forms")):
+        for item in measurements:
+            if item.query["phase"] == phase:
+                latencies = (
+                    other.get_latency()
+                    for other in measurements
+                    if other.query["phase"] == other_phase
+                    and other.query["shape_index"] == item.query["shape_index"]
+                )
+                item.comparison_seconds = min(latencies, default=math.nan)
 
 
 def format_summary(measurements: list[Measurement]) -> str:

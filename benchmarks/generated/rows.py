@@ -1,6 +1,9 @@
 """Draws the rows of a schema, and writes them to a bundle and to DuckDB."""
 
+import collections
+import itertools
 from collections.abc import Iterator
+from datetime import date
 from pathlib import Path
 
 import duckdb
@@ -10,13 +13,24 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from mesh import Integers, Mesh
 from numpy.typing import NDArray
-from schema import DAY_COUNT, MEASURE_LIMIT, SPARSE_KEY_SPACE, Key, Schema, Table
+from schema import (
+    DAY_COUNT,
+    FIRST_DATE,
+    MEASURE_LIMIT,
+    SPARSE_KEY_SPACE,
+    STATUSES,
+    Key,
+    Schema,
+    Table,
+)
 
 CHUNK_ROW_COUNT = 1 << 20
 # Odd, so multiplication permutes the sparse key space.
 SPARSE_MULTIPLIER = 0x9E3779B97F
 COMPOSITE_GROUP_SIZE = 16
-FIRST_DAY = 19_723  # 2024-01-01
+FIRST_DAY = (FIRST_DATE - date(1970, 1, 1)).days
+MAX_VALIDITY_DAYS = 60
+RECENT_ROW_FRACTION = 0.004
 LABEL_WORDS = ["arc", "earth", "relay", "storm", "cable", "fuse", "surge"]
 
 
@@ -111,6 +125,11 @@ class TableGenerator:
         )
         labels = random.random(count) ** table.skew * table.cardinalities["label"]
         days = (times if table.is_time_ordered else random.random(count)) * DAY_COUNT
+        event_days = FIRST_DAY + days.astype(np.int32)
+        end_days = event_days + random.integers(1, MAX_VALIDITY_DAYS, count, np.int32)
+        statuses = random.integers(0, len(STATUSES), count) * (
+            times > 1 - RECENT_ROW_FRACTION
+        )
         # The low and high words of 128-bit decimals.
         prices = np.zeros((count, 2), np.int64)
         prices[:, 0] = random.random(count) ** 3 * MEASURE_LIMIT
@@ -119,7 +138,9 @@ class TableGenerator:
             "grade": pa.array(grades, pa.int32(), mask=random.random(count) < 0.01),
             "label": self.labels.take(labels.astype(np.int32)),
             "code": random.integers(0, table.cardinalities["code"], count),
-            "event_date": pa.array(FIRST_DAY + days.astype(np.int32), pa.date32()),
+            "event_date": pa.array(event_days, pa.date32()),
+            "end_date": pa.array(end_days, pa.date32()),
+            "status": pa.array(STATUSES).take(statuses),
             "amount": random.integers(0, MEASURE_LIMIT, count),
             "price": pa.Array.from_buffers(
                 pa.decimal128(9, 2), count, [None, pa.py_buffer(prices)]
@@ -148,36 +169,56 @@ def write_table(
     table: Table,
     mesh: Mesh,
     bundle: Path,
-    database: duckdb.DuckDBPyConnection,
+    database: duckdb.DuckDBPyConnection | None,
 ) -> None:
     """DuckDB's copy also has each row's node and key ordinals."""
-    writer, writer_node = None, None
+    chunks = write_fragments(TableGenerator(seed, schema, table), mesh, bundle)
+    if database is None:
+        collections.deque(chunks, maxlen=0)
+        return
     with database.cursor() as cursor:
         cursor.begin()
-        for node, chunk in TableGenerator(seed, schema, table).generate_chunks():
+        for index, (node, chunk) in enumerate(chunks):
             cursor.register("chunk", chunk)
             target = (
                 f"INSERT INTO {table.name}"
-                if writer
+                if index
                 else f"CREATE TABLE {table.name} AS"
             )
             cursor.execute(f"{target} SELECT *, {node}::SMALLINT AS node FROM chunk")
-            stored = chunk.drop_columns(
-                [key.get_ordinal_column() for key in table.keys]
-            )
-            if writer is None or node != writer_node:
-                if writer:
-                    writer.close()
-                path = bundle / "data" / mesh.names[node] / f"{table.name}.parquet"
-                path.parent.mkdir(parents=True, exist_ok=True)
-                writer = pq.ParquetWriter(
-                    path,
-                    stored.schema,
-                    compression="zstd",
-                    use_dictionary=["category", "grade", "label", "event_date"],
-                )
-                writer_node = node
-            writer.write_table(stored)
         cursor.commit()
-    if writer:
-        writer.close()
+
+
+def write_fragments(
+    generator: TableGenerator, mesh: Mesh, bundle: Path
+) -> Iterator[tuple[int, pa.Table]]:
+    """Yields each chunk after writing it. A fragment is a directory with copy_count links to one file."""
+    table = generator.table
+    ordinal_columns = [key.get_ordinal_column() for key in table.keys]
+    for node, chunks in itertools.groupby(
+        generator.generate_chunks(), lambda pair: pair[0]
+    ):
+        path = bundle / "data" / mesh.names[node] / table.name / "0.parquet"
+        path.parent.mkdir(parents=True)
+        writer = None
+        for _, chunk in chunks:
+            stored = chunk.drop_columns(ordinal_columns)
+            writer = writer or pq.ParquetWriter(
+                path,
+                stored.schema,
+                compression="zstd",
+                use_dictionary=[
+                    "category",
+                    "grade",
+                    "label",
+                    "event_date",
+                    "end_date",
+                    "status",
+                ],
+            )
+            writer.write_table(stored)
+            yield node, chunk
+        if writer:
+            writer.close()
+        for index in range(1, table.copy_count):
+            path.with_stem(str(index)).hardlink_to(path)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws a workload from a seed, runs it, checks every answer and lists the worst queries.
 
-The exit status is 1 after a wrong answer, or an error that is not a refusal.
+The exit status is 1 after a wrong answer, a refusal, any other error or a failed write.
 docs/generated-workloads.md describes the workload and the reference time.
 """
 
@@ -11,26 +11,43 @@ import itertools
 import json
 import os
 import signal
+import string
 import sys
 import tempfile
 from dataclasses import replace
 from pathlib import Path
 from random import Random
 
-from bundle import MAX_REFERENCE_SECONDS, BundleOptions, write_bundle
-from cluster import Cluster, start_cluster
-from measure import Measurement, analyze_query, measure_alone, measure_schedule
+from background import BackgroundWriter, wait_until_idle
+from bundle import (
+    MAX_REFERENCE_SECONDS,
+    BundleOptions,
+    write_bundle,
+    write_data,
+    write_definitions,
+)
+from cluster import Cluster
+from machines import start_local_nodes
+from measure import (
+    Measurement,
+    add_prediction,
+    analyze_query,
+    measure_alone,
+    measure_schedule,
+)
 from reference import Record
 from report import (
     PHASE_TITLES,
+    add_comparisons,
     format_details,
     format_line,
     format_summary,
     write_results,
 )
+from writes import get_default_write_rate
 
 OPEN_LOOP_QUERIES_PER_SECOND = 0.5
-ACCEPTED_OUTCOMES = ("exact", "53", "54000", "57014")
+REFUSAL_SQLSTATES = ("53", "54000", "57014")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,6 +63,12 @@ def parse_arguments() -> argparse.Namespace:
         type=int,
         help="rows of the largest table with several homes; twice --rows if None",
     )
+    add(
+        "--rows-per-node",
+        type=int,
+        default=0,
+        help="repeat the rows of the fragmented fact tables until the mean node has this many",
+    )
     add("--shapes", type=int, default=50, help="the number of query shapes")
     add("--cache", type=Path, default="target/generated", help="keeps each bundle")
     add(
@@ -54,11 +77,17 @@ def parse_arguments() -> argparse.Namespace:
         default=max(1, (os.cpu_count() or 1) // 4),
         help="processes that compute reference times",
     )
-    add("--generate-only", action="store_true", help="print the bundle's path and exit")
+    add(
+        "--generate-only",
+        nargs="?",
+        const="queries",
+        choices=["schema", "data", "queries"],
+        help="write the bundle up to this part, print its path and exit",
+    )
     add("--bundle", type=Path, help="run this bundle instead of drawing one")
     add = parser.add_argument_group("cluster").add_argument
     add("--binary", type=Path, default="target/release/cutwise", help="any release")
-    add("--base-port", type=int, default=21000, help="for cluster up")
+    add("--base-port", type=int, default=21000, help="each node takes four ports")
     add("--data-dir", type=Path, help="keeps the loaded data between runs")
     add("--cluster", type=Path, help="the cluster.json of a running cluster")
     add("--no-bind", action="store_true", help="let large nodes use every core")
@@ -73,6 +102,33 @@ def parse_arguments() -> argparse.Namespace:
         help="skip queries with more reference seconds",
     )
     add("--timeout", type=int, default=60, help="seconds beyond three reference times")
+    add(
+        "--allow-refusals",
+        action="store_true",
+        help="exit with 0 after refusals and timeouts",
+    )
+    add(
+        "--idle",
+        type=int,
+        default=15,
+        help="seconds without background work that precede the first query",
+    )
+    add(
+        "--write-rate",
+        type=float,
+        help="INSERT statements a second over all nodes; 33 if None, and at most one a node",
+    )
+    add(
+        "--skip-writes",
+        type=int,
+        default=0,
+        help="the writes that an earlier run submitted to the same data",
+    )
+    add(
+        "--explain",
+        action="store_true",
+        help="afterwards fetch every plan, and check its prediction",
+    )
     add("--worst", type=int, default=3, help="the number of plans to print")
     add("--output", type=Path, help="receives results.json and every plan")
     return parser.parse_args()
@@ -85,21 +141,44 @@ def prepare_bundle(arguments: argparse.Namespace) -> Path:
         arguments.rows,
         arguments.fragmented_rows or 2 * arguments.rows,
         arguments.shapes,
+        arguments.rows_per_node,
     )
     bundle = Path(arguments.cache) / options.get_name()
     if not (bundle / "queries.jsonl").exists() and arguments.phases == ["first"]:
         options = replace(options, has_repeats=False)
         bundle = bundle.with_name(options.get_name())
-    if not (bundle / "queries.jsonl").exists():
+    if (bundle / "queries.jsonl").exists():
+        return bundle
+    if arguments.generate_only in ("schema", "data"):
+        mesh, schema = write_definitions(options, arguments.binary, bundle)
+        if arguments.generate_only == "data":
+            write_data(options.seed, mesh, schema, bundle, arguments.jobs)
+    else:
         write_bundle(options, arguments.binary, bundle, arguments.jobs)
     return bundle
 
 
 def read_queries(bundle: Path, arguments: argparse.Namespace) -> list[Record]:
     lines = (bundle / "queries.jsonl").read_text().splitlines()
+    queries = [{"phase": "first"} | json.loads(line) for line in lines]
+    # The forms share their literals, so one would reuse the cached outputs of another.
+    queries += [
+        query
+        | {
+            "phase": "forms",
+            "id": f"{query['id']}{letter}",
+            "form": form,
+            "sql": sql,
+            "settings": ["cutwise.content_cache = off"],
+        }
+        for query in queries
+        for letter, (form, sql) in zip(
+            string.ascii_lowercase, query.get("forms", {}).items()
+        )
+    ]
     return [
         query
-        for query in ({"phase": "first"} | json.loads(line) for line in lines)
+        for query in queries
         if query.get("reference_seconds", 0) < arguments.max_reference
         and (not arguments.only or query["id"] in arguments.only)
     ]
@@ -121,6 +200,42 @@ def run_phase(
     return measurements
 
 
+def run_phases(
+    cluster: Cluster, bundle: Path, arguments: argparse.Namespace
+) -> tuple[list[Measurement], BackgroundWriter]:
+    queries, measurements = read_queries(bundle, arguments), []
+    rate = arguments.write_rate
+    if rate is None:
+        rate = get_default_write_rate(len(cluster.nodes))
+    writer = BackgroundWriter(cluster, bundle, rate, arguments.skip_writes)
+    with writer.submit_writes():
+        for phase in arguments.phases:
+            selected = [query for query in queries if query["phase"] == phase]
+            measurements += run_phase(cluster, phase, selected, arguments.seed)
+    add_comparisons(measurements)
+    return measurements, writer
+
+
+def explain_queries(
+    cluster: Cluster, measurements: list[Measurement], arguments: argparse.Namespace
+) -> None:
+    ranked = sorted(
+        (
+            item
+            for item in measurements
+            if item.query["phase"] not in ("open_loop", "burst")
+        ),
+        key=Measurement.get_ratio,
+        reverse=True,
+    )
+    for item in ranked if arguments.explain else ranked[: arguments.worst]:
+        add_prediction(cluster, item)
+    for item in ranked[: arguments.worst]:
+        if item.outcome == "exact":
+            item.plan = analyze_query(cluster, item.query)
+        print(f"\n{format_details(item)}")
+
+
 def main() -> None:
     arguments = parse_arguments()
     # Unwinding stops the cluster.
@@ -129,39 +244,30 @@ def main() -> None:
     print(bundle, flush=True)
     if arguments.generate_only:
         return
-    queries = read_queries(bundle, arguments)
     with contextlib.ExitStack() as stack:
         data_directory = arguments.data_dir or Path(
             stack.enter_context(tempfile.TemporaryDirectory())
         )
         manifest_path = arguments.cluster or stack.enter_context(
-            start_cluster(arguments.binary, bundle, data_directory, arguments.base_port)
+            start_local_nodes(
+                arguments.binary, bundle, data_directory, arguments.base_port
+            )
         )
         cluster = Cluster(manifest_path, arguments.set, arguments.timeout)
-        if not arguments.no_bind:
+        if not arguments.no_bind and cluster.read_cpu_seconds():
             cluster.bind_large_nodes(bundle)
-        measurements = []
-        for phase in arguments.phases:
-            measurements += run_phase(
-                cluster,
-                phase,
-                [query for query in queries if query["phase"] == phase],
-                arguments.seed,
-            )
-        ranked = sorted(
-            (item for item in measurements if item.plan),
-            key=Measurement.get_ratio,
-            reverse=True,
-        )
-        for item in ranked[: arguments.worst]:
-            if item.outcome == "exact":
-                item.plan = analyze_query(cluster, item.query)
-            print(f"\n{format_details(item)}")
+        cluster.wait_until_ready()
+        if arguments.idle:
+            print(wait_until_idle(cluster, arguments.idle), flush=True)
+        measurements, writer = run_phases(cluster, bundle, arguments)
+        explain_queries(cluster, measurements, arguments)
     if arguments.output:
         write_results(measurements, arguments.output)
-    print(format_summary(measurements))
+    print(format_summary(measurements), writer.format_summary(), sep="\n")
+    accepted = ("exact", *REFUSAL_SQLSTATES * arguments.allow_refusals)
     sys.exit(
-        not all(item.outcome.startswith(ACCEPTED_OUTCOMES) for item in measurements)
+        bool(writer.errors)
+        or not all(item.outcome.startswith(accepted) for item in measurements)
     )
 
 

@@ -6,13 +6,19 @@ Locality is defined on origins, so it also passes through a pinned dimension tab
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from datetime import date, timedelta
 from random import Random
 
 from mesh import Mesh
 
 SPARSE_KEY_SPACE = 1 << 40
 DAY_COUNT = 1000
+FIRST_DATE = date(2024, 1, 1)
+# The event_date of the background writes, which is after that of every initial row.
+WRITE_DATE = FIRST_DATE + timedelta(DAY_COUNT)
+# All but the first are rare, and occur only in a fragment's latest rows.
+STATUSES = ["closed", "open", "assigned", "deferred", "escalated", "disputed"]
 MEASURE_LIMIT = 100_000
 ATTRIBUTE_TYPES = {
     "category": "INTEGER",
@@ -20,6 +26,8 @@ ATTRIBUTE_TYPES = {
     "label": "TEXT",
     "code": "BIGINT",
     "event_date": "DATE",
+    "end_date": "DATE",
+    "status": "TEXT",
     "amount": "BIGINT",
     "price": "DECIMAL(9,2)",
     "ratio": "DOUBLE PRECISION",
@@ -34,6 +42,9 @@ class Entity:
 
     def get_value_space(self) -> int:
         return SPARSE_KEY_SPACE if self.encoding == "sparse" else self.key_count
+
+    def has_keys_on_every_node(self, node_count: int) -> bool:
+        return self.key_count >= 2 * node_count
 
 
 @dataclass(frozen=True)
@@ -70,6 +81,15 @@ class Table:
     missing_fraction: float
     is_time_ordered: bool
     is_category_correlated_with_key: bool
+    # How often the cluster stores each row. DuckDB stores it once, and multiplies by this.
+    copy_count: int = 1
+
+    def list_growing_keys(self) -> list[Key]:
+        """Returns the keys to which the background writes add values."""
+        node_count = len(self.storage_nodes)
+        return [
+            key for key in self.keys if key.entity.has_keys_on_every_node(node_count)
+        ]
 
     def is_dimension(self) -> bool:
         return self.keys[0].distribution == "primary"
@@ -97,6 +117,8 @@ class SchemaGenerator:
         self.random = Random(f"schema {seed}")
         self.mesh = mesh
         self.pins_every_table = seed % 4 == 0
+        self.declares_references = seed % 3 != 1
+        self.has_many_tables = seed % 3 == 2
         self.max_rows = max_rows
         weights = [min(self.random.paretovariate(1.0), 30) for _ in mesh.names]
         self.node_weights = [weight / sum(weights) for weight in weights]
@@ -111,6 +133,9 @@ class SchemaGenerator:
         key_counts += [self.draw_count(50, rows / 100) for _ in range(2)]
         key_counts += [self.draw_count(rows / 200, rows / 4) for _ in range(3)]
         encodings = ["dense"] * 3 + ["sparse"] * 2 + ["text", "composite"]
+        if self.has_many_tables:
+            key_counts += [self.draw_count(50, rows / 10) for _ in range(5)]
+            encodings += random.choices(encodings, k=5)
         random.shuffle(encodings)
         entities = [
             Entity(f"e{index}", key_count, encodings[index])
@@ -121,17 +146,24 @@ class SchemaGenerator:
             for index, entity in enumerate(entities)
         ]
         placements = ["pinned", "fragmented", "pinned", "fragmented", "regional"]
-        for index, placement in enumerate([*placements, random.choice(placements)]):
+        placements += random.choices(placements, k=15 if self.has_many_tables else 1)
+        for index, placement in enumerate(placements):
             limit = rows if placement == "pinned" else self.fragmented_rows
+            limit //= 1 if index < 6 else 4
             row_count = limit if index < 2 else self.draw_count(limit / 30, limit)
-            referenced = random.sample(entities, random.randint(2, 4))
-            keys = [self.draw_reference(entity.name, entity) for entity in referenced]
+            # Equal column names reveal only some of the joins.
+            keys = [
+                self.draw_reference(
+                    entity.name if random.random() < 0.7 else f"f{index}_key{number}",
+                    entity,
+                )
+                for number, entity in enumerate(
+                    random.sample(entities, random.randint(2, 4))
+                )
+            ]
             tables.append(self.draw_table(f"f{index}", row_count, keys, placement))
         centres = random.choices(range(self.mesh.node_count), k=3)
         return Schema(tables, self.node_weights, centres)
-
-    def has_keys_on_every_node(self, entity: Entity) -> bool:
-        return entity.key_count >= 2 * self.mesh.node_count
 
     def draw_dimension(self, entity: Entity, smaller: list[Entity]) -> Table:
         random = self.random
@@ -141,7 +173,7 @@ class SchemaGenerator:
         if random.random() < 0.4:
             keys.append(self.draw_reference("next", entity))
         placements = ["pinned"] * 4
-        if self.has_keys_on_every_node(entity):
+        if entity.has_keys_on_every_node(self.mesh.node_count):
             placements += ["fragmented"] * 4 + ["regional", "scattered"]
         return self.draw_table(
             entity.name, entity.key_count, keys, random.choice(placements)
@@ -154,9 +186,9 @@ class SchemaGenerator:
             entity,
             distribution=random.choice(["uniform", "uniform", "skewed", "ordered"]),
             locality=random.choice([1.0, 0.97, 0.0])
-            * self.has_keys_on_every_node(entity),
+            * entity.has_keys_on_every_node(self.mesh.node_count),
             null_fraction=random.choice([0, 0, 0, 0.02]),
-            is_declared=random.random() < 0.7,
+            is_declared=random.random() < 0.7 and self.declares_references,
         )
 
     def draw_table(
@@ -180,6 +212,7 @@ class SchemaGenerator:
             "label": self.draw_count(5, 5000),
             "code": self.draw_count(100, row_count),
             "event_date": DAY_COUNT,
+            "end_date": DAY_COUNT,
         } | dict.fromkeys(["amount", "price", "ratio"], MEASURE_LIMIT)
         for key in keys:
             columns = key.list_columns()
@@ -200,6 +233,24 @@ class SchemaGenerator:
         )
 
 
+def repeat_fact_rows(schema: Schema, rows_per_node: int) -> Schema:
+    """Sets the copy_count of the fragmented fact tables, so that the mean node has `rows_per_node` of their rows."""
+    facts = [
+        table
+        for table in schema.tables
+        if table.placement == "fragmented" and not table.is_dimension()
+    ]
+    row_count = sum(table.row_count for table in facts)
+    copy_count = max(
+        1, math.ceil(rows_per_node * len(schema.node_weights) / max(row_count, 1))
+    )
+    tables = [
+        replace(table, copy_count=copy_count) if table in facts else table
+        for table in schema.tables
+    ]
+    return replace(schema, tables=tables)
+
+
 def format_schema(schema: Schema, mesh: Mesh) -> str:
     statements = []
     for table in schema.tables:
@@ -209,7 +260,9 @@ def format_schema(schema: Schema, mesh: Mesh) -> str:
             for column in key.list_columns()
         ]
         items += [f"{name} {sql_type}" for name, sql_type in ATTRIBUTE_TYPES.items()]
-        statements.append(f"-- {table.placement}, about {table.row_count} rows")
+        statements.append(
+            f"-- {table.placement}, about {table.row_count * table.copy_count} rows"
+        )
         for key in table.keys:
             entity, columns = key.entity, ", ".join(key.list_columns())
             statements.append(

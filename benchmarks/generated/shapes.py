@@ -43,6 +43,8 @@ class ShapeGenerator:
         self.draw_join_kinds(query)
         while random.random() < 0.25:
             comparisons.append(self.draw_comparison(query))
+        if random.random() < 0.15:
+            comparisons += self.draw_time_range(random.choice(query.joins))
         return replace(query, output=self.draw_output(query))
 
     def draw_tree(self, shape: str, table_count: int) -> tuple[list[Table], list[Join]]:
@@ -140,6 +142,16 @@ class ShapeGenerator:
             ]
         )
         return Comparison(Column(left, name), operator, Column(right, name))
+
+    def draw_time_range(self, join: Join) -> list[Comparison]:
+        """One side's date is in the other's validity period, or in a band after its date."""
+        point, period = self.random.sample([join.parent, join.child], 2)
+        day, start = Column(point, "event_date"), Column(period, "event_date")
+        upper_bounds = [
+            Comparison(day, "<", Column(period, "end_date")),
+            Comparison(day, "<=", start, self.random.choice([1, 3, 7])),
+        ]
+        return [Comparison(day, ">=", start), self.random.choice(upper_bounds)]
 
     def draw_output(self, query: Query) -> Output:
         random = self.random

@@ -1,57 +1,13 @@
-"""Writes a query as a user would, and as a factorized rewrite that enumerates no join."""
+"""Writes the output clauses of a query, and its factorized rewrite, which enumerates no join."""
 
 from collections.abc import Callable, Iterable, Mapping
 
-from query import COUNT_ROWS, Aggregate, Column, Join, Query, restrict_aggregate
+from query import COUNT_ROWS, Aggregate, Column, Query, restrict_aggregate
 
 
 def format_clause(keyword: str, items: Iterable[str], separator: str = ", ") -> str:
     text = separator.join(items)
     return f" {keyword} {text}" if text else ""
-
-
-def format_query(query: Query) -> str:
-    def format_aggregate(aggregate: Aggregate) -> str:
-        return f"{aggregate.function}({' * '.join(map(str, aggregate.factors)) or '*'})"
-
-    return format_output(query, format_block(query, 0, []), str, format_aggregate)
-
-
-def list_join_conditions(query: Query, join: Join) -> list[str]:
-    pairs = zip(
-        join.child_key.list_columns(), join.parent_key.list_columns(), strict=True
-    )
-    return [
-        f"t{join.child}.{child} = t{join.parent}.{parent}" for child, parent in pairs
-    ] + [
-        f"{comparison.left} {comparison.operator} {comparison.right}"
-        for comparison in query.comparisons
-        if max(comparison.get_atoms()) == join.child
-    ]
-
-
-def format_block(query: Query, first_atom: int, correlations: list[str]) -> str:
-    """Returns the FROM and WHERE clauses of the query, or of one of its subqueries."""
-    atoms = query.list_atoms(("inner",), first_atom)
-    text = f"FROM {query.tables[first_atom].name} t{first_atom}"
-    predicates = correlations + [
-        query.filters[atom] for atom in atoms if atom in query.filters
-    ]
-    for join in (join for join in query.joins if join.parent in atoms):
-        conditions = list_join_conditions(query, join)
-        if join.kind in ("semi", "anti"):
-            operator = "EXISTS" if join.kind == "semi" else "NOT EXISTS"
-            predicates.append(
-                f"{operator} (SELECT 1 {format_block(query, join.child, conditions)})"
-            )
-            continue
-        if join.kind == "left":
-            text += " LEFT"
-            conditions += (
-                [query.filters[join.child]] if join.child in query.filters else []
-            )
-        text += f" JOIN {query.tables[join.child].name} t{join.child} ON {' AND '.join(conditions)}"
-    return text + format_clause("WHERE", predicates, " AND ")
 
 
 def format_output(
@@ -206,7 +162,7 @@ def format_subtree(
             for own, other in pairs
         ]
         conditions += [
-            f"{format_column(comparison.left)} {comparison.operator} {format_column(comparison.right)}"
+            comparison.format_sql(format_column)
             for comparison in query.comparisons
             if comparison.get_atoms() & subtree
             and comparison.get_atoms() & joined_atoms
@@ -234,6 +190,9 @@ def format_subtree(
             for factor in partial.factors
             if factor.atom == atom
         ]
+        copy_count = query.tables[atom].copy_count
+        if copy_count > 1 and partial.function in ("count", "sum"):
+            factors.insert(0, f"{copy_count}::BIGINT")
         for child, subtree in subtrees.items():
             part = restrict_aggregate(partial, subtree)
             if part and part in query.list_partials(subtree):

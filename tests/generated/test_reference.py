@@ -8,16 +8,29 @@ from random import Random
 import duckdb
 import pytest
 from answers import are_rows_equal
+from forms import TREE_FORMS, format_query
+from idioms import IDIOMS
 from join_trees import list_join_trees
+from measure import Measurement
 from mesh import Mesh
 from oracle import Oracle
 from query import COUNT_ROWS, Join, Output, Query
+from reference import QueryGenerator, format_forms
+from report import add_comparisons, format_summary
 from rows import write_table
-from schema import Entity, Key, SchemaGenerator, Table
+from schema import (
+    Entity,
+    Key,
+    SchemaGenerator,
+    Table,
+    format_schema,
+    repeat_fact_rows,
+)
 from shapes import ShapeGenerator
-from sql_text import format_factorized_query, format_query
+from sql_text import format_factorized_query
 from survivors import Survivors
 from walk import WalkSearch
+from writes import WriteGenerator
 
 HOP_SECONDS = 0.005
 LINK_BYTES_PER_SECOND = 250_000
@@ -62,6 +75,96 @@ def test_factorized_rewrite_equals_the_query(mesh, tmp_path):
             )
             compared_count += 1
     assert compared_count > 150
+
+
+@pytest.mark.parametrize(("seed", "rows_per_node"), [(2, 0), (3, 200)])
+def test_every_form_has_the_expected_answer_after_the_writes(
+    mesh, tmp_path, seed, rows_per_node
+):
+    schema = repeat_fact_rows(
+        SchemaGenerator(seed, mesh, 200, 200).draw_schema(), rows_per_node
+    )
+    assert any(table.copy_count > 1 for table in schema.tables) == bool(rows_per_node)
+    stored = duckdb.connect(config={"threads": 1})
+    with duckdb.connect(tmp_path / "oracle") as database:
+        for table in schema.tables:
+            write_table(seed, schema, table, mesh, tmp_path, database)
+            stored.execute(
+                f"CREATE TABLE {table.name} AS FROM '{tmp_path}/data/*/{table.name}/*.parquet'"
+            )
+    writes = WriteGenerator(seed, schema, mesh)
+    for _ in range(15):
+        stored.execute(
+            writes.draw_write()["sql"].removesuffix(" ON CONFLICT DO NOTHING")
+        )
+    oracle = Oracle(tmp_path / "oracle", 500, 60)
+    generator = QueryGenerator(seed, schema, mesh, oracle)
+    covered = set()
+    for index in range(90):
+        query = generator.draw_query(index, 0)
+        if (
+            len(query.tables) <= 4
+            and Survivors(query, mesh, oracle).count_join_rows() < 10_000
+        ):
+            expected = generator.compute_reference(query, 0)["expected"]
+            for form, sql in format_forms(query).items():
+                assert are_rows_equal(
+                    stored.execute(sql).fetchall(), expected, False
+                ), sql
+                covered |= {form, query.shape}
+    assert covered >= {*TREE_FORMS, *IDIOMS}
+
+
+def test_writes_add_private_and_shared_join_values(mesh):
+    schema = SchemaGenerator(3, mesh, 200, 200).draw_schema()
+    table = next(table for table in schema.tables if table.name == "f1")
+    key = table.list_growing_keys()[0]
+    database = duckdb.connect()
+    columns = [column for key in table.keys for column in key.list_columns()]
+    writes, holders = WriteGenerator(3, schema, mesh), {}
+    for write in (writes.draw_write() for _ in range(400)):
+        if write["sql"].startswith("INSERT INTO f1 "):
+            rows = write["sql"].removeprefix("INSERT INTO f1 ")
+            sql = f"SELECT {', '.join(key.list_columns())} FROM ({rows}) written({', '.join(columns)})"
+            for value in database.execute(sql).fetchall():
+                holders.setdefault(value, set()).add(write["node"])
+    assert {1, 2} <= {len(nodes) for nodes in holders.values()}
+
+
+def test_consecutive_seeds_include_undeclared_joins_and_many_tables(mesh):
+    texts = [
+        format_schema(SchemaGenerator(seed, mesh, 200, 200).draw_schema(), mesh)
+        for seed in (9, 10, 11)
+    ]
+    assert ["REFERENCES" in text for text in texts] == [True, False, True]
+    assert [text.count("CREATE TABLE") for text in texts] == [13, 13, 32]
+
+
+def test_summary_counts_a_refusal_as_a_miss_in_every_comparison():
+    def create_measurement(phase, shape_index, outcome, seconds):
+        query = {
+            "id": f"q{shape_index}",
+            "phase": phase,
+            "shape_index": shape_index,
+            "reference_seconds": 0.5,
+        }
+        return Measurement(query, outcome, seconds)
+
+    measurements = [
+        create_measurement("first", 0, "exact", 0.6),
+        create_measurement("first", 1, "54000: refused", 0.1),
+        create_measurement("new_literals", 0, "exact", 0.5),
+        create_measurement("new_literals", 1, "exact", 0.5),
+        create_measurement("forms", 0, "exact", 0.4),
+        create_measurement("forms", 0, "exact", 0.7),
+        create_measurement("forms", 0, "exact", 0.9),
+        create_measurement("forms", 0, "54000: refused", 0.1),
+    ]
+    add_comparisons(measurements)
+    summary = format_summary(measurements)
+    assert "above 3x the reference time: 1 of 2 (50%)" in summary
+    assert "above 2.0x plus 0.3 s of that: 1 of 2 q1" in summary
+    assert "above 1.5x plus 0.2 s of that: 2 of 4" in summary
 
 
 @pytest.mark.parametrize(

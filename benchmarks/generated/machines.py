@@ -1,0 +1,209 @@
+#!/usr/bin/env python3
+"""Runs a bundle's nodes on one or several machines. Unlike `cutwise cluster up`, it runs no ANALYZE.
+
+    configure    once: writes the topology with addresses, the credentials and cluster.json
+    list-homes   prints the nodes whose data one machine needs
+    serve        on each machine: seeds its nodes if they are new, and runs them until SIGTERM
+
+docs/generated-workloads.md has the procedure.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from cluster import Cluster
+from mesh import Mesh
+from reference import Record
+
+LOOPBACK = "127.0.0.1"
+PORTS_PER_NODE = 4
+
+
+def write_manifest(path: Path, nodes: list[Record]) -> None:
+    path.touch(0o600)
+    path.write_text(json.dumps({"nodes": nodes}))
+
+
+def configure_cluster(
+    binary: Path, bundle: Path, config: Path, hosts: list[str], base_port: int
+) -> None:
+    """Each host gets an equal number of nodes that are close in the mesh."""
+    topology = json.loads((bundle / "topology.json").read_text())
+    order = Mesh(bundle / "topology.json").list_spectral_orders()[0]
+    nodes = []
+    for host, indexes in zip(hosts, np.array_split(order, len(hosts)), strict=True):
+        for number, index in enumerate(sorted(indexes)):
+            port = base_port + PORTS_PER_NODE * number
+            topology["nodes"][index]["address"] = f"{host}:{port + 1}"
+            nodes.append(
+                {"id": topology["nodes"][index]["id"], "host": host, "port": port}
+            )
+    config.mkdir(parents=True, exist_ok=True)
+    (config / "topology.json").write_text(json.dumps(topology))
+    shutil.copy(bundle / "schema.sql", config)
+    subprocess.check_output(
+        [binary, "credentials", "--topology", config / "topology.json"]
+    )
+    password = (config / "credentials/operator.password").read_text().strip()
+    for node in nodes:
+        node["dsn"] = (
+            f"postgresql://operator:{password}@{node['host']}:{node['port']}/cutwise"
+        )
+        scheme = "http" if node["host"] == LOOPBACK else "https"
+        node["metrics_url"] = f"{scheme}://{node['host']}:{node['port'] + 2}/metrics"
+    write_manifest(config / "cluster.json", sorted(nodes, key=lambda node: node["id"]))
+
+
+def list_host_nodes(config: Path, host: str) -> list[Record]:
+    nodes = json.loads((config / "cluster.json").read_text())["nodes"]
+    return [node for node in nodes if node["host"] == host]
+
+
+def list_homes(binary: Path, config: Path, host: str) -> set[str]:
+    return {
+        home
+        for node in list_host_nodes(config, host)
+        for home in subprocess.check_output(
+            [binary, "seed", "--bundle", config, "--id", node["id"], "--list-homes"],
+            text=True,
+        ).split()
+    }
+
+
+def seed_nodes(binary: Path, bundle: Path, config: Path, nodes: list[Record]) -> None:
+    """Skips a node whose data_dir exists."""
+    (config / "data").unlink(missing_ok=True)
+    (config / "data").symlink_to((bundle / "data").resolve())
+    commands = [
+        [
+            binary,
+            "seed",
+            "--bundle",
+            config,
+            "--id",
+            node["id"],
+            "--data-dir",
+            node["data_dir"],
+        ]
+        for node in nodes
+        if not Path(node["data_dir"]).exists()
+    ]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        list(threads.map(subprocess.check_output, commands))
+
+
+@contextlib.contextmanager
+def start_nodes(
+    binary: Path, bundle: Path, config: Path, host: str, data_directory: Path
+) -> Iterator[Path]:
+    """Yields the path of a cluster.json with the nodes of `host` and their process ids."""
+    nodes: list[Record] = [
+        node | {"data_dir": str(data_directory.resolve() / node["id"])}
+        for node in list_host_nodes(config, host)
+    ]
+    (data_directory / "cluster-logs").mkdir(parents=True, exist_ok=True)
+    seed_nodes(binary, bundle, config, nodes)
+    interface = LOOPBACK if host == LOOPBACK else "0.0.0.0"
+    processes = []
+    try:
+        for node in nodes:
+            node["command"] = [
+                str(binary.resolve()),
+                "node",
+                f"--id={node['id']}",
+                f"--topology={config.resolve() / 'topology.json'}",
+                f"--data-dir={node['data_dir']}",
+                f"--sql-listen={interface}:{node['port']}",
+                f"--mesh-listen={interface}:{node['port'] + 1}",
+                f"--http-listen={interface}:{node['port'] + 2}",
+                "--emulate-latency",
+            ]
+            with (data_directory / "cluster-logs" / f"{node['id']}.log").open(
+                "a"
+            ) as log:
+                processes.append(
+                    subprocess.Popen(node["command"], stdout=log, stderr=log)
+                )
+            node["pid"] = processes[-1].pid
+        write_manifest(data_directory / "cluster.json", nodes)
+        yield data_directory / "cluster.json"
+    finally:
+        (data_directory / "cluster.json").unlink(missing_ok=True)
+        for process in processes:
+            process.terminate()
+        for process in processes:
+            process.wait()
+
+
+def start_local_nodes(
+    binary: Path, bundle: Path, data_directory: Path, base_port: int
+) -> contextlib.AbstractContextManager[Path]:
+    config = data_directory / "config"
+    if not (config / "cluster.json").exists():
+        configure_cluster(binary, bundle, config, [LOOPBACK], base_port)
+    return start_nodes(binary, bundle, config, LOOPBACK, data_directory)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+    configure, homes, serve = (
+        commands.add_parser(name) for name in ("configure", "list-homes", "serve")
+    )
+    for command in (configure, homes, serve):
+        command.add_argument("--binary", type=Path, default="target/release/cutwise")
+        command.add_argument("--config", type=Path, required=True)
+    for command in (configure, serve):
+        command.add_argument("--bundle", type=Path, required=True)
+    for command in (homes, serve):
+        command.add_argument(
+            "--host", required=True, help="this machine, as named in --hosts"
+        )
+    configure.add_argument("--hosts", nargs="+", required=True)
+    configure.add_argument("--base-port", type=int, default=10000)
+    serve.add_argument("--data-dir", type=Path, required=True)
+    serve.add_argument(
+        "--no-bind", action="store_true", help="let large nodes use every core"
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    binary, config = arguments.binary, arguments.config
+    if arguments.command == "configure":
+        configure_cluster(
+            binary, arguments.bundle, config, arguments.hosts, arguments.base_port
+        )
+    elif not list_host_nodes(config, arguments.host):
+        raise SystemExit(
+            f"{config / 'cluster.json'} has no node on host {arguments.host}"
+        )
+    elif arguments.command == "list-homes":
+        print(*sorted(list_homes(binary, config, arguments.host)), sep="\n")
+    else:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with (
+            contextlib.suppress(KeyboardInterrupt),
+            start_nodes(
+                binary, arguments.bundle, config, arguments.host, arguments.data_dir
+            ) as manifest_path,
+        ):
+            if not arguments.no_bind:
+                Cluster(manifest_path, []).bind_large_nodes(arguments.bundle)
+            signal.pause()
+
+
+if __name__ == "__main__":
+    main()
