@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 thread_local! {
     /// The format of the value that this thread is decoding. Serde passes no context to a field.
@@ -23,6 +23,13 @@ pub(crate) fn decode_since_version_2<'de, D: Deserializer<'de>, T: Deserialize<'
     deserializer: D,
 ) -> Result<T, D::Error> {
     if DECODED_VERSION.get() < 2 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
+/// Decodes a field that format version 2 lacks, and gives it its default value in an older file.
+pub(crate) fn decode_since_version_3<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if DECODED_VERSION.get() < 3 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
 fn decode_value<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState};
+use cutwise_types::{
+    Error, NodeId, NodeSet, Position, PossibleLoss, Result, SqlState, TableId, TableSchema,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT};
@@ -18,6 +20,12 @@ pub struct RecoveryState {
     pub handovers: BTreeMap<NodeId, Handover>,
     /// The version of the last seal under which each home revoked the reads of its candidates.
     revoking_seal_versions: BTreeMap<NodeId, u64>,
+    /// The homes whose fragments may lack acknowledged writes since a forced recovery.
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
+    /// The tables that keep diverged rows, each with the home that wrote them.
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    diverged_tables: BTreeMap<TableId, NodeId>,
 }
 
 /// A change of a candidate list that no old candidate has confirmed in the home's log.
@@ -62,11 +70,50 @@ pub enum RecoveryChange {
         seal_version: u64,
         handover_version: Option<u64>,
     },
+    /// The surviving copies end at `position`, and `candidates` may have later entries. No entry
+    /// after `watermark` is known.
+    RecordPossibleLoss {
+        candidates: NodeSet,
+        position: Position,
+        watermark: Position,
+    },
+    /// The writes of the `expected` loss have returned.
+    ResolvePossibleLoss {
+        expected: PossibleLoss,
+    },
+    AcknowledgeLoss,
+    /// Creates a table for diverged rows of the node.
+    CreateDivergedTable(TableSchema),
 }
 
 impl RecoveryChange {
     pub fn apply_to(self, node: NodeId) -> CatalogChange {
         CatalogChange::Recovery { node, change: self }
+    }
+}
+
+impl RecoveryState {
+    fn record_possible_loss(
+        &mut self,
+        home: NodeId,
+        candidates: &NodeSet,
+        position: Position,
+        watermark: Position,
+    ) {
+        let previous = self.possible_losses.get(&home);
+        let mut loss = PossibleLoss {
+            candidates: candidates.clone(),
+            fork_incarnation: watermark.incarnation + PossibleLoss::INCARNATION_MARGIN,
+            follows_fork: previous.is_some_and(|loss| {
+                !loss.is_acknowledged && (loss.follows_fork || !loss.is_open_at(watermark))
+            }),
+            is_acknowledged: false,
+        };
+        if let Some(previous) = previous.filter(|previous| previous.is_open_at(position)) {
+            loss.candidates = candidates.union(&previous.candidates);
+            loss.fork_incarnation = loss.fork_incarnation.max(previous.fork_incarnation);
+        }
+        self.possible_losses.insert(home, loss);
     }
 }
 
@@ -76,6 +123,18 @@ impl CatalogSnapshot {
             seal.position.is_none()
                 && self.recovery.revoking_seal_versions.get(&home) == Some(&seal.version)
         })
+    }
+
+    /// Lists the homes whose rows are read with a warning.
+    pub fn list_incomplete_homes(&self) -> NodeSet {
+        let losses = self.recovery.possible_losses.iter();
+        losses.filter(|(_, loss)| !loss.is_acknowledged).map(|(&home, _)| home).collect()
+    }
+
+    /// Lists the names of the tables that keep diverged rows of `home`.
+    pub fn list_diverged_tables(&self, home: NodeId) -> Vec<&str> {
+        let entries = self.recovery.diverged_tables.iter().filter(|(_, writer)| **writer == home);
+        entries.filter_map(|(&id, _)| Some(self.get_table_by_id(id)?.name.as_str())).collect()
     }
 
     pub fn get_handover_version(&self, home: NodeId) -> Option<u64> {
@@ -130,6 +189,29 @@ impl CatalogSnapshot {
             RecoveryChange::ExpectSeal { seal_version, handover_version }
                 if has_seal(seal_version)
                     && self.get_handover_version(node) == handover_version => {}
+            RecoveryChange::RecordPossibleLoss { ref candidates, position, watermark } => self
+                .recovery
+                .record_possible_loss(node, candidates, position, watermark.max(position)),
+            RecoveryChange::ResolvePossibleLoss { ref expected }
+                if self.recovery.possible_losses.get(&node) == Some(expected) =>
+            {
+                self.recovery.possible_losses.remove(&node);
+                if expected.follows_fork {
+                    let earlier_loss = PossibleLoss { fork_incarnation: 0, ..expected.clone() };
+                    self.recovery.possible_losses.insert(node, earlier_loss);
+                }
+            }
+            RecoveryChange::AcknowledgeLoss => {
+                self.recovery
+                    .possible_losses
+                    .entry(node)
+                    .and_modify(|loss| loss.is_acknowledged = true);
+            }
+            RecoveryChange::CreateDivergedTable(ref schema) => {
+                self.recovery.diverged_tables.insert(self.next_table_id, node);
+                let schema = schema.clone();
+                self.apply_in_place(&CatalogChange::CreateTable { schema, if_not_exists: false })?
+            }
             _ => {
                 let name = self.topology.get_name(node);
                 let message = format!("the seal of node {name} changed concurrently");

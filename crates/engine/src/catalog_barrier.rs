@@ -46,15 +46,21 @@ impl BarrierReport {
     ///
     /// A restarted home writes only when it has the catalog version of all its candidates, so two
     /// durable copies among them outlast the loss of a disk. A home with one candidate needs that
-    /// one. A sealed or joining node writes only under a later version than `catalog`.
+    /// one. A sealed or joining node writes only under a later version than `catalog`, unless its
+    /// seal was forced without a candidate, which may be cut off together with it.
     pub fn list_confirmed_homes(&self, catalog: &CatalogSnapshot) -> NodeSet {
         let is_confirmed = |&home: &NodeId| {
             let candidates = catalog.get_candidates(home);
             let is_durable = |&node: &NodeId| self.durable_nodes.contains(node);
             let is_remembered = candidates.iter().all(is_durable)
                 || (is_durable(&home) && candidates.iter().any(is_durable));
+            let is_sealed = catalog.seals.get(&home).is_some_and(|seal| {
+                let loss = catalog.recovery.possible_losses.get(&home);
+                seal.position
+                    .is_some_and(|position| loss.is_none_or(|loss| !loss.is_open_at(position)))
+            });
             (self.informed_nodes.contains(home) && is_remembered)
-                || catalog.seals.get(&home).is_some_and(|seal| seal.position.is_some())
+                || is_sealed
                 || catalog.is_joining(home)
         };
         catalog.topology.list_nodes().iter().filter(is_confirmed).collect()

@@ -2,11 +2,13 @@
 //!
 //! A restarted node cannot tell whether its disk was replaced by an older copy. Disks are assumed
 //! to lose data one at a time, so the declaration that another disk is the lost one settles that.
+//! If a fragment has lost a second disk, the declaration needs `FORCE`, and the catalog records it.
 
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
-use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use cutwise_storage::{LossRisk, SurvivingCopies};
+use cutwise_types::{Error, NodeId, NodeSet, Position, Result, SqlState};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,96 +20,179 @@ const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the neighbours of the lost nodes may take to resume, beyond the revocation delay.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A fragment that may lack acknowledged writes without the lost nodes.
+struct EndangeredFragment {
+    home: NodeId,
+    risk: LossRisk,
+}
+
 impl Session {
-    /// If `is_forced`, a fragment without a surviving copy reads as empty until its home returns.
+    /// Fails unless `is_forced` if an acknowledged write may be missing afterwards.
     pub(crate) async fn declare_nodes_lost(
         &mut self,
         names: &str,
         is_forced: bool,
     ) -> Result<StatementResult> {
-        if self.transaction.status != TransactionStatus::Idle || !self.transaction.writes.is_empty()
-        {
-            return Err(Error::unsupported("ALTER CLUSTER in a transaction"));
-        }
+        self.check_no_transaction()?;
         let node = &self.node.clone();
         let nodes = find_unreachable_nodes(node, names)?;
         node.catalog.declare_voters_lost(&nodes).await?;
         let catalog = node.catalog.refresh().await?;
-        let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes);
+        let reachable_nodes = node.mesh.get_link_state().get_reachable_nodes().clone();
+        let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes.difference(&reachable_nodes));
+        let fragments = list_endangered_fragments(node, &catalog, &nodes, lost_nodes).await?;
+        let mut changes = self.accept_risks(&catalog, fragments, is_forced)?;
         let homes = Vec::from_iter(nodes.iter());
-        let checks =
-            homes.iter().map(|&home| check_survivors(node, &catalog, home, lost_nodes, is_forced));
-        let notices = try_join_all(checks.collect::<Vec<_>>()).await?;
-
-        let changes = homes.iter().flat_map(|&home| {
+        changes.extend(homes.iter().flat_map(|&home| {
             [RecoveryChange::SetLost(true).apply_to(home), CatalogChange::BeginSeal { home }]
-        });
-        let catalog = node.catalog.propose(CatalogChange::Batch(changes.collect())).await?;
-        let seals = homes.iter().map(|&home| finish_seal(node, &catalog, home, lost_nodes));
-        try_join_all(seals.collect::<Vec<_>>()).await?;
-        self.notices.extend(notices.into_iter().flatten());
-        run_catalog_barrier(node, node.catalog.get_snapshot().version).await;
+        }));
+        let catalog = node.catalog.propose(CatalogChange::Batch(changes)).await?;
+
+        let surveys = homes.iter().map(|&home| wait_for_seal(node, &catalog, home, lost_nodes));
+        let (mut changes, mut fragments) = (Vec::new(), Vec::new());
+        for (&home, survivors) in homes.iter().zip(try_join_all(surveys.collect::<Vec<_>>()).await?)
+        {
+            let Some(survivors) = survivors else { continue };
+            changes.push(plan_final_seal(node, &catalog, home, &survivors));
+            // A disk may have been lost since the first survey.
+            fragments.extend(survivors.risk.map(|risk| EndangeredFragment { home, risk }));
+        }
+        changes.extend(self.accept_risks(&catalog, fragments, is_forced)?);
+        let version = node.catalog.propose(CatalogChange::Batch(changes)).await?.version;
+        run_catalog_barrier(node, version).await;
         self.notices.extend(wait_for_neighbours(node, &catalog, &homes).await);
         Ok(StatementResult::from_tag("ALTER CLUSTER"))
+    }
+
+    pub(crate) fn check_no_transaction(&self) -> Result<()> {
+        if self.transaction.status != TransactionStatus::Idle || !self.transaction.writes.is_empty()
+        {
+            return Err(Error::unsupported("ALTER CLUSTER in a transaction"));
+        }
+        Ok(())
+    }
+
+    /// Returns the changes that record the risks of `fragments` which `catalog` does not have yet.
+    fn accept_risks(
+        &mut self,
+        catalog: &CatalogSnapshot,
+        mut fragments: Vec<EndangeredFragment>,
+        is_forced: bool,
+    ) -> Result<Vec<CatalogChange>> {
+        fragments.retain(|fragment| !fragment.is_recorded(catalog));
+        let risks: Vec<_> =
+            fragments.iter().map(|fragment| fragment.describe_risk(catalog)).collect();
+        if !is_forced && !risks.is_empty() {
+            let message = format!(
+                "{}; start or reconnect one of the named nodes of each fragment with its latest data \
+                 directory, or continue without those writes with FORCE (--force)",
+                risks.join("; ")
+            );
+            return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
+        }
+        for risk in risks {
+            tracing::warn!("overridden by FORCE: {risk}");
+            self.warnings.push(format!("overridden by FORCE: {risk}"));
+        }
+        Ok(fragments.into_iter().map(EndangeredFragment::into_change).collect())
+    }
+}
+
+impl EndangeredFragment {
+    /// Whether an earlier forced declaration has accepted the same risk.
+    fn is_recorded(&self, catalog: &CatalogSnapshot) -> bool {
+        let Self { home, risk } = self;
+        let sealed_position = catalog.seals.get(home).and_then(|seal| seal.position);
+        catalog.recovery.possible_losses.get(home).is_some_and(|loss| {
+            loss.is_open_at(risk.position.max(risk.watermark))
+                && risk.candidates.is_subset(&loss.candidates)
+                && sealed_position <= Some(risk.position)
+        })
+    }
+
+    fn describe_risk(&self, catalog: &CatalogSnapshot) -> String {
+        let LossRisk { candidates, position, watermark } = &self.risk;
+        let name = catalog.topology.get_name(self.home);
+        let nodes = [self.home].into_iter().chain(candidates.iter());
+        let holders: Vec<_> = nodes.map(|node| catalog.topology.get_name(node)).collect();
+        let extent = match watermark.sequence.saturating_sub(position.sequence) {
+            _ if *position == Position::default() => {
+                format!("no copy of the rows of node {name} survives")
+            }
+            0 => format!("node {name} may lose acknowledged writes"),
+            count => format!("node {name} would lose at least {count} log entries"),
+        };
+        format!("{extent} without the disks of {}", holders.join(", "))
+    }
+
+    fn into_change(self) -> CatalogChange {
+        let LossRisk { candidates, position, watermark } = self.risk;
+        RecoveryChange::RecordPossibleLoss { candidates, position, watermark }.apply_to(self.home)
     }
 }
 
 /// Resolves comma-separated `names`.
-fn find_unreachable_nodes(node: &Node, names: &str) -> Result<NodeSet> {
+pub(crate) fn find_nodes(node: &Node, names: &str) -> Result<NodeSet> {
     let topology = node.mesh.get_topology();
-    let find_node = |name| match topology.find_node(name) {
-        None => {
-            Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist")))
-        }
-        Some(id) if node.mesh.is_reachable(id) => {
-            let message = format!("node {name} is running, so it cannot be declared lost");
-            Err(Error::new(SqlState::INVALID_PARAMETER, message))
-        }
-        Some(id) => Ok(id),
+    let find_node = |name| {
+        topology.find_node(name).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
+        })
     };
     names.split(',').map(str::trim).map(find_node).collect()
 }
 
-/// Returns a notice if acknowledged writes of `home` may be on lost disks only.
-async fn check_survivors(
-    node: &Node,
-    catalog: &CatalogSnapshot,
-    home: NodeId,
-    lost_nodes: &NodeSet,
-    is_forced: bool,
-) -> Result<Option<String>> {
-    let survivors = node.store.find_surviving_copies(home, lost_nodes).await?;
-    let name = catalog.topology.get_name(home);
-    if survivors.holder.is_none() {
-        let risk = format!("no copy of the rows of node {name} survives");
-        if is_forced {
-            return Ok(Some(format!("overridden by FORCE: {risk}, so queries leave them out")));
-        }
-        let message = format!(
-            "{risk}; start a node that has one, or continue without them with FORCE (--force)"
-        );
-        return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
-    }
-    let matches_seal =
-        catalog.seals.get(&home).is_some_and(|seal| seal.position == Some(survivors.position));
-    Ok((survivors.may_lack_writes && !matches_seal).then(|| {
-        format!("node {name} has lost a replica too, so its last writes may have no surviving copy")
-    }))
+fn find_unreachable_nodes(node: &Node, names: &str) -> Result<NodeSet> {
+    let nodes = find_nodes(node, names)?;
+    let Some(running) = nodes.iter().find(|&id| node.mesh.is_reachable(id)) else {
+        return Ok(nodes);
+    };
+    let topology = node.mesh.get_topology();
+    let message =
+        format!("node {} is running, so it cannot be declared lost", topology.get_name(running));
+    Err(Error::new(SqlState::INVALID_PARAMETER, message))
 }
 
-/// Ends the log of `home` at its most advanced surviving copy.
-async fn finish_seal(
+/// Checks the fragments that `nodes` own, and those of the running homes that they may replicate.
+async fn list_endangered_fragments(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    nodes: &NodeSet,
+    lost_nodes: &NodeSet,
+) -> Result<Vec<EndangeredFragment>> {
+    let is_affected = |&home: &NodeId| {
+        let mut replicas =
+            catalog.topology.get_neighbours(home).iter().chain(catalog.get_candidates(home));
+        nodes.contains(home)
+            || node.mesh.is_reachable(home) && replicas.any(|&id| nodes.contains(id))
+    };
+    let assess_home = |home| async move {
+        let risk = match nodes.contains(home) {
+            true => node.store.find_surviving_copies(home, lost_nodes, catalog.version).await?.risk,
+            false => node.store.assess_running_home(home, lost_nodes).await?,
+        };
+        Ok::<_, Error>(risk.map(|risk| EndangeredFragment { home, risk }))
+    };
+    let checks: Vec<_> =
+        catalog.topology.list_nodes().iter().filter(is_affected).map(assess_home).collect();
+    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
+}
+
+/// Returns the copies of `home` once they take no more entries, or `None` if it has returned and
+/// lifted its seal already.
+async fn wait_for_seal(
     node: &Node,
     catalog: &CatalogSnapshot,
     home: NodeId,
     lost_nodes: &NodeSet,
-) -> Result<()> {
-    // The home may have returned and lifted the seal already.
-    let Some(seal) = catalog.seals.get(&home) else { return Ok(()) };
+) -> Result<Option<SurvivingCopies>> {
+    let Some(seal) = catalog.seals.get(&home) else { return Ok(None) };
     let deadline = Instant::now() + SEAL_TIMEOUT;
-    let survivors = loop {
-        match node.store.find_surviving_copies(home, lost_nodes).await {
-            Ok(survivors) if survivors.seal_version == Some(seal.version) => break survivors,
+    loop {
+        match node.store.find_surviving_copies(home, lost_nodes, catalog.version).await {
+            Ok(survivors) if survivors.seal_version == Some(seal.version) => {
+                return Ok(Some(survivors));
+            }
             _ if Instant::now() < deadline => sleep(SEAL_POLL_INTERVAL).await,
             Err(error) => return Err(error),
             Ok(_) => {
@@ -118,11 +203,20 @@ async fn finish_seal(
                 return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
         }
-    };
-    let position = survivors.position;
+    }
+}
+
+/// Returns the change that ends the log of the sealed `home` at its most advanced surviving copy.
+pub(crate) fn plan_final_seal(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    home: NodeId,
+    survivors: &SurvivingCopies,
+) -> CatalogChange {
+    let (seal, position) = (catalog.seals[&home], survivors.position);
     let has_candidate =
         catalog.get_candidates(home).iter().any(|&candidate| node.mesh.is_reachable(candidate));
-    let change = match survivors.holder {
+    match survivors.holder {
         Some(_) if has_candidate && seal.position.is_none_or(|sealed| sealed == position) => {
             CatalogChange::FinishSeal { home, version: seal.version, position }
         }
@@ -130,8 +224,7 @@ async fn finish_seal(
             let holder = holder.unwrap_or(node.get_id());
             RecoveryChange::MoveSeal { seal_version: seal.version, position, holder }.apply_to(home)
         }
-    };
-    node.catalog.propose(change).await.map(drop)
+    }
 }
 
 /// Waits until the running neighbours of `homes` are readable, and returns a notice if they are not.

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Session;
 use crate::catalog_barrier::serve_catalog_barriers;
+use crate::diverged_tables::import_diverged_copies;
 use crate::dropped_tables::inspect_dropped_fragments;
 use crate::expiry_clock::ExpiryClock;
 use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
@@ -113,8 +114,14 @@ impl Node {
         };
         let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;
         let store_configuration = build_store_configuration(&catalog.get_snapshot());
-        let store =
-            Store::start(disk.clone(), mesh.clone(), store_configuration, shutdown.clone()).await?;
+        let store = Store::start(
+            disk.clone(),
+            mesh.clone(),
+            store_configuration,
+            config.seed,
+            shutdown.clone(),
+        )
+        .await?;
         let admission = Admission::new(config.admission_limits);
         let executor_config = ExecutorConfig {
             admission: admission.clone(),
@@ -145,6 +152,7 @@ impl Node {
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
+        node.spawn_task(import_diverged_copies(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
         node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)

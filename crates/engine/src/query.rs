@@ -11,9 +11,10 @@ use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
-use cutwise_types::{Batch, Error, Result, TableId};
+use cutwise_types::{Batch, Error, NodeSet, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::loss_warnings::list_scanned_homes;
 use crate::settings::{
     CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
 };
@@ -77,6 +78,8 @@ impl Session {
         // A query that waits for other nodes must not block this node's writers.
         self.transaction.write_guard = None;
         let _permit = reserve_query_slot(&self.node)?;
+        let homes = list_scanned_homes(&plan);
+        self.add_loss_warning(&homes);
         let request = self.build_request(plan)?;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request.plan);
         let output = tokio::select! {
@@ -84,6 +87,7 @@ impl Session {
             output = self.node.executor.run_query(request) => output?,
             error = outage => return Err(error),
         };
+        self.add_loss_warning(&homes);
         self.notices.extend(output.notices);
         Ok(output.batch)
     }
@@ -125,6 +129,9 @@ impl Session {
                 .await
                 .map_err(name_tables)?
                 .snapshots;
+        }
+        if !snapshots.is_empty() {
+            self.add_loss_warning(&NodeSet::single(self.node.get_id()));
         }
         Ok(snapshots)
     }

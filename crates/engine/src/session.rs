@@ -57,6 +57,7 @@ pub struct Session {
     /// Savepoints have increasing ids, from 1.
     pub(crate) latest_savepoint_id: u64,
     pub(crate) notices: Vec<String>,
+    pub(crate) warnings: Vec<String>,
     pub(crate) statement_text: Arc<str>,
     /// The catalog that the current statement was bound against.
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
@@ -83,6 +84,7 @@ impl Session {
             transaction: Transaction::default(),
             latest_savepoint_id: 0,
             notices: Vec::new(),
+            warnings: Vec::new(),
             statement_text: "".into(),
             node_selection: Arc::default(),
             statement_deadline: None,
@@ -320,6 +322,7 @@ impl Session {
             Statement::DeclareLost { node_names, is_forced } => {
                 self.declare_nodes_lost(&node_names, is_forced).await?
             }
+            Statement::AcknowledgeLoss { node_names } => self.acknowledge_loss(&node_names).await?,
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
             }
@@ -441,6 +444,13 @@ impl Session {
 
     pub fn get_cancel_handle(&self) -> CancelHandle {
         self.cancel_handle.clone()
+    }
+
+    pub fn take_warnings(&mut self) -> Vec<String> {
+        if self.get_settings().has_value(CLIENT_MIN_MESSAGES, "error") {
+            self.warnings.clear();
+        }
+        std::mem::take(&mut self.warnings)
     }
 
     pub fn take_notices(&mut self) -> Vec<String> {

@@ -64,6 +64,9 @@ pub enum Statement {
         node_names: String,
         is_forced: bool,
     },
+    AcknowledgeLoss {
+        node_names: String,
+    },
     /// `json` is the content of a topology file.
     SetTopology {
         json: String,

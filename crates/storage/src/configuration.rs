@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_runtime::Stopwatch;
-use cutwise_types::{NodeId, NodeSet, TableId};
+use cutwise_types::{NodeId, NodeSet, PossibleLoss, TableId};
 
 use crate::Position;
 use crate::fragment::Fragment;
@@ -31,6 +31,8 @@ pub struct StoreConfiguration {
     pub handovers: BTreeMap<NodeId, HandoverState>,
     /// The nodes whose disks an operator has declared lost.
     pub lost_nodes: NodeSet,
+    /// The homes that an operator has forced to continue although they may lack acknowledged writes.
+    pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
 }
@@ -77,6 +79,11 @@ impl StoreConfiguration {
     pub(crate) fn find_handover(&self, home: NodeId, position: Position) -> Option<&HandoverState> {
         let handover = self.handovers.get(&home)?;
         (position.incarnation <= handover.position.incarnation).then_some(handover)
+    }
+
+    /// Returns the possible loss of `home`, unless a copy at `position` is past its fork.
+    pub(crate) fn find_open_loss(&self, home: NodeId, position: Position) -> Option<&PossibleLoss> {
+        self.possible_losses.get(&home).filter(|loss| loss.is_open_at(position))
     }
 
     /// Returns the nodes that may have confirmed the entry after the last one of `fragment`.

@@ -33,8 +33,11 @@ pub(crate) struct Context {
     pub space: DiskSpace,
     pub shutdown: CancellationToken,
     pub start_time: Instant,
+    /// Differs between the processes of a node.
+    pub nonce: u64,
     /// Notified when a copy needs a new [`StoreConfiguration::quorum_read`].
     pub quorum_read_request: Notify,
+    pub diverged_copy_notification: Notify,
     configuration: Mutex<Arc<StoreConfiguration>>,
     /// The longest lease, and the topology that it was computed for.
     max_lease: Mutex<(Arc<Topology>, Duration)>,
@@ -50,6 +53,7 @@ impl Context {
         mesh: Mesh,
         disk: Arc<dyn Disk>,
         configuration: StoreConfiguration,
+        nonce: u64,
         shutdown: CancellationToken,
     ) -> Self {
         let topology = mesh.get_topology();
@@ -61,7 +65,9 @@ impl Context {
             space: DiskSpace::default(),
             shutdown,
             start_time: Instant::now(),
+            nonce,
             quorum_read_request: Notify::new(),
+            diverged_copy_notification: Notify::new(),
             configuration: Mutex::new(Arc::new(configuration)),
             max_lease: Mutex::new((topology, max_lease)),
         }

@@ -7,6 +7,7 @@
 mod bulk;
 mod configuration;
 mod context;
+mod divergence;
 mod fragment;
 mod home;
 mod local;
@@ -23,16 +24,18 @@ mod space;
 mod status;
 mod store;
 mod survey;
+mod survivors;
 mod write;
 
 pub use bulk::{BulkLoad, StagedRows};
 pub use configuration::{HandoverState, SealState, StoreConfiguration};
 pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
 pub use cutwise_types::Position;
+pub use divergence::DivergedCopy;
 pub use fragment::keys::{create_duplicate_key_error, find_rows_by_key};
 pub use pin::{Fence, Pin, compute_max_lease};
 pub use seeder::FragmentSeeder;
 pub use status::{CopyStatus, HandoverStatus, ReplicaStatus, TableStatus};
 pub use store::Store;
-pub use survey::SurvivingCopies;
+pub use survivors::{LossRisk, SurvivingCopies};
 pub use write::{PendingWrite, WriteGuard};

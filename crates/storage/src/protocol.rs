@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Position;
 use crate::local::fences::FenceId;
 use crate::local::fetcher::RowRequest;
+use crate::local::log_format::Condition;
 use crate::local::state::Transfer;
 
 /// The incarnation of the home, and the number of a session within it.
@@ -27,13 +28,7 @@ pub(crate) enum Request {
         needs_quorum_read: bool,
     },
     /// From the home. Returns an [`AppendReply`] once the entries are durable and unfenced.
-    Append {
-        session: SessionId,
-        previous: Position,
-        transfer: Transfer,
-        /// Whether the home has synced all entries of `transfer`.
-        is_synced: bool,
-    },
+    Append(AppendRequest),
     /// From the home. Returns at once.
     Ping,
     /// From the home: download a segment that an entry will name. Returns whether it is complete.
@@ -55,10 +50,25 @@ pub(crate) enum Request {
     SolicitSession,
     /// Returns a [`CopyReport`](crate::survey::CopyReport), also if the receiver has no copy.
     Describe,
+    /// Returns the [`Lineage`](crate::fragment::lineage::Lineage) of a reconciled home, or of a copy
+    /// that is not behind `minimum`.
+    DescribeLineage { minimum: Position },
     /// From the home to its witness. Returns once the position is durable.
     RecordWatermark(Position),
     /// From a candidate. Succeeds if the home grants a read lease.
     RenewReadLease { catalog_version: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AppendRequest {
+    pub session: SessionId,
+    /// The position that `transfer` follows.
+    pub previous: Position,
+    pub transfer: Transfer,
+    /// Whether the home has synced all entries of `transfer`.
+    pub is_synced: bool,
+    /// The last entry in the home's file. Unlike `is_synced`, it counts no pending configuration.
+    pub durable_position: Option<Position>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,6 +78,7 @@ pub(crate) struct CandidateReport {
     pub is_synced: bool,
     /// The last entry that is known to be durable on the home.
     pub home_synced_position: Position,
+    pub condition: Condition,
     pub catalog_version: u64,
     pub has_seal: bool,
     /// The version of the current seal, if the copy was reconciled when that seal became durable.

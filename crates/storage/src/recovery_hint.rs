@@ -7,13 +7,13 @@ use crate::context::Context;
 const MAX_NAMED_NODE_COUNT: usize = 16;
 
 /// Returns a clause to append to a refusal of the fragments of `homes`. It is empty if they and
-/// the nodes around them are reachable or lost.
+/// the nodes around them are reachable. It names lost nodes too, because the command checks their
+/// fragments again.
 pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String {
     let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
-    let undeclared_nodes = topology
-        .list_nodes()
-        .difference(context.mesh.get_link_state().get_reachable_nodes())
-        .difference(&configuration.lost_nodes);
+    let unreachable_nodes =
+        topology.list_nodes().difference(context.mesh.get_link_state().get_reachable_nodes());
+    let undeclared_nodes = unreachable_nodes.difference(&configuration.lost_nodes);
     // This node is then more likely to be cut off than the others are to be lost.
     if undeclared_nodes.len() >= context.mesh.get_link_state().get_reachable_nodes().len() {
         return String::new();
@@ -23,7 +23,7 @@ pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String
         nodes.extend(context.list_neighbours(home));
         nodes.extend(configuration.get_candidates(home).iter().copied());
     }
-    let nodes = nodes.intersection(&undeclared_nodes);
+    let nodes = nodes.intersection(&unreachable_nodes);
     let names: Vec<_> = nodes.iter().map(|node| topology.get_name(node)).collect();
     let command = match names.len() {
         0 => return String::new(),

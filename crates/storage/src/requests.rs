@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::Store;
 use crate::context::create_refusal;
+use crate::divergence::describe_lineage;
 use crate::local::fetcher::{read_rows, read_segment_chunk};
 use crate::protocol::Request;
 use crate::read_lease::grant_read_lease;
@@ -63,12 +64,10 @@ impl Store {
                 }
                 encode_reply(handlers::open_session(context, copy, session, is_first).await?)
             }
-            Request::Append { session, previous, transfer, is_synced } if is_from_home => {
-                encode_reply(
-                    handlers::append_entries(context, copy, session, previous, transfer, is_synced)
-                        .await?,
-                )
+            Request::Append(request) if is_from_home => {
+                encode_reply(handlers::append_entries(context, copy, request).await?)
             }
+            Request::DescribeLineage { minimum } => encode_reply(describe_lineage(copy, minimum)?),
             Request::Ping => encode_reply(()),
             Request::Stage { id } if is_from_home => {
                 encode_reply(handlers::stage_segment(context, copy, id).await?)

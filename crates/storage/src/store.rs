@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_disk::Disk;
 use cutwise_runtime::run_blocking;
 use cutwise_segment::TableSnapshot;
 use cutwise_transport::{Mesh, MeshEvent};
-use cutwise_types::{NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -21,7 +22,7 @@ use crate::local::fences::Fences;
 use crate::local::fetcher::run_fetcher;
 use crate::local::indexer::run_indexer;
 use crate::local::loader::load_copy;
-use crate::local::log_format::parse_log_name;
+use crate::local::log_format::{Integrity, get_log_name, parse_log_name};
 use crate::local::log_writer::run_log_writer;
 use crate::local::scrubber::run_scrubber;
 use crate::local::segment_files::SegmentFiles;
@@ -31,8 +32,8 @@ use crate::recovery_hint::format_recovery_hint;
 use crate::seal::record_seals;
 use crate::space::{check_own_space, manage_space};
 use crate::{
-    BulkLoad, CopyStatus, HandoverStatus, Pin, Position, StoreConfiguration, SurvivingCopies,
-    WriteGuard, home, replica, survey,
+    BulkLoad, CopyStatus, HandoverStatus, LossRisk, Pin, Position, StoreConfiguration,
+    SurvivingCopies, WriteGuard, home, replica, survey, survivors,
 };
 
 const MAX_PIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -47,24 +48,28 @@ struct SharedStore {
     copies: Mutex<BTreeMap<NodeId, Arc<LocalCopy>>>,
     write_lock: Arc<tokio::sync::Mutex<()>>,
     is_readable: watch::Sender<bool>,
+    /// Whether the process started without a log of its own fragment.
+    has_new_disk: AtomicBool,
 }
 
 impl Store {
     /// Loads the copies on `disk`, without waiting for other nodes. From then on the store keeps
-    /// the flag of [`Mesh::set_unreadable`] current.
+    /// the flag of [`Mesh::set_unreadable`] current. `seed` must differ between runs of a node.
     pub async fn start(
         disk: Arc<dyn Disk>,
         mesh: Mesh,
         configuration: StoreConfiguration,
+        seed: u64,
         shutdown: CancellationToken,
     ) -> Result<Self> {
-        let context = Arc::new(Context::new(mesh, disk, configuration.clone(), shutdown));
+        let context = Arc::new(Context::new(mesh, disk, configuration.clone(), seed, shutdown));
         let store = Self {
             shared: Arc::new(SharedStore {
                 context: context.clone(),
                 copies: Mutex::default(),
                 write_lock: Arc::default(),
                 is_readable: watch::Sender::new(false),
+                has_new_disk: AtomicBool::new(false),
             }),
         };
         let loader = store.clone();
@@ -81,10 +86,19 @@ impl Store {
     /// Applies a catalog version. An older version than the current one is ignored.
     pub fn set_configuration(&self, configuration: StoreConfiguration) {
         let context = &self.shared.context;
+        let previous = context.get_configuration();
         context.set_configuration(configuration);
         for (home, candidates) in (0..).map(NodeId).zip(&*context.get_configuration().candidates) {
             if home == context.node || candidates.contains(&context.node) {
-                self.open_copy(home);
+                let copy = self.open_copy(home);
+                // A new candidate has confirmed nothing under this list, whatever its disk has lost.
+                if previous.is_synchronized
+                    && home != context.node
+                    && !previous.get_candidates(home).contains(&context.node)
+                    && copy.read_state().log.condition.integrity == Integrity::Damaged
+                {
+                    copy.update_state(|state| state.log.set_integrity(Integrity::Unused));
+                }
             }
         }
         self.shared.copies.lock().values().for_each(|copy| copy.notify_waiters());
@@ -178,13 +192,61 @@ impl Store {
     }
 
     /// Polls the copies of the fragment of `home`, except those on `lost_nodes`. Fails with 57P03 if
-    /// another of its candidates does not reply.
+    /// another of its candidates does not reply. Waits for the configuration of `catalog_version`.
     pub async fn find_surviving_copies(
         &self,
         home: NodeId,
         lost_nodes: &NodeSet,
+        catalog_version: u64,
     ) -> Result<SurvivingCopies> {
-        survey::find_surviving_copies(&self.shared.context, home, lost_nodes).await
+        let context = &self.shared.context;
+        let is_current = |_: &CopyState| {
+            let configuration = context.get_configuration();
+            (configuration.is_synchronized && configuration.version >= catalog_version).into()
+        };
+        self.open_copy(context.node).wait_until::<()>(is_current).await;
+        survivors::find_surviving_copies(context, home, lost_nodes).await
+    }
+
+    /// Returns what the running `home` may lack without the disks of `lost_nodes`. Fails with 57P03
+    /// if it does not reply.
+    pub async fn assess_running_home(
+        &self,
+        home: NodeId,
+        lost_nodes: &NodeSet,
+    ) -> Result<Option<LossRisk>> {
+        survivors::assess_running_home(&self.shared.context, home, lost_nodes).await
+    }
+
+    /// Returns those of `nodes` that store every row of the fragment of `home` at `position`.
+    pub async fn list_complete_copies(
+        &self,
+        home: NodeId,
+        nodes: &NodeSet,
+        position: Position,
+    ) -> NodeSet {
+        let mut reports = survey::describe_copies(&self.shared.context, home, nodes).await;
+        reports.retain(|_, report| report.is_complete && report.position == position);
+        reports.into_keys().collect()
+    }
+
+    /// Returns whether the copy on `node` may serve the seal of `home` at `position`. If another
+    /// node was the home's only candidate, that needs the home to be lost.
+    pub async fn can_serve_seal(&self, home: NodeId, node: NodeId, position: Position) -> bool {
+        let context = &self.shared.context;
+        let reports = survey::describe_copies(context, home, &NodeSet::single(node)).await;
+        reports.get(&node).is_some_and(|report| {
+            report.position == position
+                && (report.candidates.len() > 1
+                    || report.candidates == [node]
+                    || context.is_lost(home))
+        })
+    }
+
+    /// Tells this home that no earlier process acknowledged an entry after `position`.
+    pub fn set_lifted_position(&self, position: Option<Position>) {
+        let copy = self.open_copy(self.shared.context.node);
+        copy.update_state(|state| state.handle_lift(position));
     }
 
     /// Returns a clause that names the command which makes the fragments of `homes` readable, or an
@@ -223,7 +285,7 @@ impl Store {
     }
 
     /// Fails if the loss of this node's disk would leave a home, of which it is a former candidate,
-    /// with fewer than two complete copies.
+    /// with fewer than two complete copies, or would lose diverged rows.
     pub async fn check_former_copies(&self) -> Result<()> {
         let context = &self.shared.context;
         let copies = self.list_local_copies();
@@ -232,7 +294,10 @@ impl Store {
                 replica::check_former_copy(context, &copy).await?;
             }
         }
-        Ok(())
+        let Some(copy) = self.list_diverged_copies().await?.pop() else { return Ok(()) };
+        let message =
+            format!("it holds diverged rows of node {}", context.format_names([copy.home]));
+        Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
     }
 
     /// Fails if this node's disk is full, or a log cannot be written.
@@ -268,7 +333,10 @@ impl Store {
             load_copy(&mut state, &**disk, home)?;
             Ok((home, state))
         };
-        disk.list_files()?.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
+        let names = disk.list_files()?;
+        let has_own_log = names.contains(&get_log_name(self.shared.context.node));
+        self.shared.has_new_disk.store(!has_own_log, Ordering::Relaxed);
+        names.iter().filter_map(|name| parse_log_name(name)).map(load).collect()
     }
 
     fn create_empty_state(&self, home: NodeId) -> CopyState {
@@ -278,7 +346,11 @@ impl Store {
             true => Role::Home(Default::default()),
             false => Role::Replica(Default::default()),
         };
-        CopyState::new(segments, role)
+        let mut state = CopyState::new(segments, role);
+        if self.shared.has_new_disk.load(Ordering::Relaxed) {
+            state.log.set_integrity(Integrity::Damaged);
+        }
+        state
     }
 
     pub(crate) fn get_context(&self) -> &Arc<Context> {

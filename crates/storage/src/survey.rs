@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_types::{NodeId, NodeSet};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::context::{CALL_TIMEOUT, Context, create_refusal};
-use crate::home::witness::list_witnesses;
+use crate::context::{CALL_TIMEOUT, Context};
+use crate::home::loss::list_required_candidates;
 use crate::local::LocalCopy;
+use crate::local::log_format::Integrity;
 use crate::protocol::Request;
 use crate::read_lease::has_read_lease;
 
@@ -33,6 +34,9 @@ pub(crate) struct CopyReport {
     pub candidates: Vec<NodeId>,
     /// Whether the values of all live rows are durable.
     pub is_complete: bool,
+    pub integrity: Integrity,
+    /// On a home that has lost entries, the candidates that may have the only copy of one.
+    pub required_candidates: NodeSet,
 }
 
 /// The state of the home and the current candidates, as a former candidate sees it.
@@ -41,19 +45,6 @@ pub(crate) struct Replacements {
     pub complete_count: usize,
     /// Whether they are all complete, and their logs no longer name the former candidate.
     pub is_finished: bool,
-}
-
-/// What remains of a fragment without the disks of some nodes, among them its home's.
-#[derive(Debug)]
-pub struct SurvivingCopies {
-    /// The last entry of the most advanced copy.
-    pub position: Position,
-    /// A node with that copy, or `None` if no copy survives.
-    pub holder: Option<NodeId>,
-    /// Whether a candidate is lost too, or a node knows of a later entry.
-    pub may_lack_writes: bool,
-    /// The seal that all surviving candidates have stored, which makes `position` final.
-    pub seal_version: Option<u64>,
 }
 
 impl CopyReport {
@@ -75,8 +66,22 @@ impl CopyReport {
             position: state.fragment.position,
             candidates: state.fragment.candidates.clone(),
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
+            integrity: state.log.condition.integrity,
+            required_candidates: match home == context.node {
+                true => list_required_candidates(context, &state),
+                false => NodeSet::new(),
+            },
         }
     }
+}
+
+/// Returns those of `nodes` that did not report an intact log.
+pub(crate) fn list_unverified_nodes(
+    reports: &BTreeMap<NodeId, CopyReport>,
+    nodes: &NodeSet,
+) -> NodeSet {
+    let is_intact = |report: &CopyReport| report.integrity == Integrity::Intact;
+    nodes.iter().filter(|node| !reports.get(node).is_some_and(is_intact)).collect()
 }
 
 /// Returns the reports of those `nodes` that reply.
@@ -133,56 +138,4 @@ pub(crate) async fn confirm_revocation(
     }
     reports.values().filter(|report| report.catalog_version >= catalog_version).count()
         == nodes.len()
-}
-
-/// Fails unless every candidate of `home` replies or is among `lost_nodes`.
-pub(crate) async fn find_surviving_copies(
-    context: &Context,
-    home: NodeId,
-    lost_nodes: &NodeSet,
-) -> Result<SurvivingCopies> {
-    let configuration = context.get_configuration();
-    let survivors = context.mesh.get_topology().list_nodes().difference(lost_nodes);
-    let witnesses = list_witnesses(context, home, configuration.get_candidates(home));
-    let mut candidates: NodeSet = configuration.get_candidates(home).iter().copied().collect();
-    loop {
-        let nodes = candidates.union(&witnesses).intersection(&survivors);
-        let reports = describe_copies(context, home, &nodes).await;
-        let required = candidates.intersection(&survivors);
-        if let Some(silent) = required.iter().find(|node| !reports.contains_key(node)) {
-            return Err(create_refusal(format!(
-                "node {} has a replica of node {} and does not reply; start it, or declare it lost too",
-                context.format_names([silent]),
-                context.format_names([home])
-            )));
-        }
-        let copies = reports.iter().filter(|&(&node, report)| {
-            report.position != Position::default()
-                && (report.is_complete || required.contains(node))
-        });
-        let best = copies.max_by_key(|(_, report)| (report.position, report.is_complete));
-        let position = best.map(|(_, report)| report.position).unwrap_or_default();
-        // Later entries may be on the nodes of a list that the catalog no longer has.
-        let handover_list =
-            configuration.find_handover(home, position).map(|handover| &handover.candidates);
-        let confirming = handover_list.or(best.map(|(_, report)| &report.candidates));
-        let confirming: NodeSet = confirming.into_iter().flatten().copied().collect();
-        if !confirming.is_subset(&candidates) {
-            candidates = candidates.union(&confirming);
-            continue;
-        }
-        let has_copy =
-            |node| reports.get(&node).is_some_and(|report| report.position != Position::default());
-        return Ok(SurvivingCopies {
-            position,
-            holder: best.map(|(&node, _)| node),
-            may_lack_writes: !confirming.iter().all(has_copy)
-                || reports.values().any(|report| report.watermark > position),
-            seal_version: required
-                .iter()
-                .map(|node| reports[&node].seal_version)
-                .min()
-                .unwrap_or_else(|| configuration.seals.get(&home)?.version),
-        });
-    }
 }

@@ -13,6 +13,7 @@ mod hash;
 mod identifiers;
 mod numeric;
 mod oid;
+mod possible_loss;
 mod quote;
 mod schema;
 pub mod simd;
@@ -32,6 +33,7 @@ pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash
 pub use identifiers::{NodeId, NodeSet, Position, TableId};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use oid::{POSTGRES_TYPES, PostgresType};
+pub use possible_loss::PossibleLoss;
 pub use quote::{quote_identifier, quote_literal};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema, ViewEnvironment};
 pub use simd::find_set_indexes;

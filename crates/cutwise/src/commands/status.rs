@@ -36,6 +36,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         println!("\nReplicas of {node}:");
         print_results(&client, "SELECT * FROM cutwise.replicas", OutputFormat::Table).await?;
         print_recovery_command(&client).await?;
+        print_losses(&client).await?;
         ensure!(
             bad_node_count + bad_link_count == 0,
             "{bad_node_count} nodes and {bad_link_count} links are not healthy"
@@ -46,15 +47,40 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Prints nothing on a node that reaches only a minority, because that node may be the one cut off.
 async fn print_recovery_command(client: &Client) -> Result<()> {
-    let query = "SELECT string_agg(node, ',' ORDER BY node) FROM cutwise.nodes \
-                 WHERE NOT is_reachable AND NOT is_lost \
-                 HAVING count(*) BETWEEN 1 AND (SELECT count(*) - 1 FROM cutwise.nodes WHERE is_reachable)";
+    // A running node that stays unreadable may need a node that is already declared lost.
+    let query = "SELECT string_agg(node, ',' ORDER BY node) FILTER (WHERE NOT is_reachable) \
+                 FROM cutwise.nodes \
+                 HAVING bool_or(NOT is_reachable) AND bool_or(NOT is_readable AND NOT is_lost) \
+                 AND count(*) FILTER (WHERE NOT is_reachable AND NOT is_lost) \
+                     < count(*) FILTER (WHERE is_reachable)";
     if let Some(row) = client.query_opt(query, &[]).await? {
         let names: &str = row.try_get(0)?;
         println!(
             "\nIf queries or writes stay refused, and the unreachable nodes are switched off and \
              stay off, run:\n  cutwise recover --lost {names}"
         );
+    }
+    Ok(())
+}
+
+async fn print_losses(client: &Client) -> Result<()> {
+    let query = "SELECT node, may_lack_writes, diverged_tables FROM cutwise.nodes \
+                 WHERE may_lack_writes OR diverged_tables <> '' ORDER BY node";
+    for row in client.query(query, &[]).await? {
+        let (node, tables): (&str, &str) = (row.try_get(0)?, row.try_get(2)?);
+        if row.try_get(1)? {
+            println!(
+                "\nThe rows of {node} may lack acknowledged writes since a forced recovery. Start \
+                 the lost nodes with their data directories. If those are gone, end the warnings \
+                 with:\n  cutwise recover --acknowledge-loss {node}"
+            );
+        }
+        if !tables.is_empty() {
+            println!(
+                "\nThese tables keep rows that {node} has lost. Insert them there again, then drop \
+                 the tables:\n  {tables}"
+            );
+        }
     }
     Ok(())
 }

@@ -53,11 +53,16 @@ impl Controller {
         if catalog.is_joining(home) {
             finish_joining(&self.node, catalog, home).await?;
         }
-        let mut status = self.node.store.get_handover_status();
-        // A candidate may fail between the lift of a seal and the home's poll of it.
-        let lifted_position =
-            self.lifted_position.lock().map(|position| position.max(status.last_position));
-        status.handover_position = status.handover_position.or(lifted_position);
+        let status = self.node.store.get_handover_status();
+        // A home that lacked writes would have forked its log.
+        if let Some(loss) = catalog.recovery.possible_losses.get(&home)
+            && status.is_active
+            && loss.is_open_at(status.last_position)
+            && !catalog.seals.contains_key(&home)
+        {
+            let change = RecoveryChange::ResolvePossibleLoss { expected: loss.clone() };
+            return self.node.catalog.propose(change.apply_to(home)).await.map(|_| true);
+        }
         let mut required_nodes: NodeSet = catalog.get_candidates(home).iter().copied().collect();
         // The list in the log is no reason to wait if the disk may be old, or if the catalog has
         // replaced that list under the current seal.
@@ -94,7 +99,7 @@ impl Controller {
         if let Some(change) = change {
             self.node.catalog.propose(change).await?;
             if let Some(seal) = catalog.seals.get(&home).filter(|_| reaches_all) {
-                *self.lifted_position.lock() = seal.position.max(lifted_position);
+                self.node.store.set_lifted_position(seal.position);
             }
         }
         Ok(true)

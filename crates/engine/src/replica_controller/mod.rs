@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogSnapshot, MAX_CANDIDATE_COUNT};
-use cutwise_types::{NodeId, NodeSet, Position};
+use cutwise_types::{NodeId, NodeSet};
 use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -42,7 +42,7 @@ pub(crate) async fn run_replica_controller(node: Node) {
         outage_start_times: BTreeMap::new(),
         vacancy_start_time: None,
         revocation: None,
-        lifted_position: Mutex::default(),
+        last_surveys: Mutex::default(),
     };
     tokio::join!(biased; run_store_configuration(&node), controller.run_steps(), disk_state::publish_disk_state(&node));
 }
@@ -54,8 +54,9 @@ struct Controller {
     /// Since when this node's list has had room for a live neighbour.
     vacancy_start_time: Option<Instant>,
     revocation: Option<Revocation>,
-    /// The position of the last seal that this process lifted. No earlier process wrote beyond it.
-    lifted_position: Mutex<Option<Position>>,
+    /// For each home with a possible loss, the catalog version and the returned candidates at which
+    /// its copies were last compared with its seal.
+    last_surveys: Mutex<BTreeMap<NodeId, (u64, NodeSet)>>,
 }
 
 /// Whether a step must run again even if neither the catalog nor the link state changes.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT, RecoveryChange};
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 
 use super::{Controller, IsWaiting, OUTAGE_DELAY, REPLACEMENT_DELAY, is_lost};
+use crate::lost_nodes::plan_final_seal;
 use crate::membership::finish_joining;
 
 impl Controller {
@@ -31,11 +32,60 @@ impl Controller {
                 CatalogChange::FinishSeal { home, version: seal.version, position }
             }
             Some(_) => {
+                let adoption = self.adopt_returned_copy(catalog, home).await;
                 let is_waiting = self.replace_sealed_copies(catalog, home).await?;
-                return Ok(self.retire_home(catalog, home).await? || is_waiting);
+                return Ok(self.retire_home(catalog, home).await? || is_waiting || adoption?);
             }
         };
         self.node.catalog.propose(change).await?;
+        Ok(false)
+    }
+
+    /// After a forced recovery, moves the seal to a returned copy that is ahead of it, and resolves
+    /// the possible loss once no disk with later writes is missing.
+    async fn adopt_returned_copy(
+        &self,
+        catalog: &CatalogSnapshot,
+        home: NodeId,
+    ) -> Result<IsWaiting> {
+        let seal = catalog.seals[&home];
+        let loss = catalog.recovery.possible_losses.get(&home).filter(|loss| {
+            is_lost(catalog, home)
+                && seal.position.is_some_and(|position| loss.is_open_at(position))
+        });
+        let Some(loss) = loss else { return Ok(false) };
+        let link_state = self.node.mesh.get_link_state();
+        let reachable_nodes = link_state.get_reachable_nodes();
+        let survey = (catalog.version, loss.candidates.intersection(reachable_nodes));
+        if survey.1.is_empty() || self.last_surveys.lock().get(&home) == Some(&survey) {
+            return Ok(false);
+        }
+        let absent_nodes = catalog.topology.list_nodes().difference(reachable_nodes);
+        let survivors =
+            self.node.store.find_surviving_copies(home, &absent_nodes, catalog.version).await?;
+        if survivors.seal_version != Some(seal.version) {
+            return Ok(true);
+        }
+        let mut changes = Vec::new();
+        if Some(survivors.position) > seal.position {
+            tracing::info!(home = catalog.topology.get_name(home), "adopting a returned copy");
+            changes.push(plan_final_seal(&self.node, catalog, home, &survivors));
+        }
+        if survivors.risk.is_none() {
+            changes.push(
+                RecoveryChange::ResolvePossibleLoss { expected: loss.clone() }.apply_to(home),
+            );
+        }
+        if !changes.is_empty() {
+            let (seal_version, handover_version) =
+                (seal.version, catalog.get_handover_version(home));
+            changes.insert(
+                0,
+                RecoveryChange::ExpectSeal { seal_version, handover_version }.apply_to(home),
+            );
+            self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
+        }
+        self.last_surveys.lock().insert(home, survey);
         Ok(false)
     }
 
@@ -56,32 +106,37 @@ impl Controller {
         }
     }
 
-    /// Gives a sealed fragment whose only live copy is on this node a second one.
+    /// Gives a sealed fragment with one live copy a second one.
     async fn replace_sealed_copies(
         &self,
         catalog: &CatalogSnapshot,
         home: NodeId,
     ) -> Result<IsWaiting> {
-        let (own_id, expected) = (self.node.get_id(), catalog.get_candidates(home));
-        if expected.iter().filter(|&&node| self.is_reachable(node)).count() == MAX_CANDIDATE_COUNT {
+        let (expected, position) =
+            (catalog.get_candidates(home), catalog.seals[&home].position.unwrap_or_default());
+        let reachable: NodeSet =
+            expected.iter().copied().filter(|&node| self.is_reachable(node)).collect();
+        // A candidate with an unwritable disk does not fetch the rows that it lacks.
+        let unwritable = reachable.intersection(&catalog.recovery.unwritable_nodes);
+        let complete = self.node.store.list_complete_copies(home, &unwritable, position).await;
+        let holders = reachable.difference(&unwritable).union(&complete);
+        let Some(source) = holders.first().filter(|_| holders.len() < MAX_CANDIDATE_COUNT) else {
             return Ok(false);
-        }
-        let Some(spare_node) = self.choose_sealed_holder(catalog, home) else { return Ok(false) };
-        let mut absent_nodes = expected.iter().chain([&home]).filter(|&&node| node != own_id);
-        let is_due = absent_nodes.all(|&node| self.is_down(catalog, node, REPLACEMENT_DELAY));
-        let can_serve = self.node.store.list_copies().iter().any(|copy| {
-            // Otherwise only the absent candidate may serve the seal, so it stays in the list.
-            let may_serve =
-                copy.candidates.len() > 1 || copy.candidates == [own_id] || is_lost(catalog, home);
-            copy.home == home && Some(copy.position) == catalog.seals[&home].position && may_serve
-        });
-        if is_due && can_serve {
+        };
+        let Some(spare_node) = self.choose_sealed_holder(catalog, home, source) else {
+            return Ok(false);
+        };
+        let mut absent_nodes =
+            expected.iter().chain([&home]).filter(|&&node| !reachable.contains(node));
+        if absent_nodes.all(|&node| self.is_down(catalog, node, REPLACEMENT_DELAY))
+            && self.node.store.can_serve_seal(home, source, position).await
+        {
             let [home_name, holder] =
                 [home, spare_node].map(|node| catalog.topology.get_name(node));
             tracing::info!(home = home_name, holder, "copying a sealed fragment");
             let change = RecoveryChange::SetSealedCandidates {
                 expected: expected.to_vec(),
-                candidates: vec![own_id, spare_node],
+                candidates: vec![source, spare_node],
             };
             self.node.catalog.propose(change.apply_to(home)).await?;
         }
@@ -89,16 +144,21 @@ impl Controller {
     }
 
     /// Prefers a neighbour of `home`, which can stay a candidate when the home returns.
-    fn choose_sealed_holder(&self, catalog: &CatalogSnapshot, home: NodeId) -> Option<NodeId> {
+    fn choose_sealed_holder(
+        &self,
+        catalog: &CatalogSnapshot,
+        home: NodeId,
+        source: NodeId,
+    ) -> Option<NodeId> {
         let link_state = self.node.mesh.get_link_state();
         let is_eligible = |&node: &NodeId| {
             node != home
-                && node != self.node.get_id()
+                && node != source
                 && self.is_reachable(node)
                 && !is_lost(catalog, node)
                 && !catalog.recovery.unwritable_nodes.contains(node)
         };
-        [home, self.node.get_id()].into_iter().find_map(|centre| {
+        [home, source].into_iter().find_map(|centre| {
             let neighbours = catalog.topology.get_neighbours(centre).iter().copied();
             neighbours.filter(is_eligible).min_by_key(|&node| link_state.get_hop_count(node))
         })

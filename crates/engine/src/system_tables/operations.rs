@@ -15,6 +15,7 @@ pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
     let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));
     let topology = &catalog.topology;
     let readable_nodes = list_readable_nodes(state);
+    let incomplete_homes = catalog.list_incomplete_homes();
     TableBuilder::new(topology.list_nodes().iter())
         .add_column("node", |&node| topology.get_name(node).to_owned())
         .add_column("address", |&node| topology.get_address(node).map(str::to_owned))
@@ -34,6 +35,8 @@ pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
             true => node.store.check_disk().is_ok(),
             false => !catalog.recovery.unwritable_nodes.contains(other),
         })
+        .add_column("may_lack_writes", |&node| incomplete_homes.contains(node))
+        .add_column("diverged_tables", |&node| catalog.list_diverged_tables(node).join(","))
         .build()
 }
 

@@ -11,16 +11,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::check_script;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
-const CENTRE: NodeId = NodeId(4);
-const LEAF: NodeId = NodeId(9);
-const LEAF_NEIGHBOUR: NodeId = NodeId(8);
-const INSERT: &str = "INSERT INTO events VALUES (1)";
-const COUNT: &str = "SELECT count(*) FROM events";
+pub const CENTRE: NodeId = NodeId(4);
+pub const LEAF: NodeId = NodeId(9);
+pub const LEAF_NEIGHBOUR: NodeId = NodeId(8);
+pub const INSERT: &str = "INSERT INTO events VALUES (1)";
+pub const COUNT: &str = "SELECT count(*) FROM events";
 
 /// Each node has one row, which only its first candidate has received.
-async fn start_cluster(topology: Topology) -> TestCluster {
+pub async fn start_cluster(topology: Topology) -> TestCluster {
     let cluster =
         TestCluster::start(topology, "CREATE TABLE events (id INTEGER)", 1).await.unwrap();
     sleep(5 * SECOND).await;
@@ -30,7 +30,7 @@ async fn start_cluster(topology: Topology) -> TestCluster {
 }
 
 /// A 3x3 grid, with `LEAF` attached to a corner.
-fn build_grid(extra_pairs: &[(usize, usize)]) -> Topology {
+pub fn build_grid(extra_pairs: &[(usize, usize)]) -> Topology {
     let rows = (0..9).filter(|index| index % 3 < 2).map(|index| (index, index + 1));
     let pairs: Vec<_> =
         rows.chain((0..6).map(|index| (index, index + 3))).chain([(8, 9)]).collect();
@@ -41,7 +41,7 @@ fn build_clique(node_count: usize) -> Topology {
     Topology::generate(TopologyKind::Clique, node_count, 1).unwrap()
 }
 
-async fn retry_statement(cluster: &TestCluster, node: NodeId, text: &str) -> Vec<String> {
+pub async fn retry_statement(cluster: &TestCluster, node: NodeId, text: &str) -> Vec<String> {
     let start_time = Instant::now();
     loop {
         match cluster.run_sql(node, text).await {
@@ -60,7 +60,7 @@ fn list_running_nodes(cluster: &TestCluster) -> NodeSet {
 }
 
 /// Requires a write on every running node and then an answer, and returns the new row count.
-async fn check_service(cluster: &TestCluster, previous_count: usize) -> usize {
+pub async fn check_service(cluster: &TestCluster, previous_count: usize) -> usize {
     let (nodes, start_time) = (list_running_nodes(cluster), Instant::now());
     join_all(nodes.iter().map(|node| retry_statement(cluster, node, INSERT))).await;
     let expected = previous_count + nodes.len();
@@ -73,7 +73,7 @@ async fn check_service(cluster: &TestCluster, previous_count: usize) -> usize {
     expected
 }
 
-async fn run_blackout(cluster: &TestCluster, dead_nodes: &[NodeId]) {
+pub async fn run_blackout(cluster: &TestCluster, dead_nodes: &[NodeId]) {
     let nodes = list_running_nodes(cluster);
     for node in nodes.iter() {
         cluster.crash_node(node);
@@ -85,22 +85,25 @@ async fn run_blackout(cluster: &TestCluster, dead_nodes: &[NodeId]) {
 }
 
 /// Runs the command that the refusal of a query names.
-async fn follow_refusal(cluster: &TestCluster, option: &str) -> Result<()> {
-    let node = list_running_nodes(cluster).first().unwrap();
+pub async fn follow_refusal(cluster: &TestCluster, option: &str) -> Result<()> {
+    follow_refusal_on(cluster, list_running_nodes(cluster).first().unwrap(), option).await
+}
+
+pub async fn follow_refusal_on(cluster: &TestCluster, node: NodeId, option: &str) -> Result<()> {
     let message = cluster.run_sql(node, COUNT).await.unwrap_err().message;
     let (_, arguments) = message.split_once("`cutwise recover --lost ").expect(&message);
     let names = arguments.split_once('`').unwrap().0;
     cluster.run_sql(node, &format!("ALTER CLUSTER DECLARE LOST '{names}' {option}")).await.map(drop)
 }
 
-fn count_complete_copies(cluster: &TestCluster, home: NodeId) -> usize {
+pub fn count_complete_copies(cluster: &TestCluster, home: NodeId) -> usize {
     let nodes = list_running_nodes(cluster);
     let copies = nodes.iter().flat_map(|node| cluster.get_node(node).unwrap().store.list_copies());
     let tables = copies.filter(|copy| copy.home == home).flat_map(|copy| copy.tables);
     tables.filter(|table| table.row_count > 0 && table.missing_row_count == 0).count()
 }
 
-fn set_partition(cluster: &TestCluster, side: &[NodeId]) {
+pub fn set_partition(cluster: &TestCluster, side: &[NodeId]) {
     cluster.network.heal_all();
     for other in cluster.genesis.topology.list_nodes().iter().filter(|node| !side.contains(node)) {
         for &node in side {
@@ -259,7 +262,8 @@ async fn rows_of_a_dead_leaf_outlive_its_only_neighbour() {
     sleep(30 * SECOND).await;
     assert_eq!(count_complete_copies(&cluster, LEAF), 2);
     cluster.crash_node(LEAF_NEIGHBOUR);
-    follow_refusal(&cluster, "").await.unwrap();
+    follow_refusal(&cluster, "").await.unwrap_err();
+    follow_refusal(&cluster, "FORCE").await.unwrap();
     check_service(&cluster, 10).await;
     sleep(5 * SECOND).await;
     assert_eq!(count_complete_copies(&cluster, LEAF), 2);

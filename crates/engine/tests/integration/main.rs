@@ -5,6 +5,7 @@ mod compatibility;
 mod equal_values;
 mod exchanges;
 mod factoring;
+mod forced_recovery;
 mod full_disks;
 mod harness;
 mod healing;

@@ -170,6 +170,8 @@ impl Connection {
     }
 
     fn queue_notices(&mut self) -> io::Result<()> {
+        let warnings = self.session.take_warnings();
+        warnings.iter().try_for_each(|warning| self.writer.queue_warning(warning))?;
         self.session.take_notices().iter().try_for_each(|notice| self.writer.queue_notice(notice))
     }
 

@@ -195,6 +195,11 @@ impl MessageWriter {
         self.queue_message(Backend::CommandComplete(CommandComplete::new(tag)))
     }
 
+    pub fn queue_warning(&mut self, message: &str) -> io::Result<()> {
+        let fields = list_report_fields("WARNING", "01000", message);
+        self.queue_message(Backend::NoticeResponse(NoticeResponse::new(fields)))
+    }
+
     pub fn queue_notice(&mut self, message: &str) -> io::Result<()> {
         let fields = list_report_fields("NOTICE", "00000", message);
         self.queue_message(Backend::NoticeResponse(NoticeResponse::new(fields)))

@@ -15,7 +15,7 @@ use crate::faults::{Damage, Fault, choose_node, list_cut_links};
 /// Through one crash that leaves the mesh connected, every query must answer within this time.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A witness knows of every write that is this old.
-const MAX_WITNESS_LAG: Duration = Duration::from_secs(65);
+const MAX_WITNESS_LAG: Duration = Duration::from_secs(5);
 
 impl Scenario {
     pub(super) async fn run_schedule(&mut self) -> Result<(), String> {

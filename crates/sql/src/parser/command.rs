@@ -41,6 +41,8 @@ pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement
     } else if consume_words(parser, "alter cluster declare lost") {
         let node_names = parser.parse_literal_string()?;
         Statement::DeclareLost { node_names, is_forced: consume_words(parser, "force") }
+    } else if consume_words(parser, "alter cluster acknowledge loss") {
+        Statement::AcknowledgeLoss { node_names: parser.parse_literal_string()? }
     } else if consume_words(parser, "show cluster topology") {
         Statement::ShowTopology
     } else if consume_words(parser, "show") {

@@ -29,6 +29,13 @@ pub(crate) enum Change {
         candidates: Vec<NodeId>,
     },
     Write(Vec<TableChange>),
+    /// The configuration that starts an incarnation. A home that has lost entries may reuse the
+    /// number of one, so `nonce` differs between processes.
+    Start {
+        incarnation: u64,
+        candidates: Vec<NodeId>,
+        nonce: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,7 +69,9 @@ impl Entry {
     pub fn compute_position(&self, previous: Position) -> Position {
         Position {
             incarnation: match self.change {
-                Change::Configure { incarnation, .. } => incarnation,
+                Change::Configure { incarnation, .. } | Change::Start { incarnation, .. } => {
+                    incarnation
+                }
                 Change::Write(_) => previous.incarnation,
             },
             sequence: previous.sequence.saturating_add(1),
@@ -71,7 +80,7 @@ impl Entry {
     }
 
     pub fn is_configuration(&self) -> bool {
-        matches!(self.change, Change::Configure { .. })
+        matches!(self.change, Change::Configure { .. } | Change::Start { .. })
     }
 
     pub fn inserts_rows(&self) -> bool {
@@ -89,7 +98,7 @@ impl Entry {
 
     fn get_table_changes(&self) -> &[TableChange] {
         match &self.change {
-            Change::Configure { .. } => &[],
+            Change::Configure { .. } | Change::Start { .. } => &[],
             Change::Write(changes) => changes,
         }
     }

@@ -8,6 +8,7 @@ pub(crate) mod compaction;
 pub(crate) mod entry;
 pub(crate) mod image;
 pub(crate) mod keys;
+pub(crate) mod lineage;
 pub(crate) mod row_ids;
 pub(crate) mod table;
 
@@ -18,6 +19,7 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{NodeId, Position, Result, TableId};
 
 use entry::{Change, Entry, FindSegment};
+use lineage::Lineage;
 use table::Table;
 
 /// Cloning is cheap.
@@ -26,6 +28,8 @@ pub(crate) struct Fragment {
     pub position: Position,
     /// Identifies the seeded rows, which precede the log.
     pub seed_checksum: u64,
+    /// The extent of its last incarnation is outdated; see [`Self::describe_lineage`].
+    pub lineage: Arc<Lineage>,
     /// The nodes that may confirm later entries. Empty before the first entry.
     pub candidates: Vec<NodeId>,
     pub tables: BTreeMap<TableId, Arc<Table>>,
@@ -44,7 +48,12 @@ impl Fragment {
     pub fn apply_entry(&self, entry: &Entry, find_segment: FindSegment) -> Result<Self> {
         let mut next = Self { position: entry.compute_position(self.position), ..self.clone() };
         match &entry.change {
-            Change::Configure { candidates, .. } => next.candidates.clone_from(candidates),
+            Change::Configure { candidates, .. } | Change::Start { candidates, .. } => {
+                next.candidates.clone_from(candidates);
+                if next.position.incarnation != self.position.incarnation {
+                    next.lineage = Arc::new(self.extend_lineage(next.position));
+                }
+            }
             Change::Write(changes) => {
                 let incarnation = next.position.incarnation;
                 for change in changes {
@@ -80,7 +89,10 @@ impl Fragment {
         }
         for (id, table) in &mut self.tables {
             for part in &donor.get_table(*id).parts {
-                Arc::make_mut(table).install_part(part.clone());
+                let row_id = part.part.first_row_id;
+                if !self.lineage.has_conflict(row_id, donor.lineage.find_incarnation_id(row_id)) {
+                    Arc::make_mut(table).install_part(part.clone());
+                }
             }
         }
     }

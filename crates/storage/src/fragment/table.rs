@@ -10,7 +10,7 @@ use super::entry::ResolvedRows;
 use super::row_ids::RowIdSet;
 
 /// The low bits of a row id count the rows of one incarnation.
-const ROW_COUNTER_BITS: u32 = 40;
+pub(super) const ROW_COUNTER_BITS: u32 = 40;
 
 /// The live rows are the rows of `parts` that are not deleted, and `missing`.
 #[derive(Clone, Debug, Default)]

@@ -1,5 +1,6 @@
 //! The home's side of replication: its incarnations, its candidate list and write admission.
 
+pub(crate) mod loss;
 pub(crate) mod reader;
 mod recovery;
 mod replicator;
@@ -37,6 +38,7 @@ pub(crate) async fn run_home(
     copy: Arc<LocalCopy>,
     write_lock: Arc<Mutex<()>>,
 ) {
+    copy.update_state(CopyState::handle_load);
     let is_sealed = || context.get_configuration().seals.contains_key(&copy.home);
     loop {
         copy.wait_until(|_| (context.get_configuration().is_synchronized && !is_sealed()).into())
@@ -51,7 +53,7 @@ pub(crate) async fn run_home(
 }
 
 async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex<()>) {
-    let candidates = recovery::reconcile_with_candidates(context, copy).await;
+    let (candidates, min_incarnation) = recovery::reconcile_with_candidates(context, copy).await;
     // The first transfer reconciles a candidate, so it must hold every entry sent in earlier runs.
     // The sync of an abandoned tail must not count for the entries that reuse its sequence numbers.
     copy.wait_until(|state| {
@@ -61,7 +63,7 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex
     .await;
     let incarnation = copy.update_state(|state| {
         state.handle_topology_announcement(context.list_neighbours(context.node));
-        state.handle_reconciliation(candidates)
+        state.handle_reconciliation(candidates, min_incarnation, context.nonce)
     });
     tracing::debug!(incarnation, "reconciled with all replica candidates");
     if incarnation == 1 {
@@ -179,7 +181,12 @@ pub(crate) fn find_handover_position(context: &Context, state: &CopyState) -> Op
         let sent = state.pending.iter().rfind(|pending| pending.send_stopwatch.is_some());
         return Some(sent.map_or(state.fragment.position, |pending| pending.position));
     }
-    // Disks are lost one at a time, so the home's own is intact if its candidates' are lost.
+    // A candidate may fail between the lift of a seal and the home's poll of it.
+    if let Some(position) = state.get_home().lifted_position {
+        return Some(position.max(state.get_last_position()));
+    }
+    // Disks are lost one at a time, so without a sign of damage the home's own is intact.
+    loss::check_lost_candidates(context, state).ok()?;
     let configuration = context.get_configuration();
     let confirming = configuration.get_confirming_candidates(context.node, &state.fragment);
     let known = context.list_known_candidates(context.node, &state.fragment);

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_types::{Error, NodeId, NodeSet, Result};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
-use super::witness::check_for_lost_writes;
+use super::loss::{LossCheck, Verdict, check_lost_candidates};
+use super::witness::{check_for_unknown_handover, poll_witnesses};
 use crate::Position;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::fragment::Fragment;
@@ -23,10 +24,14 @@ use crate::replica::{pull_entries, pull_from_any_copy};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Returns the current candidate list, once this copy has every entry that they have.
-pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCopy) -> Vec<NodeId> {
+/// Returns the current candidate list and the least number of the next incarnation, once this copy
+/// has every entry that they have.
+pub(super) async fn reconcile_with_candidates(
+    context: &Context,
+    copy: &LocalCopy,
+) -> (Vec<NodeId>, u64) {
     let (mut backoff, mut search) = (Backoff::new(MAX_RETRY_DELAY), SourceSearch::default());
-    let mut expired_nodes = NodeSet::new();
+    let (mut expired_nodes, mut loss_check) = (NodeSet::new(), LossCheck::default());
     loop {
         // The new candidates of a handover may have no entry yet.
         if let Some(handover) = context.get_configuration().handovers.get(&copy.home) {
@@ -41,10 +46,16 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
                 sleep(compute_revocation_delay(context)).await;
                 expired_nodes = unpolled_nodes;
             }
-            Ok(Ok(candidates)) => match check_for_lost_writes(context, copy, &candidates).await {
-                Ok(()) => return candidates,
-                Err(_) => backoff.wait_for_retry().await,
-            },
+            Ok(Ok(candidates)) => {
+                match check_copy(context, copy, &candidates, &mut loss_check).await {
+                    Ok(Verdict::Start { min_incarnation }) => return (candidates, min_incarnation),
+                    Ok(Verdict::Repeat) => {}
+                    Err(error) => {
+                        publish_error(copy, error);
+                        backoff.wait_for_retry().await;
+                    }
+                }
+            }
             Ok(Err(unreachable_node)) => {
                 let _ =
                     timeout(MAX_RETRY_DELAY * 2, context.wait_until_reachable(unreachable_node))
@@ -52,9 +63,30 @@ pub(super) async fn reconcile_with_candidates(context: &Context, copy: &LocalCop
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot reconcile with the replica candidates");
+                let result = check_lost_candidates(context, &copy.read_state());
+                result.unwrap_or_else(|error| publish_error(copy, error));
                 backoff.wait_for_retry().await;
             }
         }
+    }
+}
+
+async fn check_copy(
+    context: &Context,
+    copy: &LocalCopy,
+    candidates: &[NodeId],
+    loss_check: &mut LossCheck,
+) -> Result<Verdict> {
+    let reports = poll_witnesses(context, copy, candidates).await;
+    check_for_unknown_handover(context, copy, &reports)?;
+    loss_check.assess_copy(context, copy, candidates, &reports).await
+}
+
+/// Makes `error` the cause that refused reads and writes name, and logs it once.
+fn publish_error(copy: &LocalCopy, error: Error) {
+    let previous = copy.update_state(|state| state.handle_recovery_error(error.clone()));
+    if previous.as_ref() != Some(&error) {
+        tracing::warn!("{error}");
     }
 }
 
@@ -140,7 +172,10 @@ async fn poll_candidate(
             report.catalog_version
         )));
     }
-    copy.update_state(|state| state.log.raise_watermark(report.watermark));
+    copy.update_state(|state| {
+        state.log.raise_watermark(report.watermark);
+        state.handle_candidate_condition(candidate, report.condition);
+    });
     // A pin of a sealed fragment fences only one candidate, so the home takes over the fences.
     copy.fences.update_value(|fences| fences.add_untracked_fences(report.remaining_lease));
     Ok(report.position)

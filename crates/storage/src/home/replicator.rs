@@ -24,7 +24,7 @@ use crate::context::{Backoff, CALL_TIMEOUT, Context};
 use crate::local::LocalCopy;
 use crate::local::state::CopyState;
 use crate::monitor::Readiness;
-use crate::protocol::{AppendReply, CandidateReport, Request, SessionId};
+use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, SessionId};
 
 /// An entry that stays unconfirmed for this long goes to every candidate.
 const HEDGE_DELAY: Duration = Duration::from_millis(75);
@@ -235,12 +235,13 @@ impl Replicator<'_> {
         self.has_sent_entries = true;
         let is_synced =
             self.copy.read_state().list_sendable_entries().all(|pending| pending.is_synced);
-        let request = Request::Append {
+        let request = Request::Append(AppendRequest {
             session: session.id,
             previous: session.position,
             transfer,
             is_synced,
-        };
+            durable_position: self.copy.read_state().find_durable_position(),
+        });
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
         let reply: AppendReply = self
             .context

@@ -10,11 +10,12 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{Error, NodeId};
+use cutwise_types::{Error, NodeId, NodeSet};
 use tokio::time::Instant;
 
 use crate::Position;
 use crate::fragment::entry::{Change, Entry};
+use crate::local::log_format::{Condition, Integrity};
 use crate::local::state::{CopyState, Role, Transfer};
 use crate::protocol::{AppendReply, SessionId};
 
@@ -43,6 +44,12 @@ pub(crate) struct HomeState {
     pub peers: Vec<Peer>,
     /// Why the home starts no incarnation although it has polled all candidates.
     pub recovery_error: Option<Error>,
+    /// The last entry that the process found on its disk.
+    pub loaded_position: Position,
+    /// The candidates that had lost entries when they were last polled.
+    pub damaged_candidates: NodeSet,
+    /// The position of the last seal that this process lifted. No earlier process wrote beyond it.
+    pub lifted_position: Option<Position>,
     /// When a fence last delayed the acknowledgement of a write.
     pub fence_wait_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
@@ -146,10 +153,35 @@ impl CopyState {
         self.get_home_mut().recovery_error.replace(error)
     }
 
+    pub fn handle_load(&mut self) {
+        self.get_home_mut().loaded_position = self.get_last_position();
+    }
+
+    pub fn handle_lift(&mut self, position: Option<Position>) {
+        let home = self.get_home_mut();
+        home.lifted_position = home.lifted_position.max(position);
+    }
+
+    /// Takes note of the `condition` of the log on `candidate`.
+    pub fn handle_candidate_condition(&mut self, candidate: NodeId, condition: Condition) {
+        let damaged_candidates = &mut self.get_home_mut().damaged_candidates;
+        damaged_candidates.remove(candidate);
+        damaged_candidates.extend((condition.integrity == Integrity::Damaged).then_some(candidate));
+        if !self.is_reconciled() && condition.home_position > self.get_home().loaded_position {
+            self.log.set_integrity(Integrity::Damaged);
+        }
+    }
+
     /// Starts and returns a new incarnation, once this copy has every entry of `candidates`.
-    pub fn handle_reconciliation(&mut self, candidates: Vec<NodeId>) -> u64 {
+    pub fn handle_reconciliation(
+        &mut self,
+        candidates: Vec<NodeId>,
+        min_incarnation: u64,
+        nonce: u64,
+    ) -> u64 {
         let watermark = self.log.get_evidence().watermark;
-        let incarnation = self.get_last_position().max(watermark).incarnation + 1;
+        let incarnation =
+            min_incarnation.max(self.get_last_position().max(watermark).incarnation + 1);
         let home = self.get_home_mut();
         home.phase = match home.phase {
             HomePhase::Recovering => HomePhase::Starting,
@@ -158,12 +190,13 @@ impl CopyState {
         };
         home.recovery_error = None;
         home.set_peers(&candidates);
-        self.append_configuration(incarnation, candidates);
+        self.append_configuration(Change::Start { incarnation, candidates, nonce });
         incarnation
     }
 
     pub fn handle_candidate_change(&mut self, candidates: Vec<NodeId>) {
-        self.append_configuration(self.fragment.position.incarnation, candidates);
+        let incarnation = self.fragment.position.incarnation;
+        self.append_configuration(Change::Configure { incarnation, candidates });
     }
 
     /// Appends `entry`. Whatever a query reads on a candidate must be on two disks. Two candidates
@@ -192,6 +225,13 @@ impl CopyState {
             if home.phase.is_reconciled() { HomePhase::Suspended } else { HomePhase::Recovering };
         home.peers.clear();
         self.discard_pending_configuration();
+    }
+
+    /// Returns the last entry in the home's file, unless a confirmed configuration is not there yet.
+    pub fn find_durable_position(&self) -> Option<Position> {
+        let pending = self.pending.iter().map(|pending| pending.position);
+        let mut positions = std::iter::once(self.fragment.position).chain(pending);
+        positions.find(|position| position.sequence == self.log.synced_sequence)
     }
 
     pub fn allocate_session_id(&mut self) -> SessionId {
@@ -269,6 +309,7 @@ impl CopyState {
         let (position, is_configuration) = (last.position, last.entry.is_configuration());
         match self.confirm_entries(position.sequence) {
             Ok(()) if is_configuration => {
+                self.log.set_integrity(Integrity::Intact);
                 let candidates = self.fragment.candidates.clone();
                 let home = self.get_home_mut();
                 home.phase = HomePhase::Active;
@@ -282,9 +323,8 @@ impl CopyState {
     }
 
     /// No entry follows a configuration until it is confirmed.
-    fn append_configuration(&mut self, incarnation: u64, candidates: Vec<NodeId>) {
-        let entry = Entry::from(Change::Configure { incarnation, candidates });
-        self.append_pending(Arc::new(entry));
+    fn append_configuration(&mut self, change: Change) {
+        self.append_pending(Arc::new(Entry::from(change)));
         self.mark_synced_entries();
     }
 }

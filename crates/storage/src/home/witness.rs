@@ -2,16 +2,15 @@
 //!
 //! The home reports its position to a witness, a nearby node without a copy. A starting home
 //! compares its reconciled log with that watermark, with its last seal and with the copies of former
-//! candidates. If it is behind, it refuses reads and writes until an operator accepts the loss.
+//! candidates. [`super::loss`] decides what follows if it is behind.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cutwise_runtime::run_blocking;
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, NodeSet, Result};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Position;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
@@ -21,11 +20,7 @@ use crate::protocol::Request;
 use crate::recovery_hint::format_recovery_hint;
 use crate::survey::CopyReport;
 
-/// An operator creates this file in the home's data directory.
-const ACCEPTANCE_FILE: &str = "accept-data-loss";
-/// The witness of a home with one candidate lags as much as a second candidate would.
-const SINGLE_CANDIDATE_REPORT_INTERVAL: Duration = Duration::from_secs(4);
-const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+const REPORT_INTERVAL: Duration = Duration::from_secs(4);
 /// How long after its start a process may still lack the route to a running witness.
 const ROUTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A home that finds no entry on any copy waits longer, because it may have lost everything.
@@ -36,9 +31,7 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
     let mut last_report = None;
     loop {
-        let has_one_candidate = |state: &CopyState| (state.fragment.candidates.len() == 1).into();
-        let _ = timeout(REPORT_INTERVAL, copy.wait_until::<()>(has_one_candidate)).await;
-        sleep(SINGLE_CANDIDATE_REPORT_INTERVAL).await;
+        sleep(REPORT_INTERVAL).await;
         let find_new_report = |state: &CopyState| {
             let position = state.fragment.position;
             let witness = list_witnesses(context, copy.home, &state.fragment.candidates)
@@ -55,44 +48,37 @@ pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
     }
 }
 
-/// Fails if a reachable node knows of writes that this copy lacks after it has polled `candidates`.
-pub(super) async fn check_for_lost_writes(
+/// Returns the reports of the reachable witnesses and `candidates`, and adopts the witnesses'
+/// watermark.
+pub(super) async fn poll_witnesses(
     context: &Context,
     copy: &LocalCopy,
     candidates: &[NodeId],
-) -> Result<()> {
-    let is_empty = copy.read_state().get_last_position() == Position::default();
+) -> BTreeMap<NodeId, CopyReport> {
+    let position = copy.read_state().get_last_position();
+    let is_empty = position == Position::default();
     let deadline =
         context.start_time + if is_empty { EMPTY_LOG_ROUTE_TIMEOUT } else { ROUTE_TIMEOUT };
-    let witnesses = list_witnesses(context, context.node, candidates);
+    let mut witnesses = list_witnesses(context, context.node, candidates);
+    if let Some(loss) = context.get_configuration().find_open_loss(context.node, position) {
+        witnesses.extend(loss.candidates.iter().filter(|node| !candidates.contains(node)));
+    }
     let nodes = witnesses.iter().chain(candidates.iter().copied());
     let polls: Vec<_> = nodes.map(|node| poll_witness(context, node, deadline)).collect();
     let reports: BTreeMap<_, _> = join_all(polls).await.into_iter().flatten().collect();
     let witness_reports = witnesses.iter().filter_map(|node| reports.get(&node));
     let watermark = witness_reports.map(|report| report.watermark).max().unwrap_or_default();
-    let mut result = copy.update_state(|state| {
+    copy.update_state(|state| {
         if watermark > state.get_last_position() {
             state.log.raise_watermark(watermark);
         }
-        check_watermark(context, state)
     });
-    // The file is removed in any case, so that it cannot accept a later loss.
-    if take_acceptance_file(context).await == Ok(true) && result.is_err() {
-        tracing::warn!("continuing without the lost writes, as {ACCEPTANCE_FILE} requests");
-        result = Ok(());
-    }
-    result.and_then(|()| check_for_unknown_handover(context, copy, &reports)).inspect_err(|error| {
-        if copy.update_state(|state| state.handle_recovery_error(error.clone())).as_ref()
-            != Some(error)
-        {
-            tracing::warn!("{error}");
-        }
-    })
+    reports
 }
 
 /// An earlier process may have handed over to another neighbour, unknown to this disk and to the
 /// old candidates. A quorum, a node with a read lease or all neighbours together rule that out.
-fn check_for_unknown_handover(
+pub(super) fn check_for_unknown_handover(
     context: &Context,
     copy: &LocalCopy,
     reports: &BTreeMap<NodeId, CopyReport>,
@@ -147,36 +133,4 @@ async fn poll_witness(
         }
     }
     None
-}
-
-fn check_watermark(context: &Context, state: &CopyState) -> Result<()> {
-    let (position, watermark) = (state.get_last_position(), state.log.get_evidence().watermark);
-    // A configuration reaches a candidate before the home's disk, so one lost disk can lose it.
-    // Each incarnation begins with one, and a change of the candidate list is another.
-    let logged = &state.fragment.candidates;
-    let has_new_list =
-        !logged.is_empty() && logged != context.get_configuration().get_candidates(context.node);
-    let configuration_count =
-        watermark.incarnation.saturating_sub(position.incarnation) + u64::from(has_new_list);
-    if watermark <= position || watermark.sequence <= position.sequence + configuration_count {
-        return Ok(());
-    }
-    Err(create_refusal(format!(
-        "node {} has lost acknowledged writes: its log once reached entry {}, but every copy ends \
-         at entry {} or earlier; restore a newer data directory, or create the file \
-         {ACCEPTANCE_FILE} in its data directory",
-        context.format_names([context.node]),
-        watermark.sequence,
-        position.sequence
-    )))
-}
-
-/// Removes the file and returns whether it existed.
-async fn take_acceptance_file(context: &Context) -> Result<bool> {
-    let disk = context.disk.clone();
-    run_blocking(move || match disk.read_file(ACCEPTANCE_FILE)? {
-        Some(_) => disk.remove_file(ACCEPTANCE_FILE).map(|()| true),
-        None => Ok(false),
-    })
-    .await
 }

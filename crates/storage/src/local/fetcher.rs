@@ -38,6 +38,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub(crate) struct RowRequest {
     /// Copies that were seeded from different files have different values under equal row ids.
     seed_checksum: u64,
+    /// So do two histories that used the same incarnation number.
+    incarnation_id: Option<u64>,
     table: TableId,
     row_id: u64,
     /// The row ids around `row_id` that are in none of the requester's parts.
@@ -107,7 +109,9 @@ fn plan_fetch(
     let is_urgent = table.missing.count_ids() <= MAX_URGENT_ROW_COUNT;
     let class = if is_urgent { Class::Write } else { Class::Background };
     let seed_checksum = state.fragment.seed_checksum;
-    Some((RowRequest { seed_checksum, table: table_id, row_id, gap }, class, candidates))
+    let incarnation_id = state.fragment.lineage.find_incarnation_id(row_id);
+    let request = RowRequest { seed_checksum, incarnation_id, table: table_id, row_id, gap };
+    Some((request, class, candidates))
 }
 
 async fn fetch_rows(
@@ -190,10 +194,13 @@ pub(crate) fn read_segment_chunk(
 
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
 pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<PartImage> {
-    let RowRequest { seed_checksum, table, row_id, gap } = request;
+    let RowRequest { seed_checksum, incarnation_id, table, row_id, gap } = request;
     let fragment = copy.read_state().get_latest_fragment()?;
     if fragment.seed_checksum != seed_checksum {
         return Err(create_refusal("this copy was seeded with other rows"));
+    }
+    if fragment.lineage.has_conflict(row_id, incarnation_id) {
+        return Err(create_refusal(format!("row {row_id} of this copy is from another history")));
     }
     let table = fragment.get_table(table);
     let stored = table.parts.get(table.find_part_index(row_id));

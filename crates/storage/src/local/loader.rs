@@ -4,13 +4,16 @@
 //! segment are missing rows; reconciliation repairs both.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cutwise_disk::Disk;
 use cutwise_segment::SegmentId;
-use cutwise_types::{NodeId, Result, SqlState};
+use cutwise_types::{NodeId, Position, Result, SqlState};
 
 use super::index_files::{load_index, parse_index_name};
-use super::log_format::{Record, decode_records, get_log_name};
+use super::log_format::{
+    Integrity, Record, decode_records, get_log_name, has_records_after_damage,
+};
 use super::segment_files::{get_segment_name, is_segment_name};
 use super::state::{CopyState, Role};
 
@@ -30,8 +33,15 @@ pub(crate) fn load_copy(state: &mut CopyState, disk: &dyn Disk, home: NodeId) ->
     if !is_seed && let Err(error) = segment_names.iter().try_for_each(|name| disk.sync_file(name)) {
         tracing::warn!(%error, "cannot sync a segment");
     }
+    let has_condition = records.iter().any(|record| matches!(record, Record::Condition(_)));
     replay_records(state, records)?;
     let has_discarded_entries = discard_incomplete_entries(state);
+    if !has_checkpoint || has_discarded_entries || !is_intact && has_records_after_damage(&content)
+    {
+        state.log.condition.integrity = Integrity::Damaged;
+    } else if !has_condition && state.get_last_position() != Position::default() {
+        state.log.condition.integrity = Integrity::Intact;
+    }
 
     // The previous process may have been killed between a write and its sync, or its sync may have
     // failed, which a second sync would not report. So the log is written again.
@@ -54,7 +64,7 @@ fn list_segment_ids(records: &[Record]) -> BTreeSet<SegmentId> {
         match record {
             Record::Checkpoint(image) => ids.extend(image.list_segment_ids()),
             Record::Entry(entry) => ids.extend(entry.list_segment_ids()),
-            Record::Version(_) | Record::Confirmation(_) | Record::Evidence(_) => {}
+            _ => {}
         }
     }
     ids
@@ -91,11 +101,15 @@ fn load_segments(
 
 fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
     let is_home = matches!(state.role, Role::Home(_));
+    let mut lineage = Arc::default();
     for record in records {
         match record {
             Record::Version(_) => {}
+            Record::Lineage(next_lineage) => lineage = next_lineage,
+            Record::Condition(condition) => state.log.condition = condition,
             Record::Checkpoint(image) => {
                 state.fragment = image.restore_fragment(&|id| state.segments.find_segment(id))?;
+                state.fragment.lineage = Arc::clone(&lineage);
             }
             Record::Entry(entry) => {
                 let is_confirmed = !is_home || entry.is_configuration();
@@ -122,8 +136,6 @@ fn discard_incomplete_entries(state: &mut CopyState) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use cutwise_disk::MemoryDisk;
     use cutwise_runtime::{decode_message, encode_message};
     use cutwise_segment::PartRows;

@@ -11,8 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
+use crate::fragment::lineage::Lineage;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// The length, the checksum, the tag and a variable-length integer.
+const MAX_CONFIRMATION_BYTES: usize = 19;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -22,6 +25,31 @@ pub(crate) enum Record {
     /// A candidate has the entries up to this sequence number. Only a home reads it.
     Confirmation(u64),
     Evidence(Evidence),
+    /// Precedes the checkpoint that it belongs to.
+    Lineage(Arc<Lineage>),
+    Condition(Condition),
+}
+
+/// What a copy knows about the loss of entries. The last record counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    pub integrity: Integrity,
+    /// On a candidate, the last entry that was durable on the home when it sent a transfer.
+    pub home_position: Position,
+    /// Identifies the diverged rows that were last saved, so that they are saved only once.
+    pub saved_rows_id: Option<u64>,
+}
+
+/// Whether a log still has every entry that it synced. Only a reconciliation makes it intact again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Integrity {
+    /// The home has sent nothing to this copy.
+    #[default]
+    Unused,
+    /// Nothing indicates a loss. The disk may still have been replaced by an older copy.
+    Intact,
+    /// The disk was empty, the log was corrupted, or another node knew of a later synced entry.
+    Damaged,
 }
 
 /// Facts that a process may trust although its disk may be old.
@@ -62,6 +90,9 @@ pub(crate) fn append_record(output: &mut Vec<u8>, record: &Record) {
 pub(crate) fn encode_checkpoint(fragment: &Fragment) -> Vec<u8> {
     let mut output = Vec::new();
     append_record(&mut output, &Record::Version(FORMAT_VERSION));
+    if fragment.position.incarnation > 0 {
+        append_record(&mut output, &Record::Lineage(fragment.lineage.clone()));
+    }
     append_record(&mut output, &Record::Checkpoint(FragmentImage::from_fragment(fragment)));
     output
 }
@@ -75,8 +106,9 @@ pub(crate) fn decode_records(name: &str, mut bytes: &[u8]) -> Result<(Vec<Record
     let mut records = Vec::new();
     while let Some((payload, remainder)) = split_record(bytes) {
         match decode_message(payload).map_err(|error| create_error(error.message))? {
-            Record::Version(version) if version != FORMAT_VERSION => {
-                let cause = format!("its format version is {version}, expected {FORMAT_VERSION}");
+            Record::Version(version) if !(1..=FORMAT_VERSION).contains(&version) => {
+                let cause =
+                    format!("its format version is {version}, expected 1 to {FORMAT_VERSION}");
                 return Err(create_error(cause));
             }
             record => records.push(record),
@@ -84,6 +116,16 @@ pub(crate) fn decode_records(name: &str, mut bytes: &[u8]) -> Result<(Vec<Record
         bytes = remainder;
     }
     Ok((records, bytes.is_empty()))
+}
+
+/// Whether the damage in a log is not just a torn last write. Each write ends with short records.
+pub(crate) fn has_records_after_damage(mut bytes: &[u8]) -> bool {
+    while let Some((_, remainder)) = split_record(bytes) {
+        bytes = remainder;
+    }
+    (1..bytes.len()).any(|start| {
+        split_record(&bytes[start..bytes.len().min(start + MAX_CONFIRMATION_BYTES)]).is_some()
+    })
 }
 
 fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
@@ -109,6 +151,8 @@ mod tests {
             corrupted[index] ^= 0x10;
             let (records, is_intact) = decode_records("log", &corrupted).unwrap();
             assert!(records.len() < 3 && !is_intact, "byte {index}");
+            assert_eq!(has_records_after_damage(&corrupted), records.len() < 2, "byte {index}");
+            assert!(!has_records_after_damage(&[&log[..index], &[0; 64]].concat()), "byte {index}");
         }
         log.extend([0; 64]);
         let (records, is_intact) = decode_records("log", &log).unwrap();
@@ -122,7 +166,7 @@ mod tests {
         let error = decode_records("fragment-3.log", &log).err().unwrap();
         assert_eq!(
             error.message,
-            "cannot read fragment-3.log: its format version is 9, expected 1"
+            "cannot read fragment-3.log: its format version is 9, expected 1 to 2"
         );
     }
 }

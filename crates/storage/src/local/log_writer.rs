@@ -10,7 +10,9 @@ use cutwise_segment::SegmentId;
 use cutwise_types::{Error, Position, Result, SqlState};
 
 use super::LocalCopy;
-use super::log_format::{Evidence, Record, append_record, encode_checkpoint, get_log_name};
+use super::log_format::{
+    Condition, Evidence, Integrity, Record, append_record, encode_checkpoint, get_log_name,
+};
 use super::state::{CopyState, Role};
 use crate::context::Context;
 use crate::fragment::Fragment;
@@ -34,6 +36,9 @@ pub(crate) struct LogState {
     unwritten: Vec<Arc<Entry>>,
     evidence: Evidence,
     has_unwritten_evidence: bool,
+    /// A change becomes durable with the next write.
+    pub condition: Condition,
+    written_condition: Condition,
     /// False if the next write must replace the file.
     is_appendable: bool,
     checkpoint_bytes: usize,
@@ -46,6 +51,7 @@ struct LogBatch {
     fetched_row_count: u64,
     entries: Vec<Arc<Entry>>,
     evidence: Option<Evidence>,
+    condition: Option<Condition>,
     confirmed_sequence: u64,
     last_sequence: u64,
     generation: u64,
@@ -73,6 +79,13 @@ impl LogState {
 
     pub fn raise_watermark(&mut self, watermark: Position) {
         self.add_evidence(Evidence { watermark, seal_version: None });
+    }
+
+    /// A checkpoint makes the change atomic with the entries that it describes.
+    pub fn set_integrity(&mut self, integrity: Integrity) {
+        if std::mem::replace(&mut self.condition.integrity, integrity) != integrity {
+            self.request_checkpoint();
+        }
     }
 
     pub fn push_entry(&mut self, entry: Arc<Entry>) {
@@ -155,11 +168,15 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
     }
     let confirmed_sequence = state.fragment.position.sequence;
     let needs_evidence = std::mem::take(&mut log.has_unwritten_evidence) || needs_checkpoint;
+    let needs_condition = std::mem::replace(&mut log.written_condition, log.condition)
+        != log.condition
+        || needs_checkpoint;
     LogBatch {
         checkpoint: needs_checkpoint.then(|| state.fragment.clone()),
         fetched_row_count: log.unsynced_row_count,
         entries,
         evidence: needs_evidence.then_some(log.evidence),
+        condition: needs_condition.then_some(log.condition),
         confirmed_sequence,
         last_sequence: writes.next_back().map_or(confirmed_sequence, |last| last.position.sequence),
         generation: log.generation,
@@ -171,6 +188,9 @@ fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
     let mut output = batch.checkpoint.as_ref().map(encode_checkpoint).unwrap_or_default();
     for entry in &batch.entries {
         append_record(&mut output, &Record::Entry(entry.clone()));
+    }
+    if let Some(condition) = batch.condition {
+        append_record(&mut output, &Record::Condition(condition));
     }
     append_record(&mut output, &Record::Confirmation(batch.confirmed_sequence));
     if let Some(evidence) = batch.evidence {

@@ -15,6 +15,7 @@ use super::segment_files::SegmentFiles;
 use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
+use crate::fragment::lineage::Lineage;
 use crate::home::state::HomeState;
 use crate::replica::state::ReplicaState;
 
@@ -61,11 +62,16 @@ pub(crate) struct PendingEntry {
 pub(crate) struct Transfer {
     /// The live row ids without their values, if the sender no longer has the entries that follow
     /// the receiver's position, or never had that position.
-    manifest: Option<FragmentImage>,
+    manifest: Option<(FragmentImage, Arc<Lineage>)>,
     entries: Vec<Arc<Entry>>,
 }
 
 impl Transfer {
+    /// Returns the history that replaces the receiver's, if the transfer does not extend that.
+    pub fn get_lineage(&self) -> Option<&Lineage> {
+        self.manifest.as_ref().map(|(_, lineage)| &**lineage)
+    }
+
     pub fn list_segment_ids(&self) -> Vec<SegmentId> {
         self.entries.iter().flat_map(|entry| entry.list_segment_ids()).collect()
     }
@@ -230,7 +236,8 @@ impl CopyState {
     /// Returns a transfer that ends at the last confirmed entry and has no values.
     pub fn create_manifest(&self) -> Transfer {
         let manifest = FragmentImage::from_fragment(&self.fragment.strip_rows());
-        Transfer { manifest: Some(manifest), entries: Vec::new() }
+        let lineage = Arc::new(self.fragment.describe_lineage());
+        Transfer { manifest: Some((manifest, lineage)), entries: Vec::new() }
     }
 
     /// Applies all of `transfer` or nothing. It was created for this copy's position.
@@ -267,10 +274,11 @@ impl CopyState {
 
     fn restore_manifest(
         &self,
-        manifest: FragmentImage,
+        (manifest, lineage): (FragmentImage, Arc<Lineage>),
         entries: &[Arc<Entry>],
     ) -> Result<Fragment> {
-        let mut fragment = manifest.restore_fragment(&|_| None)?.strip_rows();
+        let mut fragment =
+            Fragment { lineage, ..manifest.restore_fragment(&|_| None)?.strip_rows() };
         let final_position = entries
             .iter()
             .fold(fragment.position, |position, entry| entry.compute_position(position));

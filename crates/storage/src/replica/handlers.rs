@@ -10,12 +10,13 @@ use tokio::time::{Instant, timeout};
 use super::pull_entries;
 use crate::Position;
 use crate::context::{Context, create_refusal};
+use crate::divergence::save_diverged_rows;
 use crate::local::LocalCopy;
 use crate::local::fences::{FenceId, Fences};
 use crate::local::fetcher::{download_segment, prepare_tables};
 use crate::local::state::{CopyState, Transfer};
 use crate::monitor::Readiness;
-use crate::protocol::{AppendReply, CandidateReport, SessionId};
+use crate::protocol::{AppendReply, AppendRequest, CandidateReport, SessionId};
 
 /// A request to stage a segment is answered after this time even if the download continues.
 pub(crate) const STAGE_REPLY_INTERVAL: Duration = Duration::from_secs(2);
@@ -60,16 +61,15 @@ pub(crate) async fn wait_for_quorum_read(context: &Context, copy: &LocalCopy) ->
 pub(crate) async fn append_entries(
     context: &Context,
     copy: &LocalCopy,
-    session: SessionId,
-    previous: Position,
-    transfer: Transfer,
-    is_synced: bool,
+    request: AppendRequest,
 ) -> Result<AppendReply> {
+    if let Some(lineage) = request.transfer.get_lineage() {
+        copy.read_state().check_session(&request)?;
+        save_diverged_rows(context, copy, request.previous, lineage).await?;
+    }
     let position = copy.update_state(|state| {
         check_accepting(context, copy.home, state)?;
-        state
-            .handle_append(session, previous, transfer, is_synced)
-            .map(|()| state.fragment.position)
+        state.handle_append(request).map(|()| state.fragment.position)
     })?;
     copy.wait_for_sync().await?;
     let check_fences = |fences: &Fences| match fences.find_blocking_expiry(position, None) {
@@ -179,6 +179,7 @@ fn create_report(
         is_reconciled: state.is_reconciled(),
         is_synced: state.log.is_synced(),
         home_synced_position: state.get_replica().home_synced_position,
+        condition: state.log.condition,
         catalog_version: configuration.version,
         has_seal: seal.is_some(),
         seal_version: seal

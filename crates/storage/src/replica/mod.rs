@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Position;
 use crate::context::{Backoff, Context};
+use crate::divergence::{compare_with_successor, save_diverged_rows};
 use crate::local::LocalCopy;
 use crate::local::sources::SourceSearch;
 use crate::local::state::{CopyState, Transfer};
@@ -55,6 +56,11 @@ pub(crate) async fn pull_entries(
         let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
         let transfer: Transfer =
             context.call_peer(source, copy.home, request, Class::Write, timeout).await?;
+        if let Some(lineage) = transfer.get_lineage()
+            && copy.read_state().get_last_position() == position
+        {
+            save_diverged_rows(context, copy, position, lineage).await?;
+        }
         copy.update_state(|state| {
             if state.get_last_position() != position {
                 return Ok(());
@@ -133,11 +139,17 @@ async fn expire_staged_segments(copy: &LocalCopy) {
 /// because they may be what leads a home with an old disk to its current candidates.
 async fn discard_obsolete_rows(context: &Context, copy: &LocalCopy) {
     let has_former_rows = |state: &CopyState| has_former_rows(context, copy.home, state);
+    let mut backoff = Backoff::new(MAX_RETRY_DELAY);
     loop {
         copy.wait_until(|state| has_former_rows(state).into()).await;
+        if compare_with_successor(context, copy).await.is_err() {
+            backoff.wait_for_retry().await;
+            continue;
+        }
         sleep(OBSOLETE_CHECK_INTERVAL).await;
         let position = copy.read_state().fragment.position;
-        let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished;
+        let is_obsolete = inspect_replacements(context, copy.home, position).await.is_finished
+            && compare_with_successor(context, copy).await.is_ok();
         copy.update_state(|state| {
             if is_obsolete && state.fragment.position == position && has_former_rows(state) {
                 state.fragment = state.fragment.strip_rows();
@@ -157,7 +169,7 @@ pub(crate) async fn check_former_copy(context: &Context, copy: &LocalCopy) -> Re
     }
     let complete_count = inspect_replacements(context, copy.home, position).await.complete_count;
     if complete_count >= MIN_COMPLETE_COPY_COUNT {
-        return Ok(());
+        return compare_with_successor(context, copy).await;
     }
     let message = format!(
         "it holds rows of node {}, which have {complete_count} other complete copies, expected \

@@ -13,9 +13,10 @@ use tokio::time::Instant;
 
 use crate::Position;
 use crate::context::create_refusal;
+use crate::local::log_format::Integrity;
 use crate::local::segment_files::HeldSegment;
-use crate::local::state::{CopyState, Role, Transfer};
-use crate::protocol::SessionId;
+use crate::local::state::{CopyState, Role};
+use crate::protocol::{AppendRequest, SessionId};
 
 /// Staged segments are kept for this long after the home last asked for one.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -80,19 +81,25 @@ impl CopyState {
         self.get_replica_mut().session = session;
     }
 
-    /// Applies a transfer that follows the position `previous`. The home has synced it if `is_synced`.
-    pub fn handle_append(
-        &mut self,
-        session: SessionId,
-        previous: Position,
-        transfer: Transfer,
-        is_synced: bool,
-    ) -> Result<()> {
-        if self.get_replica().session != Some(session) || self.fragment.position != previous {
+    /// Fails unless `request` is the next one of the current session.
+    pub fn check_session(&self, request: &AppendRequest) -> Result<()> {
+        if self.get_replica().session != Some(request.session)
+            || self.fragment.position != request.previous
+        {
             return Err(create_refusal("the replication session has ended"));
         }
+        Ok(())
+    }
+
+    pub fn handle_append(&mut self, request: AppendRequest) -> Result<()> {
+        self.check_session(&request)?;
+        let AppendRequest { transfer, is_synced, durable_position, .. } = request;
         let committed_ids = transfer.list_segment_ids();
         self.apply_transfer(transfer)?;
+        self.log.set_integrity(Integrity::Intact);
+        if let Some(position) = durable_position {
+            self.log.condition.home_position = position;
+        }
         let position = self.fragment.position;
         let replica = self.get_replica_mut();
         if is_synced {

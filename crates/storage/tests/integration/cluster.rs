@@ -132,6 +132,7 @@ impl Cluster {
                 is_in_every_quorum: false,
                 handovers: BTreeMap::new(),
                 lost_nodes: Default::default(),
+                possible_losses: BTreeMap::new(),
                 candidates: Arc::new((0..node_count).map(list_candidates).collect()),
                 seals: BTreeMap::new(),
                 tables: [(TABLE, None), (OTHER_TABLE, None)].into(),
@@ -200,7 +201,9 @@ impl Cluster {
         let home_disk = self.home_disk.clone().filter(|_| node == HOME);
         let disk = home_disk.unwrap_or_else(|| self.disks[node.index()].clone());
         let configuration = self.configuration.clone();
-        let store = Store::start(disk, mesh.clone(), configuration, shutdown.clone()).await?;
+        let store =
+            Store::start(disk, mesh.clone(), configuration, self.start_count, shutdown.clone())
+                .await?;
         let (sender, receiver) = watch::channel(self.configuration.clone());
         self.configurations.insert(node, sender);
         spawn_task(&shutdown, configure_store(store.clone(), receiver, self.has_quorum));

@@ -1,0 +1,49 @@
+//! Warns of fragments that may lack acknowledged writes since a forced recovery.
+
+use cutwise_algebra::Plan;
+use cutwise_catalog::{CatalogChange, RecoveryChange};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
+
+use crate::catalog_barrier::run_catalog_barrier;
+use crate::lost_nodes::find_nodes;
+use crate::{Session, StatementResult};
+
+pub(crate) fn list_scanned_homes(plan: &Plan) -> NodeSet {
+    plan.list_scans().iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes))
+}
+
+impl Session {
+    /// A statement calls this before and after it reads the fragments of `homes`, because a loss
+    /// may be recorded or resolved meanwhile.
+    pub(crate) fn add_loss_warning(&mut self, homes: &NodeSet) {
+        let catalog = self.node.catalog.get_snapshot();
+        let homes = catalog.list_incomplete_homes().intersection(homes);
+        if homes.is_empty() {
+            return;
+        }
+        let names: Vec<_> = homes.iter().map(|home| catalog.topology.get_name(home)).collect();
+        let warning = format!(
+            "the rows of {} may lack acknowledged writes since a forced recovery; see `cutwise status`",
+            names.join(", ")
+        );
+        if !self.warnings.contains(&warning) {
+            self.warnings.push(warning);
+        }
+    }
+
+    /// `ALTER CLUSTER ACKNOWLEDGE LOSS`: ends the warnings for the comma-separated `names`.
+    pub(crate) async fn acknowledge_loss(&mut self, names: &str) -> Result<StatementResult> {
+        self.check_no_transaction()?;
+        let (catalog, homes) = (self.node.catalog.refresh().await?, find_nodes(&self.node, names)?);
+        let losses = &catalog.recovery.possible_losses;
+        if let Some(home) = homes.iter().find(|home| !losses.contains_key(home)) {
+            let name = catalog.topology.get_name(home);
+            let message = format!("no forced recovery has left the rows of node {name} incomplete");
+            return Err(Error::new(SqlState::INVALID_PARAMETER, message));
+        }
+        let changes = homes.iter().map(|home| RecoveryChange::AcknowledgeLoss.apply_to(home));
+        let change = CatalogChange::Batch(changes.collect());
+        run_catalog_barrier(&self.node, self.node.catalog.propose(change).await?.version).await;
+        Ok(StatementResult::from_tag("ALTER CLUSTER"))
+    }
+}

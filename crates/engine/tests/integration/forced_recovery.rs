@@ -1,0 +1,249 @@
+//! Recoveries after which acknowledged writes may be missing.
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::{Disk, DiskImage};
+use cutwise_types::NodeId;
+use tokio::time::sleep;
+
+use crate::harness::check_script;
+use crate::healing::*;
+
+/// The candidates of `CENTRE`.
+const FIRST: NodeId = NodeId(1);
+const SECOND_CANDIDATE: NodeId = NodeId(3);
+const READER: NodeId = NodeId(7);
+const LOG_NAME: &str = "fragment-4.log";
+const FORCE: &str = "7: ALTER CLUSTER DECLARE LOST 's001,s004' FORCE => ALTER CLUSTER";
+
+async fn start_grid() -> TestCluster {
+    let cluster = start_cluster(build_grid(&[])).await;
+    assert_eq!(cluster.genesis.get_candidates(CENTRE), [FIRST, SECOND_CANDIDATE]);
+    sleep(5 * SECOND).await;
+    cluster
+}
+
+/// Stops `CENTRE` and `FIRST`, which alone have the last three rows.
+async fn crash_both_copies(cluster: &TestCluster) {
+    set_partition(cluster, &[CENTRE, FIRST]);
+    for _ in 0..3 {
+        cluster.run_sql(CENTRE, "INSERT INTO events VALUES (2)").await.unwrap();
+    }
+    cluster.crash_node(CENTRE);
+    cluster.crash_node(FIRST);
+    cluster.network.heal_all();
+    sleep(5 * SECOND).await;
+}
+
+async fn start_forced_cluster() -> TestCluster {
+    let cluster = start_grid().await;
+    crash_both_copies(&cluster).await;
+    check_script(&cluster, FORCE).await;
+    cluster
+}
+
+async fn return_node(cluster: &TestCluster, node: NodeId) {
+    cluster.start_node(node).await.unwrap();
+    sleep(30 * SECOND).await;
+}
+
+async fn replace_node(cluster: &TestCluster, node: NodeId) {
+    cluster.crash_node(node);
+    cluster.get_disk(node).restore_image(DiskImage::default());
+    return_node(cluster, node).await;
+}
+
+/// Returns the row count, and whether the answer warns about `CENTRE`.
+async fn count_rows(cluster: &TestCluster, node: NodeId, query: &str) -> (usize, bool) {
+    let mut session = cluster.open_session(node);
+    let rows = session.run_sql(query).await.unwrap().format_rows();
+    (rows[0].parse().unwrap(), session.take_warnings().concat().contains("s004"))
+}
+
+/// Returns the rows of each table with diverged rows.
+async fn read_diverged_tables(cluster: &TestCluster) -> Vec<Vec<String>> {
+    let query = "SELECT table_name FROM cutwise.tables WHERE table_name LIKE 'events_diverged_%'";
+    let mut tables = Vec::new();
+    for name in retry_statement(cluster, READER, query).await {
+        let query = format!("SELECT id, count(*) FROM {name} GROUP BY id ORDER BY id");
+        tables.push(retry_statement(cluster, READER, &query).await);
+    }
+    tables
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_that_lost_data_needs_force_to_continue_without_a_candidate() {
+    for damage in ["erasure", "corruption", "rollback"] {
+        let cluster = start_grid().await;
+        let (disk, old_image) = (cluster.get_disk(CENTRE), cluster.get_disk(CENTRE).take_image());
+        for _ in 0..2 {
+            cluster.run_sql(CENTRE, INSERT).await.unwrap();
+        }
+        sleep(5 * SECOND).await;
+        let log_bytes = disk.read_file(LOG_NAME).unwrap().unwrap().len();
+        crash_both_copies(&cluster).await;
+        match damage {
+            "erasure" => disk.restore_image(DiskImage::default()),
+            "corruption" => disk.corrupt_file(LOG_NAME, log_bytes),
+            _ => disk.restore_image(old_image),
+        }
+        // The second process finds a log that is as long as the surviving candidate's.
+        for _ in 0..2 {
+            return_node(&cluster, CENTRE).await;
+            let script = "7: ALTER CLUSTER DECLARE LOST 's001' => 2BP01 node s004 may lose";
+            check_script(&cluster, script).await;
+        }
+        return_node(&cluster, FIRST).await;
+        assert_eq!(count_rows(&cluster, READER, COUNT).await, (15, false), "{damage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_keeps_the_rows_that_a_running_home_was_forced_to_give_up() {
+    let cluster = start_grid().await;
+    crash_both_copies(&cluster).await;
+    replace_node(&cluster, CENTRE).await;
+    follow_refusal(&cluster, "FORCE").await.unwrap();
+    retry_statement(&cluster, CENTRE, INSERT).await;
+    return_node(&cluster, FIRST).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"]]);
+    assert_eq!(count_rows(&cluster, READER, COUNT).await, (11, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_a_home_and_a_candidate_needs_force_and_answers_warn_of_it() {
+    let cluster = start_grid().await;
+    crash_both_copies(&cluster).await;
+    let script = "
+        7: ALTER CLUSTER DECLARE LOST 's001,s004' => 2BP01 without the disks of s004, s001
+        7: SELECT count(*) FROM cutwise.nodes WHERE is_lost => [0]
+        7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => 22023 s004";
+    check_script(&cluster, script).await;
+    check_script(&cluster, FORCE).await;
+    assert_eq!(count_rows(&cluster, READER, COUNT).await, (10, true));
+    let pruned_query = format!("{COUNT} WHERE cutwise_node <> 's004'");
+    assert_eq!(count_rows(&cluster, READER, &pruned_query).await, (9, false));
+    let script = "
+        7: ALTER CLUSTER DECLARE LOST 's001,s004' => ALTER CLUSTER
+        7: SELECT may_lack_writes FROM cutwise.nodes WHERE node = 's004' => [t]
+        7: ALTER CLUSTER ACKNOWLEDGE LOSS 's004' => ALTER CLUSTER";
+    check_script(&cluster, script).await;
+    assert_eq!(count_rows(&cluster, READER, COUNT).await, (10, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_returning_disk_restores_the_rows_and_ends_the_warning() {
+    for (intact_node, replaced_node) in [(FIRST, CENTRE), (CENTRE, FIRST)] {
+        let cluster = start_forced_cluster().await;
+        return_node(&cluster, intact_node).await;
+        assert_eq!(count_rows(&cluster, READER, COUNT).await, (13, false));
+        replace_node(&cluster, replaced_node).await;
+        check_service(&cluster, 13).await;
+        assert!(read_diverged_tables(&cluster).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_home_adopts_the_copy_of_a_candidate_that_returns_with_it() {
+    let cluster = start_forced_cluster().await;
+    sleep(30 * SECOND).await;
+    cluster.start_node(FIRST).await.unwrap();
+    replace_node(&cluster, CENTRE).await;
+    assert_eq!(count_rows(&cluster, READER, COUNT).await, (13, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_return_after_the_home_has_continued_keep_their_rows_in_tables() {
+    let cluster = start_forced_cluster().await;
+    let image = cluster.get_disk(CENTRE).take_image();
+    replace_node(&cluster, CENTRE).await;
+    retry_statement(&cluster, CENTRE, "DELETE FROM events WHERE cutwise_node = current_node()")
+        .await;
+    return_node(&cluster, FIRST).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"]]);
+    sleep(150 * SECOND).await;
+    replace_node(&cluster, FIRST).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"]]);
+
+    cluster.crash_node(CENTRE);
+    cluster.get_disk(CENTRE).restore_image(image);
+    return_node(&cluster, CENTRE).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3"], ["2|3"]]);
+    let local_query = format!("SET cutwise.scope = 'local'; {COUNT}");
+    assert_eq!(count_rows(&cluster, CENTRE, &local_query).await, (0, true));
+    let script = "7: SELECT node FROM cutwise.nodes WHERE diverged_tables LIKE '%,%' => [s004]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_candidate_does_not_stand_in_for_lost_replicas_without_force() {
+    let (cluster, home) = (start_grid().await, NodeId(0));
+    cluster.crash_node(SECOND_CANDIDATE);
+    for _ in 0..30 {
+        retry_statement(&cluster, home, INSERT).await;
+        sleep(SECOND).await;
+    }
+    run_blackout(&cluster, &[home, FIRST]).await;
+    cluster.start_node(SECOND_CANDIDATE).await.unwrap();
+    let error = follow_refusal(&cluster, "").await.unwrap_err();
+    assert!(error.message.contains("node s000 would lose at least"), "{error}");
+    follow_refusal(&cluster, "FORCE").await.unwrap();
+    return_node(&cluster, FIRST).await;
+    check_service(&cluster, 40).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_during_a_partition_needs_force_and_no_drop_frees_the_later_writes() {
+    let cluster = start_grid().await;
+    set_partition(&cluster, &[CENTRE, FIRST]);
+    let error = follow_refusal_on(&cluster, READER, "").await.unwrap_err();
+    assert!(error.message.contains("node s004 may lose acknowledged writes"), "{error}");
+    check_script(&cluster, FORCE).await;
+    check_script(&cluster, "7: DROP TABLE events => DROP TABLE").await;
+    let insert = "INSERT INTO events SELECT 2 FROM generate_series(1, 100000)";
+    cluster.run_sql(CENTRE, insert).await.unwrap();
+    cluster.crash_node(CENTRE);
+    cluster.network.heal_all();
+    sleep(30 * SECOND).await;
+    let script = "7: SELECT count(*) FROM events_dropped_1 WHERE id = 2 => [100000]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_refuses_after_its_disk_and_that_of_a_candidate_are_both_replaced() {
+    let cluster = start_grid().await;
+    set_partition(&cluster, &[CENTRE, FIRST]);
+    let insert = "INSERT INTO events SELECT 3 FROM generate_series(1, 100000)";
+    cluster.run_sql(CENTRE, insert).await.unwrap();
+    crash_both_copies(&cluster).await;
+    let image = cluster.get_disk(FIRST).take_image();
+    replace_node(&cluster, FIRST).await;
+    replace_node(&cluster, CENTRE).await;
+    let script =
+        format!("4: {INSERT} => 57P03 may have lost acknowledged\n7: {COUNT} => 57P03 s004");
+    check_script(&cluster, &script).await;
+
+    cluster.get_disk(CENTRE).replace_file("accept-data-loss", &[]).unwrap();
+    retry_statement(&cluster, CENTRE, INSERT).await;
+    cluster.crash_node(FIRST);
+    cluster.get_disk(FIRST).restore_image(image);
+    return_node(&cluster, FIRST).await;
+    assert_eq!(read_diverged_tables(&cluster).await, [["2|3", "3|100000"]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn candidate_with_a_full_disk_does_not_count_as_a_copy_of_a_sealed_fragment() {
+    for full_node in [FIRST, SECOND_CANDIDATE] {
+        let cluster = start_grid().await;
+        let disk = cluster.get_disk(full_node);
+        disk.set_capacity(Some(disk.count_bytes() as u64 + (100 << 10)));
+        sleep(10 * SECOND).await;
+        let insert = "INSERT INTO events SELECT i::bigint * i % 1000000007 \
+                      FROM generate_series(1, 200000) AS series (i)";
+        cluster.run_sql(CENTRE, insert).await.unwrap();
+        sleep(5 * SECOND).await;
+        cluster.crash_node(CENTRE);
+        assert_eq!(count_complete_copies(&cluster, CENTRE), 1);
+        sleep(40 * SECOND).await;
+        assert_eq!(count_complete_copies(&cluster, CENTRE), 2);
+    }
+}

@@ -1,0 +1,150 @@
+//! Determines what remains of a fragment without the disks of some nodes.
+
+use std::collections::BTreeMap;
+
+use cutwise_types::{NodeId, NodeSet, Position, Result};
+
+use crate::StoreConfiguration;
+use crate::context::{Context, create_refusal};
+use crate::divergence::request_lineage;
+use crate::home::witness::list_witnesses;
+use crate::survey::{CopyReport, describe_copies, list_unverified_nodes};
+
+/// What remains of the fragment of a lost home.
+#[derive(Debug)]
+pub struct SurvivingCopies {
+    /// The last entry of the most advanced copy.
+    pub position: Position,
+    /// A node with that copy, or `None` if no copy survives.
+    pub holder: Option<NodeId>,
+    /// `None` if that copy has every acknowledged write.
+    pub risk: Option<LossRisk>,
+    /// The seal that all surviving candidates have stored, which makes `position` final.
+    pub seal_version: Option<u64>,
+}
+
+/// Why the surviving copies of a fragment may lack acknowledged writes.
+#[derive(Debug)]
+pub struct LossRisk {
+    /// The candidates that may have confirmed later entries, and are lost or have lost entries.
+    pub candidates: NodeSet,
+    /// The last surviving entry.
+    pub position: Position,
+    /// The last entry that is known to have existed.
+    pub watermark: Position,
+}
+
+pub(crate) async fn assess_running_home(
+    context: &Context,
+    home: NodeId,
+    lost_nodes: &NodeSet,
+) -> Result<Option<LossRisk>> {
+    let reports = describe_copies(context, home, &NodeSet::single(home)).await;
+    let Some(&CopyReport { position, watermark, ref required_candidates, .. }) = reports.get(&home)
+    else {
+        return Err(create_refusal(format!(
+            "node {} does not reply",
+            context.format_names([home])
+        )));
+    };
+    let candidates = required_candidates.intersection(lost_nodes);
+    Ok((!candidates.is_empty()).then_some(LossRisk { candidates, position, watermark }))
+}
+
+/// Fails unless every candidate of `home` replies or is among `lost_nodes`.
+pub(crate) async fn find_surviving_copies(
+    context: &Context,
+    home: NodeId,
+    lost_nodes: &NodeSet,
+) -> Result<SurvivingCopies> {
+    let configuration = context.get_configuration();
+    let seal = configuration.seals.get(&home).copied().unwrap_or_default();
+    let survivors = context.mesh.get_topology().list_nodes().difference(lost_nodes);
+    let listed = configuration.get_candidates(home);
+    let witnesses = list_witnesses(context, home, listed);
+    let mut candidates: NodeSet = listed.iter().copied().collect();
+    loop {
+        let nodes = candidates.union(&witnesses).intersection(&survivors);
+        let reports = describe_copies(context, home, &nodes).await;
+        let required = candidates.intersection(&survivors);
+        if let Some(silent) = required.iter().find(|node| !reports.contains_key(node)) {
+            return Err(create_refusal(format!(
+                "node {} has a replica of node {} and does not reply; start it, or declare it lost too",
+                context.format_names([silent]),
+                context.format_names([home])
+            )));
+        }
+        let copies = reports.iter().filter(|&(&node, report)| {
+            report.position != Position::default()
+                && (report.is_complete || required.contains(node))
+        });
+        let best = copies.max_by_key(|(_, report)| (report.position, report.is_complete));
+        let position = best.map(|(_, report)| report.position).unwrap_or_default();
+        let logged = best.map(|(_, report)| &report.candidates[..]);
+        let logged = logged.filter(|logged| !logged.is_empty()).unwrap_or(listed);
+        // Later entries may be on the nodes of a list that the catalog no longer has.
+        let confirming = list_confirming_nodes(&configuration, home, position, logged);
+        if !confirming.is_subset(&candidates) {
+            candidates = candidates.union(&confirming);
+            continue;
+        }
+        let holder = best.map(|(&node, _)| node);
+        let watermarks = reports.values().map(|report| report.watermark).chain(seal.position);
+        let risk = LossRisk {
+            candidates: list_unverified_nodes(&reports, &confirming),
+            position,
+            watermark: watermarks.max().unwrap_or_default(),
+        };
+        let has_all_writes = match holder {
+            Some(holder) if risk.candidates.is_empty() && risk.watermark <= position => {
+                has_single_history(context, home, &reports, listed, holder).await?
+            }
+            _ => false,
+        };
+        let seal_versions = required.iter().map(|node| reports[&node].seal_version);
+        return Ok(SurvivingCopies {
+            position,
+            holder,
+            risk: (!has_all_writes).then_some(risk),
+            seal_version: seal_versions.min().unwrap_or(seal.version),
+        });
+    }
+}
+
+/// Returns the nodes that may have confirmed an entry after `position`, where the log names the
+/// candidates `logged`.
+fn list_confirming_nodes(
+    configuration: &StoreConfiguration,
+    home: NodeId,
+    position: Position,
+    logged: &[NodeId],
+) -> NodeSet {
+    let logged: NodeSet = logged.iter().copied().collect();
+    if let Some(loss) = configuration.find_open_loss(home, position) {
+        return loss.candidates.union(&logged);
+    }
+    if configuration.seals.get(&home).is_some_and(|seal| seal.position == Some(position)) {
+        // A home's only candidate may lose the seal with its disk, and then confirm further writes.
+        return if logged.len() == 1 { logged } else { NodeSet::new() };
+    }
+    let handover = configuration.find_handover(home, position);
+    handover.map_or(logged, |handover| handover.candidates.iter().copied().collect())
+}
+
+/// Whether the copy on `holder` has every entry of the most advanced of the `listed` candidates.
+async fn has_single_history(
+    context: &Context,
+    home: NodeId,
+    reports: &BTreeMap<NodeId, CopyReport>,
+    listed: &[NodeId],
+    holder: NodeId,
+) -> Result<bool> {
+    let positions = listed.iter().filter_map(|&node| Some((reports.get(&node)?.position, node)));
+    match positions.max() {
+        Some((position, candidate)) if position != reports[&holder].position => {
+            let ancestor = request_lineage(context, candidate, home, position).await?;
+            Ok(request_lineage(context, holder, home, position).await?.descends_from(&ancestor))
+        }
+        _ => Ok(true),
+    }
+}
