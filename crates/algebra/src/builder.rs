@@ -101,6 +101,13 @@ impl AggregateCall {
     }
 }
 
+impl SortKey {
+    /// With NULLs last.
+    pub fn ascending(expr: Expr) -> Self {
+        Self { expr, is_descending: false, nulls_first: false }
+    }
+}
+
 impl JoinKind {
     pub fn outputs_right_columns(self) -> bool {
         !matches!(self, Self::Semi | Self::Anti | Self::Mark(_))

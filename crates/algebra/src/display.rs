@@ -44,9 +44,13 @@ impl Plan {
                 format_columns(&aggregate.calls)
             ),
             Self::Window(window) => format!(
-                "Window partition={} order={} {}",
+                "Window partition={} order={}{} {}",
                 format_list(&window.partition_by),
                 format_list(&window.order_by),
+                format_option(
+                    "ties",
+                    &(!window.tie_breakers.is_empty()).then(|| format_list(&window.tie_breakers))
+                ),
                 format_columns(&window.calls)
             ),
             Self::Sort { keys, offset, limit, .. } => format!(

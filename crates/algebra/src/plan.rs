@@ -8,7 +8,8 @@ use crate::{AggregateCall, Exchange, Lookup, Window};
 
 /// A tree of operators over bags of rows. The output columns of an operator have distinct ids.
 ///
-/// Row order is defined only for `Sort`, and for `Project` and `Filter` above it.
+/// No operator depends on the order of its input. The order of the result is that of a `Sort` or
+/// `Values`, if only `Project`, `Filter`, `Unnest` and `Let` are above it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Plan {
     Scan(Scan),
@@ -28,7 +29,7 @@ pub enum Plan {
     Join(Box<Join>),
     Aggregate(Box<Aggregate>),
     Window(Box<Window>),
-    /// With no `keys`, applies `offset` and `limit` to the input's order.
+    /// With no `keys`, applies `offset` and `limit` to the rows in any order.
     Sort {
         input: Box<Plan>,
         keys: Vec<SortKey>,

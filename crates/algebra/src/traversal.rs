@@ -69,6 +69,7 @@ macro_rules! list_expressions {
             Plan::Window(window) => {
                 exprs.extend(window.partition_by.$iter());
                 exprs.extend(window.order_by.$iter().map(|key| &$($mutable)? key.expr));
+                exprs.extend(window.tie_breakers.$iter().map(|key| &$($mutable)? key.expr));
                 for (_, call) in window.calls.$iter() {
                     exprs.extend(call.arguments.$iter());
                     if let WindowFunction::Aggregate(call) = &$($mutable)? call.function {

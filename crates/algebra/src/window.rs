@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::{AggregateCall, Plan, SortKey};
 
 /// Outputs the input columns, then `calls`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {
     pub input: Plan,
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortKey>,
+    /// Orders the rows that tie on `order_by`. They remain peers.
+    pub tie_breakers: Vec<SortKey>,
     pub calls: Vec<(ColumnId, WindowCall)>,
 }
 
@@ -33,6 +35,7 @@ impl Window {
         };
         let is_limit =
             matches!(comparison, Function::Equal | Function::Less | Function::LessOrEqual)
+                && self.tie_breakers.is_empty()
                 && self
                     .calls
                     .iter()
@@ -49,6 +52,23 @@ pub struct WindowCall {
     pub arguments: Vec<Expr>,
     pub frame: WindowFrame,
     pub data_type: DataType,
+}
+
+impl WindowCall {
+    /// Whether the result depends on which rows tie on the window's `order_by`.
+    pub fn reads_peers(&self) -> bool {
+        use WindowFunction::*;
+        let counts_peers =
+            |bound| matches!(bound, &FrameBound::CurrentRow | &FrameBound::Offset(_));
+        match self.function {
+            RowNumber | Ntile | Lag | Lead => false,
+            Rank | DenseRank | PercentRank | CumeDist => true,
+            FirstValue | LastValue | NthValue | Aggregate(_) => {
+                self.frame.unit != FrameUnit::Rows
+                    && (counts_peers(&self.frame.start) || counts_peers(&self.frame.end))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

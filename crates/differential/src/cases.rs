@@ -20,6 +20,9 @@ struct Case {
     sql: String,
     #[serde(default)]
     ordered: bool,
+    /// Statements that precede `sql` on its connection.
+    #[serde(default)]
+    session: Vec<String>,
     expected: Option<Vec<Vec<Option<String>>>>,
     expected_sqlstate: Option<String>,
 }
@@ -62,6 +65,9 @@ fn run_case(case: &Case, cluster: &mut Cluster) -> anyhow::Result<()> {
     let expected = case.expected.clone().map(normalize_order).ok_or(case.expected_sqlstate.clone());
     for (node, setting) in itertools::iproduct!((0..NODE_COUNT).map(NodeId), PLANNER_SETTINGS) {
         cluster.run_statement(node, setting)?;
+        for sql in &case.session {
+            cluster.run_statement(node, sql)?;
+        }
         let actual = (cluster.run_statement(node, &case.sql))
             .map(|answer| normalize_order(answer.rows))
             .map_err(|error| Some(error.state.as_str().into()));

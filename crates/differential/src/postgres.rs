@@ -12,6 +12,9 @@ use crate::database::{Answer, Database, format_node_name};
 /// simplifies an outer join, and so loses rows. A true conjunct that it cannot fold keeps the value
 /// and prevents that rewrite. To the cluster, the marker is a comment.
 const OPAQUE_MARKER: &str = "/* opaque */";
+/// Enclose an ordered query. PostgreSQL would otherwise drop an unused window with its sort, or merge
+/// the query's joins with those around it and reorder them.
+const MATERIALIZATION_MARKERS: [&str; 2] = ["/* materialize */", "/* end */"];
 
 pub struct Postgres {
     runtime: Runtime,
@@ -46,7 +49,9 @@ impl Postgres {
         let node_name = format!("'{}'::text", format_node_name(node));
         let mut sql = sql
             .replace("current_node()", &node_name)
-            .replace(OPAQUE_MARKER, "AND now() IS NOT NULL");
+            .replace(OPAQUE_MARKER, "AND now() IS NOT NULL")
+            .replace(MATERIALIZATION_MARKERS[0], "WITH ordered AS MATERIALIZED (")
+            .replace(MATERIALIZATION_MARKERS[1], ") SELECT * FROM ordered");
         let mut answer = Answer::default();
         if let Some((table, _)) =
             sql.strip_prefix("CREATE TABLE ").and_then(|rest| rest.split_once(' '))

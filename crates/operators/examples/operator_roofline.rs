@@ -97,6 +97,7 @@ fn number_rows(key: u32) -> Plan {
         input: scan_columns(&[key, DAY, AMOUNT]),
         partition_by: vec![get_column(key)],
         order_by: sort_by(DAY),
+        tie_breakers: Vec::new(),
         calls: vec![(ColumnId(20), call)],
     }))
 }

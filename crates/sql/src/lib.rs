@@ -13,6 +13,7 @@ mod parser;
 mod plan_factory;
 mod predicate;
 mod properties;
+mod row_order;
 mod statement;
 
 pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};

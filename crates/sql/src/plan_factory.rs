@@ -10,6 +10,7 @@ use cutwise_types::{DataType, Result};
 use crate::parser::create_limit_error;
 use crate::predicate::apply_filters;
 use crate::properties::measure_size;
+use crate::row_order::{OrderDemand, declare_order};
 
 /// Views, CTEs and some expressions are copied where they are used, which nesting compounds.
 const MAX_COPIED_NODES: usize = 1_000_000;
@@ -64,6 +65,17 @@ impl PlanFactory {
         }))
     }
 
+    /// Replaces `plan` with a reference that has its columns and its order. Returns the relation and
+    /// its value, which the caller must bind with a `Let`.
+    pub fn extract_relation(&mut self, plan: &mut Plan) -> Result<(RelationId, Plan)> {
+        let (id, fields) = (self.allocate_relation(), plan.get_fields());
+        let keys = self.expose_order(plan, OrderDemand::Partial);
+        let value = self.copy_plan(plan)?;
+        let reference = Plan::Reference { id, fields: plan.get_fields() };
+        *plan = declare_order(reference, keys).select_fields(fields);
+        Ok((id, value))
+    }
+
     pub fn build_union(&mut self, inputs: Vec<Plan>) -> Plan {
         Plan::UnionAll { fields: self.copy_fields(&inputs[0].get_fields()), inputs }
     }
@@ -78,13 +90,6 @@ impl PlanFactory {
     ) -> Plan {
         let Ranking { function, partition_by, order_by } = ranking;
         let rank = self.columns.allocate_field(DataType::BigInt);
-        let frame = WindowFrame {
-            unit: FrameUnit::Range,
-            start: FrameBound::Unbounded,
-            end: FrameBound::CurrentRow,
-        };
-        let call =
-            WindowCall { function, arguments: Vec::new(), frame, data_type: DataType::BigInt };
         let compare_rank = |comparison, bound: u64| {
             let bound = Expr::bigint(i64::try_from(bound).unwrap_or(i64::MAX));
             Expr::predicate(comparison, vec![rank.to_expr(), bound])
@@ -93,9 +98,19 @@ impl PlanFactory {
             (offset > 0).then(|| compare_rank(Function::Greater, offset)),
             limit.map(|limit| compare_rank(Function::LessOrEqual, offset.saturating_add(limit))),
         ];
-        let window = Window { input, partition_by, order_by, calls: vec![(rank.id, call)] };
+        let calls = vec![(rank.id, create_ranking_call(function))];
+        let window = Window { input, partition_by, order_by, tie_breakers: Vec::new(), calls };
         apply_filters(Plan::Window(Box::new(window)), bounds.into_iter().flatten().collect())
     }
+}
+
+pub fn create_ranking_call(function: WindowFunction) -> WindowCall {
+    let frame = WindowFrame {
+        unit: FrameUnit::Range,
+        start: FrameBound::Unbounded,
+        end: FrameBound::CurrentRow,
+    };
+    WindowCall { function, arguments: Vec::new(), frame, data_type: DataType::BigInt }
 }
 
 pub struct Ranking {

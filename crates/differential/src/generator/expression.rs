@@ -54,7 +54,7 @@ impl QueryGenerator<'_> {
         })
     }
 
-    fn expand_template(
+    pub fn expand_template(
         &mut self,
         templates: &[&str],
         scope: &Scope,

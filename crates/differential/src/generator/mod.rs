@@ -5,6 +5,7 @@ mod choices;
 mod expression;
 mod from;
 mod query;
+mod row_order;
 mod schema;
 mod templates;
 

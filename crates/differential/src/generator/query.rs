@@ -52,6 +52,9 @@ impl<'a> QueryGenerator<'a> {
             // Plain joins and aggregates have the most distributed strategies.
             self.subquery_count = MAX_SUBQUERY_COUNT;
         }
+        if self.choices.draw_boolean(20) {
+            return self.generate_order_statement();
+        }
         let with = self.generate_optional(12, Self::generate_cte);
         let families = self.draw_families();
         let (body, column_count) =

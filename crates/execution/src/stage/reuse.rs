@@ -1,15 +1,16 @@
 //! Keeps the output of an expensive pipeline for the next plan, attempt or query that has it too.
 //!
 //! The name of an output is its rank and its operators, whatever their column ids. It is reused only
-//! if its inputs have the same content and its fragments the same rows. If one fragment has only
-//! gained rows, the output is patched with the result over those.
+//! if its fragments have the same rows and its inputs the same content, which includes their order
+//! where the output depends on it. If one fragment has only gained rows, the output is patched with
+//! the result over those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::{ColumnAllocator, Combine, JoinKind, Plan, RelationId};
-use cutwise_encoding::encode_unordered_batch;
+use cutwise_encoding::{encode_batch, encode_unordered_batch};
 use cutwise_job::{ContentCache, Digest, compute_digest};
 use cutwise_operators::{LocalContext, Relation, combine_batches, execute_local};
 use cutwise_runtime::encode_message;
@@ -60,7 +61,7 @@ pub(crate) struct OutputEntry<'a> {
     name: Digest,
     pipeline: &'a Pipeline,
     /// In the order of their first use.
-    inputs: Vec<&'a Batch>,
+    inputs: Vec<PipelineInput<'a>>,
     context: &'a LocalContext,
     snapshot_sequence: u64,
 }
@@ -92,7 +93,11 @@ impl<'a> OutputEntry<'a> {
             operator
         });
         let name = compute_digest(&encode_message(&(context.rank, plan)));
-        let inputs = ids.iter().map(|id| &pipeline.relations[id].batch).collect();
+        let create_input = |id: &RelationId| PipelineInput {
+            rows: &pipeline.relations[id].batch,
+            is_ordered: observes_order(&pipeline.plan, *id, true),
+        };
+        let inputs = ids.iter().map(create_input).collect();
         Some(Self { cache, mode, name, pipeline, inputs, context, snapshot_sequence })
     }
 
@@ -121,13 +126,16 @@ impl<'a> OutputEntry<'a> {
 
     /// Keeps `rows`, the whole output, if `cpu_time` justifies that.
     pub fn store_output(&self, rows: &Batch, cpu_time: Duration) {
-        let input_row_count: usize = self.inputs.iter().map(|input| input.row_count).sum();
+        let input_row_count: usize = self.inputs.iter().map(|input| input.rows.row_count).sum();
         if self.mode == CacheMode::All
             || cpu_time >= MIN_CPU_TIME + INPUT_ROW_TIME.mul_f64(input_row_count as f64)
         {
             self.insert_rows(
                 rows,
-                self.inputs.iter().map(|input| (input.row_count, name_rows(input))).collect(),
+                self.inputs
+                    .iter()
+                    .map(|input| (input.rows.row_count, input.compute_digest()))
+                    .collect(),
             );
         }
     }
@@ -164,15 +172,36 @@ impl<'a> OutputEntry<'a> {
         let mut inputs = self.inputs.iter().zip(&cached.inputs);
         inputs
             .all(|(input, &(row_count, name))| {
-                input.row_count == row_count && name_rows(input) == name
+                input.rows.row_count == row_count && input.compute_digest() == name
             })
             .then_some(new_rows)
     }
 }
 
-/// The encoding sorts the rows, so the order of their arrival mostly does not change the name.
-fn name_rows(rows: &Batch) -> Digest {
-    compute_digest(&encode_unordered_batch(rows))
+struct PipelineInput<'a> {
+    rows: &'a Batch,
+    /// Whether the pipeline's output depends on the order of `rows`.
+    is_ordered: bool,
+}
+
+impl PipelineInput<'_> {
+    /// The unordered encoding sorts the rows, so their arrival order mostly does not change it.
+    fn compute_digest(&self) -> Digest {
+        let encode = if self.is_ordered { encode_batch } else { encode_unordered_batch };
+        compute_digest(&encode(self.rows))
+    }
+}
+
+/// Whether the order of the rows of `relation` reaches a limit without keys, or the output of `plan`
+/// if that `is_observed`.
+fn observes_order(plan: &Plan, relation: RelationId, is_observed: bool) -> bool {
+    let is_input_observed = match plan {
+        Plan::Reference { id, .. } => return is_observed && *id == relation,
+        Plan::Sort { keys, .. } => keys.is_empty(),
+        Plan::Join(_) | Plan::Aggregate(_) | Plan::Window(_) => false,
+        _ => is_observed,
+    };
+    plan.list_children().iter().any(|child| observes_order(child, relation, is_input_observed))
 }
 
 /// Returns how the outputs of `plan` over two parts of `table` combine into its output over both.

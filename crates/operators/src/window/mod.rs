@@ -11,7 +11,7 @@ mod totals;
 
 use std::sync::Arc;
 
-use cutwise_algebra::{FrameBound, FrameUnit, Window, WindowCall, WindowFunction};
+use cutwise_algebra::Window;
 use cutwise_expression::Expr;
 use cutwise_types::Result;
 use frame::Page;
@@ -40,12 +40,11 @@ pub(crate) fn stream_window(
     let mut order = Vec::from_iter(
         window.partition_by.iter().map(|key| ColumnOrder::ascending(columns.add_key(key))),
     );
-    order.extend(
-        window.order_by.iter().map(|key| ColumnOrder::new(columns.add_key(&key.expr), key)),
-    );
+    let keys = window.order_by.iter().chain(&window.tie_breakers);
+    order.extend(keys.map(|key| ColumnOrder::new(columns.add_key(&key.expr), key)));
     let (partition_keys, sort_keys) = order.split_at(window.partition_by.len());
-    let peer_keys =
-        if window.calls.iter().any(|(_, call)| reads_peers(call)) { sort_keys } else { &[] };
+    let reads_peers = window.calls.iter().any(|(_, call)| call.reads_peers());
+    let peer_keys = if reads_peers { &sort_keys[..window.order_by.len()] } else { &[] };
 
     let mut sorter =
         GroupSorter::new(columns.count_columns(), &order, partition_keys.len(), context);
@@ -61,19 +60,6 @@ pub(crate) fn stream_window(
             sink,
         )
     })
-}
-
-fn reads_peers(call: &WindowCall) -> bool {
-    use WindowFunction::*;
-    let counts_peers = |bound| matches!(bound, &FrameBound::CurrentRow | &FrameBound::Offset(_));
-    match call.function {
-        RowNumber | Ntile | Lag | Lead => false,
-        Rank | DenseRank | PercentRank | CumeDist => true,
-        FirstValue | LastValue | NthValue | Aggregate(_) => {
-            call.frame.unit != FrameUnit::Rows
-                && (counts_peers(&call.frame.start) || counts_peers(&call.frame.end))
-        }
-    }
 }
 
 fn emit_results(window: &Window, sorted: &SortedRows<'_>, sink: &mut Sink<'_>) -> Result<Flow> {

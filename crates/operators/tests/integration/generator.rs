@@ -313,6 +313,7 @@ impl Generator {
             input,
             partition_by,
             order_by,
+            tie_breakers: Vec::new(),
             calls: vec![(self.allocator.allocate_id(), call)],
         }))
     }

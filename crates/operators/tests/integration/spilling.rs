@@ -130,6 +130,7 @@ fn add_window(partition_by: Vec<Expr>, function: WindowFunction) -> Plan {
         input,
         partition_by,
         order_by,
+        tie_breakers: Vec::new(),
         calls: vec![(ColumnId(5), call)],
     }))
 }

@@ -204,6 +204,7 @@ fn select_ranges(
         input: Plan::default(),
         partition_by: fields[..key_count].iter().map(Field::to_expr).collect(),
         order_by: vec![SortKey { expr: least.clone(), is_descending: false, nulls_first: false }],
+        tie_breakers: Vec::new(),
         calls: calls.into(),
     };
 

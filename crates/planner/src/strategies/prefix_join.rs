@@ -192,6 +192,7 @@ fn restrict_input(planner: &Planner, input: Plan, keys: Vec<SortKey>, row_count:
         input: rows,
         partition_by: Vec::new(),
         order_by: keys.into_iter().map(reverse).collect(),
+        tie_breakers: Vec::new(),
         calls: vec![(rank.id, call)],
     };
     Plan::Window(Box::new(window))

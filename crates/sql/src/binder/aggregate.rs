@@ -252,8 +252,7 @@ fn order_distinct_values(call: &mut AggregateCall) -> Result<()> {
         ));
     }
     if call.order_by.is_empty() {
-        let expr = call.arguments[0].clone();
-        call.order_by.push(SortKey { expr, is_descending: false, nulls_first: false });
+        call.order_by.push(SortKey::ascending(call.arguments[0].clone()));
     }
     Ok(())
 }

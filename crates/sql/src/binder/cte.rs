@@ -1,7 +1,7 @@
 //! Common table expressions.
 //!
 //! A CTE is copied to each use, so that predicates and aggregates can move into it. One that is
-//! recursive, or whose copies might break ties differently, is evaluated once.
+//! recursive or `MATERIALIZED`, or whose copies might break ties differently, is evaluated once.
 
 use cutwise_algebra::{Plan, RelationId};
 use cutwise_expression::Expr;
@@ -33,6 +33,9 @@ pub enum CteKind {
     Copied,
     /// The definition, which is evaluated once.
     Shared(RelationId, Plan),
+    /// As `Shared`, but not even a single use is replaced with the definition, so no expression of
+    /// the query is evaluated on a row that the definition discards.
+    Materialized(RelationId, Plan),
     /// The rows of the previous iteration, with the level count at their only reference.
     WorkingTable(Option<usize>),
 }
@@ -64,23 +67,26 @@ impl Binder<'_> {
         } else {
             for syntax in &with.cte_tables {
                 let query = self.bind_query(&syntax.query)?;
-                self.add_cte(&syntax.alias, query)?;
+                self.add_cte(syntax, query)?;
             }
         }
         Ok(first_index)
     }
 
-    pub(super) fn add_cte(&mut self, alias: &ast::TableAlias, query: BoundQuery) -> Result<()> {
+    pub(super) fn add_cte(&mut self, syntax: &ast::Cte, query: BoundQuery) -> Result<()> {
+        let ast::Cte { alias, materialized, .. } = syntax;
         let BoundQuery { mut plan, names, .. } = query;
         let is_expensive =
             |operator: &Plan| matches!(operator, Plan::Recursive(_) | Plan::Marginals(_));
         let mut kind = CteKind::Copied;
-        if (depends_on_row_order(&plan) || plan.contains_operator(&is_expensive))
+        if *materialized == Some(ast::CteAsMaterialized::Materialized) {
+            let (id, value) = self.factory.extract_relation(&mut plan)?;
+            kind = CteKind::Materialized(id, value);
+        } else if (depends_on_row_order(&plan) || plan.contains_operator(&is_expensive))
             && !is_correlated(&plan)
         {
-            let id = self.factory.allocate_relation();
-            let reference = Plan::Reference { id, fields: plan.get_fields() };
-            kind = CteKind::Shared(id, std::mem::replace(&mut plan, reference));
+            let (id, value) = self.factory.extract_relation(&mut plan)?;
+            kind = CteKind::Shared(id, value);
         }
         let (name, column_names) = (fold_identifier(&alias.name), rename_columns(names, alias)?);
         self.ctes.push(Cte { name, column_names, plan, kind });
@@ -90,8 +96,12 @@ impl Binder<'_> {
     /// Ends the scope of the CTEs from `first_index` on, and adds those that `plan` shares.
     pub(super) fn close_ctes(&mut self, first_index: usize, mut plan: Plan) -> Result<Plan> {
         for cte in self.ctes.drain(first_index..).rev() {
-            let CteKind::Shared(id, mut value) = cte.kind else { continue };
-            plan = super::check_depth(if count_references(&plan, id) > 1 {
+            let (id, mut value, max_inlined_count) = match cte.kind {
+                CteKind::Shared(id, value) => (id, value, 1),
+                CteKind::Materialized(id, value) => (id, value, 0),
+                _ => continue,
+            };
+            plan = super::check_depth(if count_references(&plan, id) > max_inlined_count {
                 Plan::Let { id, value: Box::new(value), body: Box::new(plan) }
             } else {
                 plan.rewrite_bottom_up(&mut |operator| {

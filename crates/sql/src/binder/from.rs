@@ -14,7 +14,8 @@ use super::unsupported::classify_function_error;
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::decorrelate::build_dependent_join;
 use crate::predicate::{build_coalesce, simplify_predicate};
-use crate::properties::{get_column_set, plan_references};
+use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
+use crate::row_order::{OrderDemand, concatenate_keys, declare_order};
 
 impl Binder<'_> {
     /// Returns the cross product of `first` and `items`.
@@ -41,14 +42,25 @@ impl Binder<'_> {
         Ok(product.unwrap_or(Relation { plan: Plan::unit(), scope: Scope::default() }))
     }
 
+    /// A `LATERAL` join, or an inner join with one row, has the order of a nested loop.
     fn join_plans(
         &mut self,
         kind: JoinKind,
-        left: Plan,
-        right: Plan,
+        mut left: Plan,
+        mut right: Plan,
         conditions: Vec<Expr>,
     ) -> Result<Plan> {
-        check_depth(build_dependent_join(&mut self.factory, kind, left, right, conditions)?)
+        let mut keys = Vec::new();
+        if plan_references(&right, &get_column_set(&left))
+            || kind == JoinKind::Inner && [&left, &right].into_iter().any(has_exactly_one_row)
+        {
+            let right_keys = self.factory.expose_order(&mut right, OrderDemand::Partial);
+            let demand =
+                if right_keys.is_empty() { OrderDemand::Partial } else { OrderDemand::Total };
+            keys = concatenate_keys(self.factory.expose_order(&mut left, demand), right_keys);
+        }
+        let join = build_dependent_join(&mut self.factory, kind, left, right, conditions)?;
+        check_depth(declare_order(join, keys))
     }
 
     /// `preceding` are the items that `LATERAL` makes visible.

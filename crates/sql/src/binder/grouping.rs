@@ -232,6 +232,7 @@ impl Binder<'_> {
                 operator_references(&input, &calls.iter().map(|(id, _)| *id).collect());
             reject_features(&[(has_aggregate, "GROUP BY over the elements of an aggregate")])?;
         }
+        self.factory.order_aggregate_calls(&mut input, &mut calls);
         let group_by = self.factory.assign_ids(grouping.keys.clone());
         let remaining_columns = replace_keys(&group_by, &mut outputs, self.get_level());
         let ungrouped_columns = &remaining_columns & &get_column_set(&input);

@@ -69,12 +69,15 @@ impl Binder<'_> {
         let returning = self.bind_returning(&table, &alias, insert.returning.as_deref())?;
         let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
         let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
-        let source = match has_home_column {
+        let mut source = match has_home_column {
             true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
             false => self.bind_insert_source(&table, &names, insert)?,
         };
         if matches!(on_conflict, Some(OnConflict::DoUpdate { .. })) && !has_home_column {
             self.check_upsert_confinement(&table)?;
+        }
+        if on_conflict.is_some() || insert.returning.is_some() {
+            source = self.factory.sort_result(source);
         }
         let source = self.finish_plan(source)?;
         Ok(Insert { table, source, has_home_column, on_conflict, returning })

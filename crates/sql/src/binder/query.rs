@@ -10,6 +10,7 @@ use super::select::OutputItem;
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::OutputColumn;
 use crate::plan_factory::Ranking;
+use crate::properties::is_correlated;
 
 pub struct BoundQuery {
     pub plan: Plan,
@@ -51,7 +52,9 @@ pub struct Ordering<'a> {
     pub keys: &'a [ast::OrderByExpr],
     offset: u64,
     limit: Option<u64>,
-    pub includes_ties: bool,
+    includes_ties: bool,
+    /// Whether the only limit of a subquery is `OFFSET 0`, which works as `MATERIALIZED` does.
+    is_fence: bool,
 }
 
 impl Binder<'_> {
@@ -59,7 +62,13 @@ impl Binder<'_> {
         self.descend(|binder| {
             let mut bound = binder.bind_with_ctes(query.with.as_ref(), |binder| {
                 let ordering = binder.bind_ordering(query)?;
-                binder.bind_query_body(&query.body, ordering)
+                let mut bound = binder.bind_query_body(&query.body, ordering)?;
+                if ordering.is_fence && !is_correlated(&bound.plan) {
+                    let (id, value) = binder.factory.extract_relation(&mut bound.plan)?;
+                    let (value, body) = (Box::new(value), Box::new(bound.plan));
+                    bound.plan = Plan::Let { id, value, body };
+                }
+                Ok(bound)
             })?;
             bound.plan = check_depth(bound.plan)?;
             Ok(bound)
@@ -131,6 +140,12 @@ impl Binder<'_> {
                 None => Some(1),
             };
         }
+        ordering.is_fence = !self.levels.is_empty()
+            && (ordering.offset, ordering.limit) == (0, None)
+            && matches!(
+                query.limit_clause,
+                Some(ast::LimitClause::LimitOffset { offset: Some(_), .. })
+            );
         Ok(ordering)
     }
 
@@ -150,28 +165,22 @@ impl Binder<'_> {
 
     pub(super) fn apply_ordering(
         &mut self,
-        plan: Plan,
+        mut plan: Plan,
         keys: Vec<SortKey>,
         ordering: Ordering,
     ) -> Plan {
         let Ordering { offset, limit, includes_ties, .. } = ordering;
-        if includes_ties {
-            let ranking = Ranking {
-                function: WindowFunction::Rank,
-                partition_by: Vec::new(),
-                order_by: keys.clone(),
-            };
-            let max_rank = limit.map(|limit| if limit == 0 { 0 } else { offset + limit });
-            return self
-                .factory
-                .limit_partitions(plan, ranking, 0, max_rank)
-                .sort(keys, offset, None);
-        }
         if keys.is_empty() && offset == 0 && limit.is_none() {
-            plan
-        } else {
-            plan.sort(keys, offset, limit)
+            return plan;
         }
+        let all_keys = self.factory.extend_order(&mut plan, keys.clone());
+        if !includes_ties {
+            return plan.sort(all_keys, offset, limit);
+        }
+        let ranking =
+            Ranking { function: WindowFunction::Rank, partition_by: Vec::new(), order_by: keys };
+        let max_rank = limit.map(|limit| if limit == 0 { 0 } else { offset + limit });
+        self.factory.limit_partitions(plan, ranking, 0, max_rank).sort(all_keys, offset, None)
     }
 
     pub(super) fn bind_sort_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortKey>> {

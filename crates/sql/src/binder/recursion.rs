@@ -49,7 +49,7 @@ impl Binder<'_> {
                         stack.push(target);
                     }
                     _ => {
-                        self.add_cte(&definitions[index].alias, result?)?;
+                        self.add_cte(&definitions[index], result?)?;
                         stack.pop();
                     }
                 }

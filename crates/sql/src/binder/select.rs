@@ -3,7 +3,7 @@
 
 use cutwise_algebra::{Plan, SortKey};
 use cutwise_expression::{Expr, Operand};
-use cutwise_types::{DataType, Error, Result, SqlState};
+use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::expression::strip_parentheses;
@@ -14,6 +14,7 @@ use super::scope::{Clause, Relation, ScopeColumn};
 use super::{Binder, check_depth, create_syntax_error, reject_features};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error, fold_identifier};
 use crate::plan_factory::Ranking;
+use crate::row_order::{OrderDemand, concatenate_keys};
 
 /// PostgreSQL's limit.
 pub const MAX_COLUMN_COUNT: usize = 1664;
@@ -85,11 +86,9 @@ impl Binder<'_> {
             if let Some(predicate) = output.having.take() {
                 plan = binder.apply_predicate(plan, predicate)?;
             }
-            for window in std::mem::take(&mut binder.get_level().windows) {
-                plan = binder.apply_operator(plan, window)?;
-            }
+            plan = binder.apply_windows(plan)?;
             let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
-            plan = binder.apply_output(plan, &mut output, is_distinct, ordering.includes_ties)?;
+            plan = binder.apply_output(plan, &mut output, is_distinct)?;
             plan = binder.apply_ordering(plan, output.sort_keys, ordering);
             Ok(binder.project_items(plan, output.items))
         })
@@ -206,6 +205,22 @@ impl Binder<'_> {
         check_depth(operator)
     }
 
+    /// As in PostgreSQL, a window without keys comes last, and reads the order of the previous one.
+    fn apply_windows(&mut self, mut plan: Plan) -> Result<Plan> {
+        let mut windows = std::mem::take(&mut self.get_level().windows);
+        windows.sort_by_key(|operator| {
+            matches!(operator, Plan::Window(window)
+                if window.partition_by.is_empty() && window.order_by.is_empty())
+        });
+        for window in windows {
+            plan = self.apply_operator(plan, window)?;
+            if let Plan::Window(window) = &mut plan {
+                self.factory.order_window_peers(window);
+            }
+        }
+        Ok(plan)
+    }
+
     /// Adds the set-returning functions, the remaining subqueries and `DISTINCT`. As in PostgreSQL,
     /// a sorted query whose keys need no set-returning function expands its rows last.
     fn apply_output(
@@ -213,29 +228,20 @@ impl Binder<'_> {
         mut plan: Plan,
         output: &mut Output,
         is_distinct: bool,
-        includes_ties: bool,
     ) -> Result<Plan> {
         let arrays = std::mem::take(&mut self.get_level().arrays);
         if !arrays.is_empty() {
             let key_columns = self.list_input_columns(output.list_keys());
-            let mut ordinality = None;
             if !is_distinct
                 && !output.sort_keys.is_empty()
                 && arrays.iter().all(|(id, _)| !key_columns.contains(id))
             {
                 plan = self.apply_distinct_on(plan, output)?;
-                if !includes_ties {
-                    let field = self.factory.columns.allocate_field(DataType::BigInt);
-                    ordinality = Some(field.id);
-                    output.sort_keys.push(SortKey {
-                        expr: field.to_expr(),
-                        is_descending: false,
-                        nulls_first: false,
-                    });
-                }
             }
-            plan = self
-                .apply_operator(plan, Plan::Unnest { input: Box::default(), arrays, ordinality })?;
+            plan = self.apply_operator(
+                plan,
+                Plan::Unnest { input: Box::default(), arrays, ordinality: None },
+            )?;
         }
         plan = self.attach_subqueries(plan, output.list_expressions().map(|expr| &*expr))?;
         if is_distinct {
@@ -267,7 +273,7 @@ impl Binder<'_> {
         if output.distinct_keys.is_empty() {
             return Ok(plan);
         }
-        let plan = self.attach_subqueries(plan, output.list_keys())?;
+        let mut plan = self.attach_subqueries(plan, output.list_keys())?;
         let Output { sort_keys, distinct_keys, .. } = output;
         let prefix_length =
             sort_keys.iter().take_while(|key| distinct_keys.contains(&key.expr)).count();
@@ -277,7 +283,9 @@ impl Binder<'_> {
             let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
-        let ranking = Ranking::number_rows(std::mem::take(distinct_keys), order_by.into());
+        let input_keys = self.factory.expose_order(&mut plan, OrderDemand::TieBreakers);
+        let order_by = concatenate_keys(order_by.into(), input_keys);
+        let ranking = Ranking::number_rows(std::mem::take(distinct_keys), order_by);
         Ok(self.factory.limit_partitions(plan, ranking, 0, Some(1)))
     }
 

@@ -88,7 +88,8 @@ impl Binder<'_> {
 
     pub(super) fn bind_result_query(&mut self, query: &ast::Query) -> Result<Query> {
         let query = self.bind_query(query)?;
-        Ok(Query { columns: query.get_columns(), plan: self.finish_plan(query.plan)? })
+        let (columns, plan) = (query.get_columns(), self.factory.sort_result(query.plan));
+        Ok(Query { columns, plan: self.finish_plan(plan)? })
     }
 }
 

@@ -16,6 +16,7 @@ use crate::predicate::{
 use crate::properties::{
     find_non_null_columns, is_correlated, is_never_null, list_outer_columns, plan_references,
 };
+use crate::row_order::{OrderDemand, declare_order};
 
 pub struct Subquery {
     pub kind: JoinKind,
@@ -37,7 +38,7 @@ impl Subquery {
 }
 
 impl Binder<'_> {
-    /// Joins `plan` with the pending subqueries whose columns `exprs` need.
+    /// Joins `plan` with the pending subqueries whose columns `exprs` need. Keeps its order.
     pub(super) fn attach_subqueries<'e>(
         &mut self,
         mut plan: Plan,
@@ -51,14 +52,10 @@ impl Binder<'_> {
         while let Some(index) = self.get_level().subqueries.iter().position(is_needed) {
             let Subquery { kind, plan: right, conditions } =
                 self.get_level().subqueries.remove(index);
-            let left = self.attach_subqueries(plan, conditions.as_slice())?;
-            plan = check_depth(build_dependent_join(
-                &mut self.factory,
-                kind,
-                left,
-                right,
-                conditions,
-            )?)?;
+            let mut left = self.attach_subqueries(plan, conditions.as_slice())?;
+            let keys = self.factory.expose_order(&mut left, OrderDemand::Partial);
+            let join = build_dependent_join(&mut self.factory, kind, left, right, conditions)?;
+            plan = check_depth(declare_order(join, keys))?;
         }
         Ok(plan)
     }
@@ -122,10 +119,11 @@ impl Binder<'_> {
 
     fn add_aggregate_join<const N: usize>(
         &mut self,
-        plan: Plan,
+        mut plan: Plan,
         calls: [AggregateCall; N],
     ) -> [Expr; N] {
-        let calls = calls.map(|call| (self.factory.columns.allocate_id(), call));
+        let mut calls = calls.map(|call| (self.factory.columns.allocate_id(), call));
+        self.factory.order_aggregate_calls(&mut plan, &mut calls);
         let columns = self.add_single_join(plan.aggregate(Vec::new(), calls.into()));
         columns.try_into().expect("an ungrouped aggregate outputs one column for each call")
     }

@@ -167,6 +167,7 @@ impl Binder<'_> {
             input: Plan::default(),
             partition_by: bound.partition_by.clone(),
             order_by: bound.order_by.clone(),
+            tie_breakers: Vec::new(),
             calls: vec![(field.id, call)],
         })));
         Expr::Column(field)

@@ -186,9 +186,8 @@ impl Domain<'_> {
             }
             Plan::Window(ref mut window) => window.partition_by.extend(partition_by),
             Plan::Sort { input, keys, offset, limit } => {
-                let ranking = Ranking::number_rows(partition_by.collect(), keys.clone());
-                let rows = self.factory.limit_partitions(*input, ranking, offset, limit);
-                plan = rows.sort(keys, 0, None);
+                let ranking = Ranking::number_rows(partition_by.collect(), keys);
+                plan = self.factory.limit_partitions(*input, ranking, offset, limit);
             }
             _ => {}
         }

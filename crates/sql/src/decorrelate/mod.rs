@@ -14,9 +14,21 @@ use cutwise_types::{Error, Result};
 use crate::plan_factory::PlanFactory;
 use crate::predicate::{apply_filters, build_coalesce, build_conjunction, count_nodes};
 use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
+use crate::row_order::remove_declarations;
 
-/// The result may output additional columns. It keeps references to enclosing queries.
+/// The result may output additional columns. It keeps references to enclosing queries, and has no
+/// order.
 pub fn build_dependent_join(
+    factory: &mut PlanFactory,
+    kind: JoinKind,
+    left: Plan,
+    right: Plan,
+    conditions: Vec<Expr>,
+) -> Result<Plan> {
+    join_unordered(factory, kind, remove_declarations(left), remove_declarations(right), conditions)
+}
+
+fn join_unordered(
     factory: &mut PlanFactory,
     kind: JoinKind,
     left: Plan,
@@ -39,10 +51,10 @@ pub fn build_dependent_join(
         }
         Plan::Filter { input, predicate } => {
             conditions.splice(0..0, predicate.split_conjuncts());
-            build_dependent_join(factory, kind, left, *input, conditions)
+            join_unordered(factory, kind, left, *input, conditions)
         }
         Plan::Project { input, columns } if is_inner => {
-            let join = build_dependent_join(factory, kind, left, *input, Vec::new())?;
+            let join = join_unordered(factory, kind, left, *input, Vec::new())?;
             let passed_columns = get_column_set(&join);
             let computed = columns.into_iter().filter(|(id, _)| !passed_columns.contains(id));
             Ok(apply_filters(join.append_columns(computed.collect()), conditions))
@@ -52,15 +64,15 @@ pub fn build_dependent_join(
                 |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
             let condition = Expr::join_conjuncts(conditions).substitute_columns(&find_definition);
             factory.record_copy(count_nodes(&condition))?;
-            build_dependent_join(factory, kind, left, *input, condition.split_conjuncts())
+            join_unordered(factory, kind, left, *input, condition.split_conjuncts())
         }
         Plan::Sort { input, offset: 0, limit: None | Some(1..), .. }
             if is_existential && conditions.is_empty() =>
         {
-            build_dependent_join(factory, kind, left, *input, conditions)
+            join_unordered(factory, kind, left, *input, conditions)
         }
         Plan::Unnest { input, arrays, ordinality } if is_inner => {
-            let input = Box::new(build_dependent_join(factory, kind, left, *input, Vec::new())?);
+            let input = Box::new(join_unordered(factory, kind, left, *input, Vec::new())?);
             Ok(apply_filters(Plan::Unnest { input, arrays, ordinality }, conditions))
         }
         Plan::Aggregate(mut aggregate) if is_inner && aggregate.group_by.is_empty() => {

@@ -81,17 +81,13 @@ pub fn pull_through_root(
             window.input = input.append_columns(keys);
             Some((Plan::Window(window), predicates))
         }
-        Plan::Sort { input, offset: 0, limit: None, keys } => {
-            let (input, predicates) = pull_predicates(factory, *input, outer)?;
-            Some((input.sort(keys, 0, None), predicates))
-        }
         Plan::Sort { input, keys: order_by, offset, limit } => {
             let (input, mut predicates) = pull_predicates(factory, *input, outer)?;
             let keys = extract_keys(factory, &mut predicates, outer)?;
             let partition_by = keys.iter().map(|(_, expr)| expr.clone()).collect();
-            let ranking = Ranking::number_rows(partition_by, order_by.clone());
+            let ranking = Ranking::number_rows(partition_by, order_by);
             let rows = factory.limit_partitions(input.append_columns(keys), ranking, offset, limit);
-            Some((rows.sort(order_by, 0, None), predicates))
+            Some((rows, predicates))
         }
         _ => None,
     }

@@ -21,6 +21,7 @@ use cutwise_types::Result;
 use crate::BindContext;
 use crate::plan_factory::PlanFactory;
 use crate::properties::{NotNullColumns, get_column_set};
+use crate::row_order::remove_inner_declarations;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
@@ -34,7 +35,7 @@ pub fn normalize_plan(
 ) -> Result<Plan> {
     let (fields, columns) = (plan.get_fields(), get_column_set(&plan));
     // An error in an unused expression is not raised.
-    plan = prune_columns(plan, &columns);
+    plan = prune_columns(remove_inner_declarations(plan), &columns);
     // The second pass transfers the predicates that the first one placed, and merges the
     // projections below outer joins that the first one made inner.
     for pass_index in 0..2 {

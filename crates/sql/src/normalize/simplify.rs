@@ -1,18 +1,15 @@
 //! Local rewrites: constant folding, NULL tests of columns that are never NULL, empty inputs, and
 //! redundant sorts.
 
-use cutwise_algebra::{
-    Aggregate, AggregateFunction, FrameBound, FrameUnit, Join, JoinKind, Plan, SortKey, Window,
-    WindowFunction,
-};
+use cutwise_algebra::{Aggregate, AggregateFunction, Join, JoinKind, Plan, SortKey};
 use cutwise_expression::{Expr, Function, fold_constants};
 use cutwise_types::Result;
 
 use crate::predicate::{ColumnSet, simplify_predicate};
 use crate::properties::{
     NotNullColumns, find_non_null_columns, get_column_set, has_no_rows, is_never_null,
-    is_order_sensitive,
 };
+use crate::row_order::concatenate_keys;
 
 /// Preserves the output columns and their order.
 pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
@@ -40,10 +37,6 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
         Plan::Sort { input, keys, offset, limit } => {
             Some(simplify_sort(*input, keys, offset, limit))
         }
-        Plan::Window(mut window) => {
-            adopt_input_order(&mut window);
-            Some(Plan::Window(window))
-        }
         _ => Some(plan),
     };
     Ok(match simplified {
@@ -52,68 +45,43 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
     })
 }
 
-/// In PostgreSQL, a window without `ORDER BY` sees the order of a sorted subquery.
-fn adopt_input_order(window: &mut Window) {
-    use WindowFunction::{Aggregate, CumeDist, DenseRank, PercentRank, Rank};
-    let mut calls = window.calls.iter().map(|(_, call)| call);
-    let needs_peers = calls
-        .clone()
-        .any(|call| matches!(call.function, Rank | DenseRank | PercentRank | CumeDist));
-    let needs_order = calls.any(|call| match &call.function {
-        Aggregate(aggregate) => {
-            call.frame.unit == FrameUnit::Rows || is_order_sensitive(aggregate.function)
-        }
-        _ => true,
-    });
-    let keys = get_sort_keys(&window.input);
-    if !window.order_by.is_empty() || keys.is_empty() || needs_peers || !needs_order {
-        return;
-    }
-    window.order_by = keys;
-    // All rows of a partition were peers.
-    for (_, call) in window.calls.iter_mut().filter(|(_, call)| call.frame.unit != FrameUnit::Rows)
-    {
-        (call.frame.start, call.frame.end) = (FrameBound::Unbounded, FrameBound::Unbounded);
-    }
-}
-
-fn get_sort_keys(plan: &Plan) -> Vec<SortKey> {
-    match plan {
-        Plan::Sort { keys, .. } => keys.clone(),
-        Plan::Filter { input, .. } => get_sort_keys(input),
-        _ => Vec::new(),
-    }
-}
-
-/// Removes a sort whose order the consumer ignores.
-fn remove_sort(plan: Plan) -> Plan {
-    match plan {
-        Plan::Sort { input, offset: 0, limit: None, .. } => *input,
-        _ => plan,
-    }
-}
-
 fn simplify_sort(input: Plan, mut keys: Vec<SortKey>, offset: u64, limit: Option<u64>) -> Plan {
     keys.retain(|key| key.expr.as_literal().is_none());
+    let keys = concatenate_keys(keys, Vec::new());
     match input {
-        _ if !keys.is_empty() => remove_sort(input).sort(keys, offset, limit),
-        _ if offset == 0 && limit.is_none() => input,
-        Plan::Sort { input, keys, offset: inner_offset, limit: inner_limit } => {
+        _ if keys.is_empty() && offset == 0 && limit.is_none() => input,
+        Plan::Sort { input, keys: inner_keys, offset: inner_offset, limit: inner_limit }
+            if inner_keys.starts_with(&keys) =>
+        {
             let remaining = inner_limit.map(|inner_limit| inner_limit.saturating_sub(offset));
             let limit = limit.into_iter().chain(remaining).min();
-            input.sort(keys, offset.saturating_add(inner_offset), limit)
+            input.sort(inner_keys, offset.saturating_add(inner_offset), limit)
         }
-        Plan::Project { input, columns } => {
+        Plan::Project { input, columns } if keys.is_empty() => {
             simplify_sort(*input, keys, offset, limit).project(columns)
         }
         Plan::Let { id, value, body } => {
             Plan::Let { id, value, body: Box::new(simplify_sort(*body, keys, offset, limit)) }
         }
-        _ => {
-            let keys = get_sort_keys(&input);
-            input.sort(keys, offset, limit)
-        }
+        Plan::UnionAll { .. } if let Some(limit) = limit => limit_union_inputs(
+            input,
+            &keys,
+            limit.saturating_add(offset),
+        )
+        .sort(keys, offset, Some(limit)),
+        _ => input.sort(keys, offset, limit),
     }
+}
+
+/// Reads only `limit` rows of each input of `union` whose rows all tie on `keys`.
+fn limit_union_inputs(union: Plan, keys: &[SortKey], limit: u64) -> Plan {
+    let key_columns: ColumnSet = keys.iter().flat_map(|key| key.expr.get_columns()).collect();
+    let ids = union.get_column_ids();
+    union.map_children(|input| {
+        let is_tied = matches!(&input, Plan::Project { columns, .. }
+            if ids.iter().zip(columns).all(|(id, column)| !key_columns.contains(id) || column.1.is_constant()));
+        if is_tied { simplify_sort(input, Vec::new(), 0, Some(limit)) } else { input }
+    })
 }
 
 /// Returns `None` if there are no output rows, as does `simplify_join`.
@@ -122,20 +90,16 @@ fn simplify_aggregate(Aggregate { input, group_by, calls, .. }: Aggregate) -> Op
         return None;
     }
     let (mut distinct_calls, mut duplicates) = (Vec::new(), Vec::new());
-    for (id, mut call) in calls {
-        if is_order_sensitive(call.function) && call.order_by.is_empty() {
-            call.order_by = get_sort_keys(&input);
-        }
+    for (id, call) in calls {
         match distinct_calls.iter().find(|(_, other)| *other == call) {
             Some((other_id, _)) => duplicates.push((id, Expr::column(*other_id, call.data_type))),
             None => distinct_calls.push((id, call)),
         }
     }
-    Some(remove_sort(input).aggregate(group_by, distinct_calls).append_columns(duplicates))
+    Some(input.aggregate(group_by, distinct_calls).append_columns(duplicates))
 }
 
 fn simplify_join(mut join: Join) -> Option<Plan> {
-    (join.left, join.right) = (remove_sort(join.left), remove_sort(join.right));
     join.residual = join.residual.filter(|residual| !residual.is_true());
     if join.kind == JoinKind::Full && has_no_rows(&join.left) {
         std::mem::swap(&mut join.left, &mut join.right);
