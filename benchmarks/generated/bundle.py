@@ -1,5 +1,6 @@
 """Writes the bundle of a seed: topology, schema, data, and queries with their reference times."""
 
+import contextlib
 import gc
 import itertools
 import json
@@ -9,7 +10,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Generator, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +33,7 @@ INTERACTIVE_REFERENCE_SECONDS = 1
 CONCURRENT_QUERY_COUNT = 30
 MAX_VARIANT_COUNT = 30
 WRITE_SECONDS_PER_SHAPE = 20
+LOOKAHEAD_QUERY_COUNT = 24
 
 worker_generator: QueryGenerator
 
@@ -43,11 +46,11 @@ class BundleOptions:
     fragmented_rows: int
     shape_count: int
     rows_per_node: int
-    # Whether there are phases after the first.
-    has_repeats: bool = True
+    # Later phases are not drawn.
+    last_phase: str = "burst"
 
     def get_name(self) -> str:
-        suffix = "" if self.has_repeats else "-first"
+        suffix = "" if self.last_phase == "burst" else f"-{self.last_phase}"
         return f"v{GENERATOR_VERSION}-seed{self.seed}-{self.node_count}n-{self.max_rows}r-{self.fragmented_rows}f-{self.rows_per_node}p-{self.shape_count}q{suffix}"
 
 
@@ -70,54 +73,62 @@ def draw_record(identifier: tuple[int, int]) -> Record:
     return worker_generator.draw_record(*identifier)
 
 
-def draw_records(pool: Executor, shape_count: int, has_repeats: bool) -> list[Record]:
-    """Draws every phase. No SQL text occurs twice."""
+def draw_in_order(
+    pool: Executor, identifiers: Iterator[tuple[int, int]]
+) -> Generator[Record]:
+    """Works ahead, so that one slow query does not leave the other processes idle."""
+    futures = (pool.submit(draw_record, identifier) for identifier in identifiers)
+    queue = deque(itertools.islice(futures, LOOKAHEAD_QUERY_COUNT))
+    try:
+        while queue:
+            yield queue.popleft().result()
+            queue.extend(itertools.islice(futures, 1))
+    finally:
+        for future in queue:
+            future.cancel()
+
+
+def draw_records(pool: Executor, shape_count: int, last_phase: str) -> list[Record]:
+    """Draws the phases up to `last_phase`. No SQL text occurs twice."""
     records: dict[str, Record] = {}
 
-    def draw_phase(
-        phase: str,
-        identifiers: Iterator[tuple[int, int]],
-        count: int,
-        max_seconds: float,
+    def draw_phases(
+        phases: list[str], identifiers: Iterator[tuple[int, int]], max_seconds: float
     ) -> list[Record]:
+        """Draws one query for each element of `phases`."""
         accepted: list[Record] = []
-        while batch := list(itertools.islice(identifiers, count - len(accepted))):
-            for record in pool.map(draw_record, batch):
+        with contextlib.closing(draw_in_order(pool, identifiers)) as drawn:
+            for record in (record for record in drawn if record["sql"] not in records):
                 is_accepted = record.get("reference_seconds", max_seconds) < max_seconds
-                if record["sql"] not in records:
-                    records[record["sql"]] = {
-                        "phase": phase if is_accepted else "excluded",
-                        "refusal_ok": not is_accepted,
-                    } | record
-                    accepted += [record] * is_accepted
-        print(f"drew {len(accepted)} queries for phase {phase}", file=sys.stderr)
+                records[record["sql"]] = {
+                    "phase": phases[len(accepted)] if is_accepted else "excluded",
+                    "refusal_ok": not is_accepted,
+                } | record
+                accepted += [record] * is_accepted
+                if len(accepted) == len(phases):
+                    break
+        print(f"drew {len(accepted)} queries up to phase {phases[-1]}", file=sys.stderr)
         return accepted
 
-    shapes = draw_phase(
-        "first",
+    shapes = draw_phases(
+        ["first"] * shape_count,
         zip(itertools.count(), itertools.repeat(0)),
-        shape_count,
         MAX_REFERENCE_SECONDS,
     )
-    if not has_repeats:
-        return list(records.values())
-    draw_phase(
-        "new_literals",
-        ((record["shape_index"], 1) for record in shapes),
-        shape_count,
-        MAX_REFERENCE_SECONDS,
-    )
-    interactive = (
-        (record["shape_index"], variant)
-        for variant in range(2, MAX_VARIANT_COUNT)
-        for record in shapes
-        if record["reference_seconds"] < INTERACTIVE_REFERENCE_SECONDS
-    )
-    for phase in ("open_loop", "burst"):
-        draw_phase(
-            phase,
+    if last_phase != "first":
+        repeats = ((record["shape_index"], 1) for record in shapes)
+        draw_phases(["new_literals"] * shape_count, repeats, MAX_REFERENCE_SECONDS)
+    if last_phase == "burst":
+        interactive = (
+            (record["shape_index"], variant)
+            for variant in range(2, MAX_VARIANT_COUNT)
+            for record in shapes
+            if record["reference_seconds"] < INTERACTIVE_REFERENCE_SECONDS
+        )
+        count = min(shape_count, CONCURRENT_QUERY_COUNT)
+        draw_phases(
+            ["open_loop"] * count + ["burst"] * count,
             interactive,
-            min(shape_count, CONCURRENT_QUERY_COUNT),
             INTERACTIVE_REFERENCE_SECONDS,
         )
     return list(records.values())
@@ -199,7 +210,7 @@ def write_bundle(
             start_worker,
             (options, schema, mesh, database_path),
         ) as pool:
-            records = draw_records(pool, options.shape_count, options.has_repeats)
+            records = draw_records(pool, options.shape_count, options.last_phase)
         for name, is_excluded in (("excluded.jsonl", True), ("queries.jsonl", False)):
             lines = [
                 json.dumps(record) + "\n"

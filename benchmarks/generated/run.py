@@ -143,12 +143,17 @@ def prepare_bundle(arguments: argparse.Namespace) -> Path:
         arguments.shapes,
         arguments.rows_per_node,
     )
-    bundle = Path(arguments.cache) / options.get_name()
-    if not (bundle / "queries.jsonl").exists() and arguments.phases == ["first"]:
-        options = replace(options, has_repeats=False)
-        bundle = bundle.with_name(options.get_name())
-    if (bundle / "queries.jsonl").exists():
-        return bundle
+    # A cached bundle with further phases serves too.
+    last_phases = ["burst"]
+    if {"open_loop", "burst"}.isdisjoint(arguments.phases):
+        last_phases += ["new_literals"] + ["first"] * (
+            "new_literals" not in arguments.phases
+        )
+    for last_phase in last_phases:
+        options = replace(options, last_phase=last_phase)
+        bundle = Path(arguments.cache) / options.get_name()
+        if (bundle / "queries.jsonl").exists():
+            return bundle
     if arguments.generate_only in ("schema", "data"):
         mesh, schema = write_definitions(options, arguments.binary, bundle)
         if arguments.generate_only == "data":
