@@ -157,6 +157,22 @@ def test_accepts_correct_history(builder):
     assert builder.get_violated_claims() == set()
 
 
+def test_reports_undecided_without_audit(builder):
+    for _ in range(3):
+        builder.add_insertion(status="40003")
+        builder.add_query()
+    checker = SafetyChecker(builder.history)
+    assert list(checker.check_history()) == []
+    durability, answers = checker.list_undecided_checks()
+    assert durability.startswith("durability") and "3 queries" in answers
+
+
+def test_detects_stale_read_without_audit_if_all_outcomes_are_known(builder):
+    builder.add_query(omitted=builder.add_insertion())
+    checker = SafetyChecker(builder.history)
+    assert {violation.claim for violation in checker.check_history()} == {"freshness"}
+
+
 def test_accepts_omitted_concurrent_write(builder):
     write = builder.add_insertion()
     builder.add_query("join", omitted=write).start = write.start

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Checks a recorded history against the claims in docs/fault-testing.md. Exits with 1 on a violation."""
+"""Checks a recorded history against the claims in docs/fault-testing.md.
+
+Exits with 1 on a violation, and otherwise with 3 if a check is undecided.
+"""
 
 import argparse
 import sys
@@ -82,7 +85,14 @@ def main() -> None:
         if counts[violation.claim] <= MAX_EXAMPLE_COUNT:
             print(f"VIOLATION of {violation.claim}: {violation.evidence}")
     print("Violations:", dict(counts) or "none")
-    sys.exit(1 if violations else 0)
+    undecided_checks = safety.list_undecided_checks()
+    for description in undecided_checks:
+        print(f"UNDECIDED {description}")
+    print(
+        "Result:",
+        "failed" if violations else "undecided" if undecided_checks else "passed",
+    )
+    sys.exit(1 if violations else 3 if undecided_checks else 0)
 
 
 if __name__ == "__main__":

@@ -116,6 +116,10 @@ class SafetyChecker:
                 (table, home): Fragment(table, home, writes)
                 for table in TABLES + PINNED_TABLES
             }
+        self.undecided_fragments: set[Fragment] = set()
+        """Without an audit, the fragments that have a write of unknown outcome."""
+        self.undecided_query_count = 0
+        self.has_audit = False
         self.oracle = Oracle(len(history.nodes))
         self.oracle_writes: Counter[Fragment] = Counter()
         self.sensitivity = SensitivityCounter(self.fragments.values())
@@ -138,7 +142,8 @@ class SafetyChecker:
             },
         )
 
-    def find_snapshots(self, query: Query) -> Snapshots | Violation:
+    def find_snapshots(self, query: Query) -> Snapshots | Violation | None:
+        """Returns None if `query` read a fragment whose applied writes are undecided."""
         rows = [row for row in query.rows if row[0] != "answer"]
         expected = Counter(
             (table, home)
@@ -151,6 +156,8 @@ class SafetyChecker:
                 "completeness",
                 f"{query} lacks {list(expected - actual)} and adds {list(actual - expected)}",
             )
+        if any(self.fragments[key] in self.undecided_fragments for key in expected):
+            return None
         snapshots = {}
         for table, home, row_count, amount, _ in rows:
             fragment = self.fragments[table, home]
@@ -181,19 +188,23 @@ class SafetyChecker:
     def check_history(self) -> Iterator[Violation]:
         yield from check_statuses(self.history)
         answered = [query for query in self.history.queries if query.status == SUCCESS]
-        if answered and answered[-1].kind == "audit":
+        self.has_audit = bool(answered) and answered[-1].kind == "audit"
+        if self.has_audit:
             yield from self.check_audit(answered.pop())
         else:
-            yield Violation(
-                "durability",
-                "the history does not end with a successful audit query, so writes of unknown outcome "
-                "count as not applied, which can cause false violations of monotonicity and atomicity",
-            )
+            self.undecided_fragments = {
+                fragment
+                for fragment in self.fragments.values()
+                if fragment.submitted & ~fragment.acknowledged & ~fragment.refused
+            }
         for fragment in self.fragments.values():
             fragment.index_prefixes()
         reads = []
         for query in answered:
             snapshots = self.find_snapshots(query)
+            if snapshots is None:
+                self.undecided_query_count += 1
+                continue
             if isinstance(snapshots, Violation):
                 yield snapshots
                 continue
@@ -203,3 +214,15 @@ class SafetyChecker:
             yield from self.check_answer(query, snapshots)
             self.sensitivity.add_answer(query, snapshots, self.oracle)
         yield from check_monotonicity(reads)
+
+    def list_undecided_checks(self) -> list[str]:
+        """Describes what `check_history` could not decide."""
+        if self.has_audit:
+            return []
+        checks = ["durability: the history does not end with a successful audit query"]
+        if self.undecided_query_count:
+            checks.append(
+                f"the snapshots and answers of {self.undecided_query_count} queries: "
+                "they read a fragment with a write of unknown outcome"
+            )
+        return checks
