@@ -4,22 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_disk::Disk;
-use cutwise_runtime::{encode_message, spawn_task};
-use cutwise_transport::Mesh;
+use cutwise_runtime::spawn_task;
+use cutwise_transport::{ClusterIdentity, Mesh};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::consensus::{ConsensusClient, MinTerms, run_consensus};
-use crate::file::CatalogFile;
+use crate::file::{CatalogFile, IDENTITY_FILE, SNAPSHOT_FILE};
 use crate::flooding::Flooder;
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
+use crate::identity::{StoredIdentity, establish_identity};
 use crate::{CatalogChange, CatalogSnapshot};
 
-const SNAPSHOT_FILE: &str = "catalog";
 const CONSENSUS_FILE: &str = "catalog-consensus";
 const MIN_TERMS_FILE: &str = "catalog-terms";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +32,8 @@ pub struct CatalogConfig {
     pub disk: Arc<dyn Disk>,
     /// Must differ between runs of a node.
     pub seed: u64,
+    /// Is stored for [`load_identity`](crate::load_identity).
+    pub authority_fingerprint: u64,
 }
 
 /// Also keeps the mesh's topology equal to the catalog's.
@@ -47,9 +48,10 @@ pub struct Catalog {
 impl Catalog {
     /// Loads the stored catalog, or the genesis. It does not wait for other nodes.
     pub async fn start(config: CatalogConfig, shutdown: CancellationToken) -> Result<Self> {
-        let CatalogConfig { mut genesis, mesh, disk, seed } = config;
+        let CatalogConfig { mut genesis, mesh, disk, seed, authority_fingerprint } = config;
         genesis.genesis_fingerprint = genesis.compute_fingerprint();
         let snapshot_file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, shutdown.clone());
+        let identity_file = CatalogFile::new(disk.clone(), IDENTITY_FILE, shutdown.clone());
         let consensus_file = CatalogFile::new(disk.clone(), CONSENSUS_FILE, shutdown.clone());
         let min_terms_file = CatalogFile::new(disk, MIN_TERMS_FILE, shutdown.clone());
         let min_terms = MinTerms::load(min_terms_file).await?;
@@ -64,12 +66,23 @@ impl Catalog {
 
         let flooding = Flooder::new(history.clone()).run(synchronized_sender);
         spawn_task(&shutdown, flooding);
-        let storing = store_snapshots(history.watch_snapshot(), snapshot_file, version_sender);
-        spawn_task(&shutdown, storing);
+        let stored_identity = identity_file.read_value().await?;
+        let writer = CatalogWriter {
+            snapshot_file,
+            identity_file,
+            authority_fingerprint,
+            stored_identity,
+            stored_version: version_sender,
+        };
+        spawn_task(&shutdown, writer.run(history.clone()));
         let handle = catalog.clone();
         let consensus = async move {
             handle.wait_until_synchronized().await;
-            run_consensus(history, consensus_file, min_terms).await;
+            tokio::join!(
+                biased;
+                run_consensus(history.clone(), consensus_file, min_terms),
+                establish_identity(history, handle.client),
+            );
         };
         spawn_task(&shutdown, consensus);
         spawn_task(&shutdown, catalog.clone().extend_voters());
@@ -120,7 +133,7 @@ impl Catalog {
 
     /// Returns a number that differs from those of other calls, nodes and runs.
     pub fn generate_id(&self) -> u64 {
-        xxh3_64(&encode_message(&self.client.create_proposal_id()))
+        self.client.generate_id()
     }
 
     /// Commits `change` and returns a local snapshot that includes it. Fails with 57P03 if the
@@ -178,23 +191,53 @@ fn choose_initial_snapshot(
     }
 }
 
-async fn store_snapshots(
-    mut snapshots: watch::Receiver<Arc<CatalogSnapshot>>,
-    file: CatalogFile,
+/// Keeps the files equal to the latest snapshot and identity.
+struct CatalogWriter {
+    snapshot_file: CatalogFile,
+    identity_file: CatalogFile,
+    authority_fingerprint: u64,
+    stored_identity: Option<StoredIdentity>,
     stored_version: watch::Sender<u64>,
-) {
-    loop {
-        let snapshot = snapshots.borrow_and_update().clone();
-        if snapshot.version > *stored_version.borrow() {
-            if let Err(error) = file.write_value(|| &snapshot).await {
+}
+
+impl CatalogWriter {
+    async fn run(mut self, history: Arc<History>) {
+        let (mut snapshots, mut identities) =
+            (history.watch_snapshot(), history.mesh.watch_identity());
+        loop {
+            let snapshot = snapshots.borrow_and_update().clone();
+            let identity = *identities.borrow_and_update();
+            if let Err(error) = self.write_files(&snapshot, identity).await {
                 tracing::warn!(%error, "cannot store the catalog");
                 sleep(STORE_RETRY_DELAY).await;
                 continue;
             }
-            stored_version.send_replace(snapshot.version);
+            tokio::select! {
+                biased;
+                _ = snapshots.changed() => {}
+                _ = identities.changed() => {}
+            }
         }
-        if snapshots.changed().await.is_err() {
-            return;
+    }
+
+    async fn write_files(
+        &mut self,
+        snapshot: &CatalogSnapshot,
+        identity: ClusterIdentity,
+    ) -> Result<()> {
+        let is_snapshot_new = snapshot.version > *self.stored_version.borrow();
+        let current =
+            StoredIdentity { authority_fingerprint: self.authority_fingerprint, identity };
+        // A directory that may be of another installation stays usable there.
+        let is_provisional = matches!(identity, ClusterIdentity::Provisional(_));
+        if self.stored_identity != Some(current) && (is_snapshot_new || !is_provisional) {
+            self.identity_file.write_value(|| current).await?;
+            self.stored_identity = Some(current);
         }
+        if is_snapshot_new {
+            self.snapshot_file.write_value(|| snapshot).await?;
+            self.stored_version.send_replace(snapshot.version);
+        }
+        Ok(())
     }
 }

@@ -113,6 +113,8 @@ pub enum CatalogChange {
     },
     /// Gives a catalog from format version 1 as many voters as a new one has.
     ExtendVoters,
+    /// The first of these gives the cluster its identifier, which is not part of a snapshot.
+    AssignClusterId(cutwise_transport::ClusterId),
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -176,6 +178,7 @@ impl CatalogSnapshot {
             AlterRole { name, verifier, is_restricted } => {
                 self.alter_role(name, verifier.as_ref(), *is_restricted)
             }
+            AssignClusterId(_) => Ok(()),
             Access(change) => self.change_access(change),
             DropRole { name, if_exists } => {
                 self.access.remove_role(name);

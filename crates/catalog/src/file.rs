@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT_VERSION: u8 = 3;
 
+pub(crate) const SNAPSHOT_FILE: &str = "catalog";
+pub(crate) const IDENTITY_FILE: &str = "catalog-identity";
+
 thread_local! {
     /// The format of the value that this thread is decoding. Serde passes no context to a field.
     static DECODED_VERSION: Cell<u8> = const { Cell::new(FORMAT_VERSION) };
@@ -55,6 +58,11 @@ impl CatalogFile {
 
     /// Returns `None` if the file is missing or corrupt, since other nodes have its content.
     pub async fn read_value<T: DeserializeOwned>(&self) -> Result<Option<T>> {
+        Ok(self.read_versioned_value().await?.map(|(_, value)| value))
+    }
+
+    /// As [`Self::read_value`], and also returns the file's format version.
+    pub async fn read_versioned_value<T: DeserializeOwned>(&self) -> Result<Option<(u8, T)>> {
         // A value that is being written may already have been sent to another node.
         let _guard = self.write_lock.lock().await;
         let (disk, name) = (self.disk.clone(), self.name);
@@ -64,7 +72,7 @@ impl CatalogFile {
         let parts = content.split_first_chunk();
         match parts.filter(|(checksum, body)| u64::from_le_bytes(**checksum) == xxh3_64(body)) {
             Some((_, [version @ 1..=FORMAT_VERSION, value @ ..])) => {
-                decode_value(*version, value).map(Some)
+                decode_value(*version, value).map(|value| Some((*version, value)))
             }
             Some((_, [version, ..])) => Err(Error::corrupted(format!(
                 "file {name} has format version {version}, expected 1 to {FORMAT_VERSION}"

@@ -38,6 +38,7 @@ impl Flooder {
     pub async fn run(mut self, is_synchronized: watch::Sender<bool>) {
         let mut events = self.history.mesh.subscribe_events();
         let mut messages = self.history.mesh.subscribe(Service::CATALOG);
+        let mut identities = self.history.mesh.watch_identity();
         self.history.announce_to_neighbours();
         let start_time = Instant::now();
         loop {
@@ -45,6 +46,7 @@ impl Flooder {
             let timeout = is_starting.then(|| self.get_synchronization_timeout()).flatten();
             tokio::select! {
                 biased;
+                Ok(()) = identities.changed() => self.history.announce_to_neighbours(),
                 event = events.recv() => match event {
                     Some(event) => self.handle_event(event),
                     None => return,
@@ -90,7 +92,11 @@ impl Flooder {
 
     fn handle_update(&mut self, source: NodeId, update: Update) {
         match update {
-            Update::Announcement(position) => self.handle_announcement(source, position),
+            Update::Announcement(position, identity) => {
+                if self.history.mesh.accept_identity(source, identity) {
+                    self.handle_announcement(source, position);
+                }
+            }
             Update::Changes { mut base, changes } => {
                 for change in changes {
                     self.history.append_change(base, change, source);

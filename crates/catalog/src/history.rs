@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
-use cutwise_transport::{Class, Mesh, Service, TopologyUpdate};
+use cutwise_transport::{Class, ClusterIdentity, Mesh, Service, TopologyUpdate};
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ impl CatalogSnapshot {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Update {
     /// The sender's position. Whichever end is ahead then sends what the other lacks.
-    Announcement(Position),
+    Announcement(Position, ClusterIdentity),
     /// The changes that follow `base`, one for each version.
     Changes {
         base: Position,
@@ -152,7 +152,7 @@ impl History {
     }
 
     fn create_announcement(&self) -> Update {
-        Update::Announcement(self.get_snapshot().get_position())
+        Update::Announcement(self.get_snapshot().get_position(), self.mesh.get_identity())
     }
 
     fn send_to_neighbours(&self, update: &Update, excluded: NodeId) {

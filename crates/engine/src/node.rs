@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier};
+use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, load_identity};
 use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_inference::{InferenceCache, SectionStore};
 use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_storage::{Disk, Store};
-use cutwise_transport::{Connector, Mesh, MeshConfig};
+use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio_util::sync::CancellationToken;
 
@@ -32,6 +32,10 @@ pub struct NodeConfig {
     pub node: NodeId,
     /// The first version of the catalog, which is equal on all nodes.
     pub genesis: Arc<CatalogSnapshot>,
+    /// Identifies the certificate authority. A data directory that was used with another is refused.
+    pub authority_fingerprint: u64,
+    /// Declares that the data directory belongs to this cluster, whatever identity it has stored.
+    pub adopted_cluster_id: Option<ClusterId>,
     /// Must differ between runs of a node.
     pub seed: u64,
     /// Bounds the memory of queries, uncommitted writes, queued messages and caches.
@@ -53,6 +57,8 @@ impl NodeConfig {
         Self {
             node,
             genesis,
+            authority_fingerprint: 0,
+            adopted_cluster_id: None,
             seed,
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
             spill_directory: std::env::temp_dir(),
@@ -88,6 +94,10 @@ impl Node {
         disk: Arc<dyn Disk>,
         shutdown: CancellationToken,
     ) -> Result<Self> {
+        let identity = match config.adopted_cluster_id {
+            Some(id) => ClusterIdentity::Confirmed(id),
+            None => load_identity(&disk, &config.genesis, config.authority_fingerprint).await?,
+        };
         let cache_bytes = config.memory_limit_bytes / 4;
         let mut resources =
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
@@ -97,6 +107,7 @@ impl Node {
         }
         let mesh_config = MeshConfig {
             node: config.node,
+            identity,
             topology: config.genesis.topology.clone(),
             connector,
             emulates_latency: config.emulates_latency,
@@ -110,6 +121,7 @@ impl Node {
             genesis: CatalogSnapshot::clone(&config.genesis),
             mesh: mesh.clone(),
             disk: disk.clone(),
+            authority_fingerprint: config.authority_fingerprint,
             seed: config.seed,
         };
         let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;

@@ -37,6 +37,7 @@ fn start_line() -> Result<Vec<Mesh>> {
     for (node, runtime, connector) in nodes {
         let topology = Arc::new(topology.clone());
         let config = MeshConfig {
+            identity: Default::default(),
             memory: cutwise_runtime::MemoryBudget::unlimited(),
             node,
             topology,

@@ -10,14 +10,16 @@ use cutwise_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::identity::merge_identity;
 use crate::mesh::Shared;
 use crate::topology_probe::{PROBE_MAGIC, answer_probe};
-use crate::{Connection, Mesh};
+use crate::{ClusterIdentity, Connection, Mesh};
 
 pub(crate) const MAGIC: [u8; 4] = *b"CUTW";
-pub(crate) const GREETING_BYTES: usize = MAGIC.len() + 3 * size_of::<u16>() + size_of::<u64>();
+pub(crate) const GREETING_BYTES: usize =
+    MAGIC.len() + 3 * size_of::<u16>() + size_of::<u64>() + ClusterIdentity::ENCODED_BYTES;
 /// Nodes with different versions refuse each other.
-pub const PROTOCOL_VERSION: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 12;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller that is no neighbour may take to begin its probe.
 const PROBE_START_TIMEOUT: Duration = Duration::from_secs(2);
@@ -83,9 +85,23 @@ pub(crate) async fn greet_peer(
             return answer_probe(&Mesh { shared }, connection).await.map(|()| None);
         }
         greeting?;
-        timeout(HANDSHAKE_TIMEOUT, read_greeting(&shared, connection, magic)).await?.map(Some)
+        let peer = connection.peer;
+        let result = timeout(HANDSHAKE_TIMEOUT, read_greeting(&shared, connection, magic)).await?;
+        log_refusal(&shared, peer, result.as_ref().err());
+        result.map(Some)
     };
     handshake.await.inspect_err(|error| tracing::debug!(%error, "link handshake failed")).ok()?
+}
+
+/// Logs each reason for refusing the caller `peer` once, although it redials several times a second.
+fn log_refusal(shared: &Shared, peer: NodeId, error: Option<&io::Error>) {
+    let Some(error) = error else { return drop(shared.logged_refusals.lock().remove(&peer)) };
+    if error.kind() == io::ErrorKind::InvalidData
+        && shared.logged_refusals.lock().insert(peer, error.to_string()) != Some(error.to_string())
+    {
+        let neighbour = shared.router.lock().get_node_name(peer);
+        tracing::warn!(neighbour, %error, "link handshake failed");
+    }
 }
 
 fn refuse_peer<T>(message: String) -> io::Result<T> {
@@ -108,7 +124,9 @@ async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Resu
         router.database.get_sequence(connection.peer)
     };
     let header = [PROTOCOL_VERSION, node, peer].map(u16::to_le_bytes);
-    stream.write_all(&[&MAGIC, header.as_flattened(), &sequence.to_le_bytes()].concat()).await?;
+    let identity = shared.identity.borrow().to_bytes();
+    let greeting = [&MAGIC, header.as_flattened(), &sequence.to_le_bytes(), &identity].concat();
+    stream.write_all(&greeting).await?;
     stream.flush().await
 }
 
@@ -125,7 +143,8 @@ async fn read_greeting(
     let version = stream.read_u16_le().await?;
     if version != PROTOCOL_VERSION {
         return refuse_peer(format!(
-            "the peer has link protocol version {version}, expected {PROTOCOL_VERSION}"
+            "the peer has link protocol version {version}, expected {PROTOCOL_VERSION}; run the \
+             same release of cutwise on all nodes"
         ));
     }
     let indexes = (stream.read_u16_le().await?, stream.read_u16_le().await?);
@@ -136,5 +155,7 @@ async fn read_greeting(
         ));
     }
     let observed_sequence = stream.read_u64_le().await?;
+    merge_identity(&shared.identity, ClusterIdentity::read_from(stream).await?)
+        .or_else(|error| refuse_peer(error.message))?;
     Ok(EstablishedConnection { connection, observed_sequence })
 }

@@ -1,5 +1,6 @@
 //! The handle through which a node's components use the links.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -22,11 +23,13 @@ use crate::link::Link;
 use crate::router::{OutgoingMessage, Router};
 use crate::topology_probe::{TopologyUpdate, probe_down_links};
 use crate::{
-    Class, Connector, LinkState, LinkStatistics, MeshEvent, ReplyAddress, Service, Subscription,
+    Class, ClusterIdentity, Connector, LinkState, LinkStatistics, MeshEvent, ReplyAddress, Service,
+    Subscription,
 };
 
 pub struct MeshConfig {
     pub node: NodeId,
+    pub identity: ClusterIdentity,
     pub topology: Arc<Topology>,
     pub connector: Arc<dyn Connector>,
     /// Adds each link's `latency_ms`, for links that have no delay of their own.
@@ -50,6 +53,9 @@ impl MeshConfig {
 pub(crate) struct Shared {
     pub node: NodeId,
     pub connector: Arc<dyn Connector>,
+    pub identity: watch::Sender<ClusterIdentity>,
+    /// The last logged reason for refusing each caller, until it is accepted.
+    pub logged_refusals: Mutex<BTreeMap<NodeId, String>>,
     pub router: Mutex<Router>,
     pub driver_waker: Arc<AtomicWaker>,
     pub topology_update: Mutex<Option<TopologyUpdate>>,
@@ -85,6 +91,8 @@ impl Mesh {
         let router = Router::new(&config, Instant::now());
         let shared = Arc::new(Shared {
             node: config.node,
+            identity: watch::Sender::new(config.identity),
+            logged_refusals: Mutex::default(),
             link_state: router.database.watch_state(),
             router: Mutex::new(router),
             driver_waker: Arc::default(),

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{GREETING_BYTES, MAGIC, PROBE_VERSION};
-use crate::{Class, Connection, MAX_MESSAGE_BYTES, Mesh, Service};
+use crate::{Class, ClusterIdentity, Connection, MAX_MESSAGE_BYTES, Mesh, Service};
 
 pub(crate) const PROBE_MAGIC: [u8; 4] = *b"CUTP";
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -70,7 +70,8 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
     let exchange = async {
         let mut stream = mesh.shared.connector.connect(neighbour).await?.stream;
         let header = [PROBE_VERSION, mesh.get_node().0, neighbour.0].map(u16::to_le_bytes);
-        let request = [&PROBE_MAGIC, header.as_flattened(), &update.version.to_le_bytes()].concat();
+        let (version, identity) = (update.version.to_le_bytes(), mesh.get_identity().to_bytes());
+        let request = [&PROBE_MAGIC, header.as_flattened(), &version, &identity].concat();
         stream.write_all(&request).await?;
         stream.flush().await?;
         // A node that knows the link greets before it reads.
@@ -116,7 +117,8 @@ pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Res
         // A node that is added again keeps its name, and so its certificate, but not its index.
         let (caller, target) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
         let version = stream.read_u64_le().await?;
-        let reply = match target == mesh.get_node().0 {
+        let identity = ClusterIdentity::read_from(&mut stream).await?;
+        let reply = match target == mesh.get_node().0 && mesh.accept_identity(peer, identity) {
             true => choose_reply(mesh, peer, NodeId(caller), version),
             false => REPLY_NO_UPDATE,
         };

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use cutwise_runtime::encode_message;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::network::{Request, call_voter, compute_voter_round_trip};
 use super::{Outcome, Proposal, ProposalId};
@@ -42,7 +44,12 @@ impl ConsensusClient {
         Self { history, seed, proposal_count: AtomicU64::new(0), last_leader: Mutex::new(None) }
     }
 
-    pub fn create_proposal_id(&self) -> ProposalId {
+    /// Returns a number that differs from those of other calls, nodes and runs.
+    pub fn generate_id(&self) -> u64 {
+        xxh3_64(&encode_message(&self.create_proposal_id()))
+    }
+
+    fn create_proposal_id(&self) -> ProposalId {
         let sequence = self.proposal_count.fetch_add(1, Ordering::Relaxed);
         ProposalId { node: self.history.mesh.get_node(), seed: self.seed, sequence }
     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use cutwise_transport::{ClusterId, ClusterIdentity};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
@@ -12,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::store::{LogId, VoterStore};
 use super::{Outcome, Proposal, ProposalId, RaftTypes};
-use crate::CatalogSnapshot;
 use crate::history::History;
+use crate::{CatalogChange, CatalogSnapshot};
 
 /// The outcomes that are kept so that a retried proposal is applied once.
 const MAX_RETAINED_OUTCOMES: usize = 1024;
@@ -27,6 +28,8 @@ pub(super) struct AppliedState {
     /// It may lag behind the flooded snapshot of this node.
     catalog: Arc<CatalogSnapshot>,
     outcomes: VecDeque<(ProposalId, Outcome)>,
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    cluster_id: Option<ClusterId>,
 }
 
 impl AppliedState {
@@ -36,6 +39,7 @@ impl AppliedState {
             membership: Default::default(),
             catalog,
             outcomes: VecDeque::new(),
+            cluster_id: None,
         }
     }
 
@@ -58,11 +62,24 @@ pub(super) struct StateMachine {
 impl StateMachine {
     pub fn new(store: VoterStore, history: Arc<History>) -> Self {
         let state = store.state.lock().log.snapshot.clone();
-        history.install_snapshot(&state.catalog);
-        Self { state, store, history }
+        let machine = Self { state, store, history };
+        machine.publish_state();
+        machine
+    }
+
+    fn publish_state(&self) {
+        let mesh = &self.history.mesh;
+        if let Some(id) = self.state.cluster_id {
+            mesh.accept_identity(mesh.get_node(), ClusterIdentity::Confirmed(id));
+        }
+        self.history.install_snapshot(&self.state.catalog);
     }
 
     fn apply_proposal(&mut self, proposal: Proposal) -> Outcome {
+        if let CatalogChange::AssignClusterId(id) = proposal.change {
+            self.state.cluster_id.get_or_insert(id);
+            self.publish_state();
+        }
         let AppliedState { catalog, outcomes, .. } = &mut self.state;
         if let Some((_, outcome)) = outcomes.iter().find(|(id, _)| *id == proposal.id) {
             return outcome.clone();
@@ -147,7 +164,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         snapshot: AppliedState,
     ) -> io::Result<()> {
         self.state = snapshot;
-        self.history.install_snapshot(&self.state.catalog);
+        self.publish_state();
         self.store_snapshot().await
     }
 

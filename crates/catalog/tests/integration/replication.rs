@@ -47,6 +47,7 @@ impl Cluster {
             (CancellationToken::new(), self.run_count, self.genesis.clone());
         let (topology, connector) = (genesis.topology.clone(), self.network.create_connector(node));
         let config = MeshConfig {
+            identity: Default::default(),
             memory: cutwise_runtime::MemoryBudget::unlimited(),
             node,
             topology,
@@ -57,7 +58,10 @@ impl Cluster {
         };
         let mesh = Mesh::start(config, shutdown.clone());
         let disk = self.disks.entry(node).or_default().clone();
-        let catalog = Catalog::start(CatalogConfig { genesis, mesh, disk, seed }, shutdown.clone());
+        let catalog = Catalog::start(
+            CatalogConfig { genesis, mesh, disk, seed, authority_fingerprint: 0 },
+            shutdown.clone(),
+        );
         self.running.insert(node, (catalog.await.unwrap(), shutdown.drop_guard()));
     }
 

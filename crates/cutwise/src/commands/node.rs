@@ -12,7 +12,7 @@ use cutwise_server::postgres::{PostgresConfig, serve_postgres};
 use cutwise_storage::FileSystemDisk;
 use cutwise_topology::Topology;
 use cutwise_transport::credentials::get_node_directory;
-use cutwise_transport::{Connector, NodeCredentials, TcpConnector};
+use cutwise_transport::{ClusterId, Connector, NodeCredentials, TcpConnector};
 use cutwise_types::NodeId;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Holds this node's fragments and replicas. It is created if it is missing.
     #[arg(long, value_name = "DIR", env = "CUTWISE_DATA_DIR")]
     data_dir: PathBuf,
+    /// Declare that the data directory belongs to this cluster and to these credentials. Pass it once.
+    #[arg(long, value_name = "CLUSTER_ID")]
+    adopt_data_dir: Option<ClusterId>,
     /// The output of `cutwise credentials` [default: credentials, beside the topology].
     #[arg(long, value_name = "DIR", env = "CUTWISE_CREDENTIALS")]
     credentials: Option<PathBuf>,
@@ -125,6 +128,8 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     let credentials = NodeCredentials::load(&credentials_directory)?;
     let addresses = arguments.resolve_addresses(&definition.topology, id)?;
     let config = NodeConfig {
+        authority_fingerprint: credentials.compute_authority_fingerprint(),
+        adopted_cluster_id: arguments.adopt_data_dir,
         memory_limit_bytes: arguments.memory_limit_mib.saturating_mul(1 << 20),
         admission_limits: AdmissionLimits {
             max_query_count: arguments.max_queries.into(),
@@ -147,7 +152,9 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         Some(base_port) => Arc::new(LoopbackConnector { connector, base_port }),
         None => Arc::new(connector),
     };
-    let node = Node::start(config, connector, disk, CancellationToken::new()).await?;
+    let node = Node::start(config, connector, disk, CancellationToken::new())
+        .await
+        .with_context(|| format!("cannot start on {}", arguments.data_dir.display()))?;
     tracing::info!(
         node = arguments.id,
         sql = addresses.sql,

@@ -11,8 +11,10 @@ use cutwise_types::NodeId;
 use crate::harness::check_script;
 
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
+/// The directories in tests/data. Version 0.1.0 is commit faf4dea.
+const VERSIONS: [&str; 3] = ["0.1.0-alpha", "0.1.0", "d0c88f3"];
 
-async fn start_pair() -> TestCluster {
+pub async fn start_pair() -> TestCluster {
     TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), "", 1).await.unwrap()
 }
 
@@ -20,18 +22,21 @@ fn get_data_directory(version: &str, node: NodeId) -> PathBuf {
     PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/{version}/s00{}", node.0))
 }
 
+/// Stops `node`, and replaces its disk with the one that `version` wrote.
+pub fn install_data_directory(cluster: &TestCluster, version: &str, node: NodeId) {
+    cluster.crash_node(node);
+    let disk = cluster.get_disk(node);
+    disk.restore_image(DiskImage::default());
+    for entry in std::fs::read_dir(get_data_directory(version, node)).unwrap().map(Result::unwrap) {
+        let content = std::fs::read(entry.path()).unwrap();
+        disk.replace_file(entry.file_name().to_str().unwrap(), &content).unwrap();
+    }
+}
+
 async fn open_data_directories(version: &str) -> TestCluster {
     let cluster = start_pair().await;
-    NODES.into_iter().for_each(|node| cluster.crash_node(node));
+    NODES.into_iter().for_each(|node| install_data_directory(&cluster, version, node));
     for node in NODES {
-        let disk = cluster.get_disk(node);
-        disk.restore_image(DiskImage::default());
-        for entry in
-            std::fs::read_dir(get_data_directory(version, node)).unwrap().map(Result::unwrap)
-        {
-            let content = std::fs::read(entry.path()).unwrap();
-            disk.replace_file(entry.file_name().to_str().unwrap(), &content).unwrap();
-        }
         cluster.start_node(node).await.unwrap();
     }
     cluster
@@ -45,7 +50,7 @@ async fn tables_of_every_version_are_readable_and_writable() {
         0: INSERT INTO readings VALUES (11, 0) => 23505
         0: INSERT INTO readings VALUES (10, 0) => INSERT 0 1
         1: DROP TABLE meters => DROP TABLE";
-    for version in ["0.1.0-alpha", "0.1.0"] {
+    for version in VERSIONS {
         check_script(&open_data_directories(version).await, script).await;
     }
 }
@@ -57,6 +62,36 @@ async fn views_roles_and_times_of_version_0_1_0_are_readable() {
         1: SELECT * FROM schedule WHERE serial = 0 => [0|06:30:00]
         1: DROP ROLE auditor => DROP ROLE";
     check_script(&open_data_directories("0.1.0").await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn grants_and_scattered_deletions_of_d0c88f3_are_readable() {
+    let script = "
+        1: SELECT count(*), sum(id) FROM alarms => [2000|20010000]
+        1: SELECT count(*), sum(serial), max(due) FROM schedule => [200|300000002646700|06:30:00]
+        0@auditor: SELECT count(*) FROM meters => [2]";
+    check_script(&open_data_directories("d0c88f3").await, script).await;
+}
+
+/// In the directories of d0c88f3 the first password was changed, so the voters confirm the identity.
+#[tokio::test(start_paused = true)]
+async fn upgraded_cluster_gets_an_identity_and_accepts_an_empty_disk() {
+    for version in VERSIONS {
+        let cluster = open_data_directories(version).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let get_identity = |node| cluster.get_node(node).unwrap().mesh.get_identity();
+        let identity = get_identity(NODES[0]);
+        assert!(identity.is_confirmed(), "{version}");
+
+        cluster.crash_node(NODES[1]);
+        cluster.get_disk(NODES[1]).restore_image(DiskImage::default());
+        for node in NODES {
+            cluster.start_node(node).await.unwrap();
+        }
+        cluster.wait_until_ready().await;
+        assert_eq!(NODES.map(get_identity), [identity; 2]);
+        check_script(&cluster, "1: SELECT count(*) FROM meters => [2]").await;
+    }
 }
 
 /// Each directory gets a catalog, a segment, checkpoints and log entries.
@@ -75,12 +110,16 @@ async fn write_data_directories_of_this_version() {
         1: INSERT INTO visits SELECT i / 50 * 1000000000000 + i * i, '06:30' FROM generate_series(0, 199) AS s (i) => INSERT 0 200
         1: CREATE VIEW schedule (serial) AS SELECT * FROM visits => CREATE VIEW
         1: ALTER TABLE visits ADD COLUMN note TEXT => ALTER TABLE
-        1: CREATE ROLE auditor PASSWORD 'example' => CREATE ROLE";
+        1: CREATE ROLE auditor PASSWORD 'example' => CREATE ROLE
+        1: GRANT SELECT ON meters TO auditor => GRANT
+        0: CREATE TABLE alarms (id INTEGER) WITH (nodes = 's000') => CREATE TABLE
+        0: INSERT INTO alarms SELECT generate_series(1, 20000) => INSERT 0 20000
+        0: DELETE FROM alarms WHERE id % 10 > 0 => DELETE 18000
+        1: ALTER ROLE operator PASSWORD 'changed' => ALTER ROLE";
     check_script(&cluster, script).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     for node in NODES {
-        let (disk, directory) =
-            (cluster.get_disk(node), get_data_directory(env!("CARGO_PKG_VERSION"), node));
+        let (disk, directory) = (cluster.get_disk(node), get_data_directory("unreleased", node));
         std::fs::create_dir_all(&directory).unwrap();
         for name in disk.list_files().unwrap() {
             std::fs::write(directory.join(&name), disk.read_file(&name).unwrap().unwrap()).unwrap();

@@ -6,6 +6,7 @@ mod equal_values;
 mod exchanges;
 mod factoring;
 mod forced_recovery;
+mod foreign_disks;
 mod full_disks;
 mod harness;
 mod healing;

@@ -189,6 +189,7 @@ impl Cluster {
         self.start_count += 1;
         let shutdown = CancellationToken::new();
         let config = MeshConfig {
+            identity: Default::default(),
             memory: cutwise_runtime::MemoryBudget::unlimited(),
             node,
             topology: self.topology.clone(),

@@ -91,6 +91,11 @@ impl NodeCredentials {
         &self.certificate_pem
     }
 
+    /// Returns a hash of the authority's public key, which is equal on all nodes of a cluster.
+    pub fn compute_authority_fingerprint(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.trust_store.roots.roots[0].subject_public_key_info)
+    }
+
     /// Returns a TLS configuration for SQL and HTTP clients, which present no certificate.
     pub fn build_client_facing_config(&self) -> Result<Arc<ServerConfig>> {
         self.build_server_config(rustls::DEFAULT_VERSIONS, WebPkiClientVerifier::no_client_auth())

@@ -328,6 +328,7 @@ mod tests {
     /// Returns node 0 of a triangle on an overloaded machine, three ticks after the last input.
     fn create_overloaded_router() -> (Router, Instant) {
         let config = MeshConfig {
+            identity: Default::default(),
             node: NodeId(0),
             topology: Arc::new(Topology::from_pairs(3, &[(0, 1), (0, 2), (1, 2)]).unwrap()),
             connector: MemoryNetwork::new().create_connector(NodeId(0)),

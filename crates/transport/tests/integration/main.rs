@@ -52,6 +52,7 @@ impl TestMesh {
     fn start_node(&mut self, node: NodeId) -> (Mesh, CancellationToken) {
         self.run_count += 1;
         let config = MeshConfig {
+            identity: Default::default(),
             node,
             topology: self.topology.clone(),
             connector: self.network.create_connector(node),

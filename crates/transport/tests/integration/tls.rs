@@ -23,6 +23,7 @@ async fn bind_connector(directory: &Path, name: &str, node: u16) -> TcpConnector
 
 fn start_mesh(node: u16, topology: &Arc<Topology>, connector: TcpConnector) -> Mesh {
     let config = MeshConfig {
+        identity: Default::default(),
         memory: cutwise_runtime::MemoryBudget::unlimited(),
         node: NodeId(node),
         topology: topology.clone(),

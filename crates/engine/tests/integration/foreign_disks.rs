@@ -1,0 +1,124 @@
+//! Starts nodes on the data directories of other installations.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::{Disk, DiskImage};
+use cutwise_topology::Topology;
+use cutwise_types::NodeId;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::compatibility::{install_data_directory, start_pair};
+use crate::harness::{build_ring, check_script};
+
+const NODE: NodeId = NodeId(1);
+const LOAD_SCRIPT: &str = "
+    0: CREATE TABLE kept (id INTEGER) => CREATE TABLE
+    0: INSERT INTO kept VALUES (1) => INSERT 0 1
+    1: INSERT INTO kept VALUES (2) => INSERT 0 1";
+const READ_SCRIPT: &str = "0: SELECT id FROM kept ORDER BY 1 => [1, 2]";
+
+/// Returns a disk whose catalog version and log positions exceed those after [`LOAD_SCRIPT`].
+async fn create_foreign_disk(topology: Topology) -> DiskImage {
+    let cluster = TestCluster::start(topology, "", 2).await.unwrap();
+    let json = cluster.genesis.topology.to_json();
+    cluster.run_sql(NODE, &format!("ALTER CLUSTER SET TOPOLOGY '{json}'")).await.unwrap();
+    for index in 0..10 {
+        let text = format!("CREATE TABLE t{index} (id INTEGER); INSERT INTO t0 VALUES (9)");
+        cluster.run_sql(NODE, &text).await.unwrap();
+    }
+    cluster.get_disk(NODE).take_image()
+}
+
+fn replace_disk(cluster: &TestCluster, node: NodeId, image: DiskImage) {
+    cluster.crash_node(node);
+    cluster.get_disk(node).restore_image(image);
+}
+
+/// Checks that [`NODE`] gets no link with its disk, and regains its rows with an empty one.
+async fn check_rejection(cluster: &TestCluster) {
+    cluster.start_node(NODE).await.unwrap();
+    sleep(Duration::from_secs(8)).await;
+    assert!(!cluster.get_node(NodeId(0)).unwrap().mesh.is_reachable(NODE));
+    check_script(cluster, READ_SCRIPT).await;
+    replace_disk(cluster, NODE, DiskImage::default());
+    cluster.start_node(NODE).await.unwrap();
+    cluster.wait_until_ready().await;
+    check_script(cluster, READ_SCRIPT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_of_an_installation_with_the_same_credentials_gets_no_link() {
+    let image = create_foreign_disk(build_ring()).await;
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    replace_disk(&cluster, NODE, image);
+    check_rejection(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_delivers_no_foreign_catalog_to_an_isolated_node() {
+    let links = [(0, 2), (2, 3), (3, 0), (1, 3)];
+    let image = create_foreign_disk(Topology::from_pairs(4, &links).unwrap()).await;
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    for neighbour in [0, 2] {
+        cluster.network.set_blocked(NodeId(3), NodeId(neighbour), true);
+    }
+    replace_disk(&cluster, NODE, image);
+    cluster.start_node(NODE).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog.get_snapshot();
+    assert_eq!(Vec::from_iter(catalog.tables.keys()), ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_that_an_earlier_version_wrote_for_another_installation_gets_no_link() {
+    for version in ["0.1.0", "d0c88f3"] {
+        let cluster = start_pair().await;
+        check_script(&cluster, LOAD_SCRIPT).await;
+        install_data_directory(&cluster, version, NODE);
+        check_rejection(&cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_installation_does_not_adopt_an_unconfirmed_disk() {
+    let cluster = start_pair().await;
+    replace_disk(&cluster, NodeId(0), DiskImage::default());
+    install_data_directory(&cluster, "d0c88f3", NODE);
+    for node in [NodeId(0), NODE] {
+        cluster.start_node(node).await.unwrap();
+    }
+    sleep(Duration::from_secs(20)).await;
+    assert!(cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot().tables.is_empty());
+    assert_eq!(cluster.get_disk(NODE).read_file("catalog-identity").unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_of_another_authority_is_refused_until_it_is_adopted() {
+    let (fingerprint, adopted_id) = (Arc::new(AtomicU64::new(1)), Arc::new(Mutex::new(None)));
+    let options = (fingerprint.clone(), adopted_id.clone());
+    let start = TestCluster::start_with(build_ring(), "", 1, move |config| {
+        config.authority_fingerprint = options.0.load(Ordering::Relaxed);
+        config.adopted_cluster_id = *options.1.lock();
+    });
+    let cluster = start.await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    let id = cluster.get_node(NODE).unwrap().mesh.get_identity().get_id().unwrap();
+
+    fingerprint.store(2, Ordering::Relaxed);
+    let message = cluster.start_node(NODE).await.unwrap_err().message;
+    assert!(message.contains("belongs to another installation"), "{message}");
+    assert!(message.ends_with(&format!("--adopt-data-dir {id}")), "{message}");
+
+    for option in [Some(id), None] {
+        *adopted_id.lock() = option;
+        cluster.start_node(NODE).await.unwrap();
+        cluster.wait_until_ready().await;
+        check_script(&cluster, READ_SCRIPT).await;
+    }
+}
