@@ -67,6 +67,19 @@ CASES = {
             "(1), (2), (3), (4), suspended, SELECT 0, ready I"
         ),
     ),
+    "CLOSE ALL closes portals": (
+        [
+            "Q|BEGIN",
+            f"P|s|{SERIES}",
+            "B|p|s",
+            "E|p|1",
+            "S",
+            "Q|CLOSE ALL",
+            "E|p|1",
+            "S",
+        ],
+        "BEGIN, ready T, (1), suspended, ready T, CLOSE CURSOR ALL, ready T, 34000, ready E",
+    ),
     "write runs once": (
         [*list_steps(INSERT), "E||0", "S", f"Q|{COUNT}"],
         "INSERT 0 1, 55000, ready I, (0), SELECT 1, ready I",

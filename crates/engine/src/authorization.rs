@@ -5,11 +5,9 @@ use cutwise_execution::QueryRecord;
 use cutwise_sql::{AccessStatement, RoleChange, Statement};
 use cutwise_types::{Error, Result, SqlState};
 
+use crate::activity::REDACTED_TEXT;
 use crate::settings::{MAX_QUERY_TIME, Settings};
 use crate::{Node, Session};
-
-/// PostgreSQL's replacement for the text of another role's query.
-const REDACTED_TEXT: &str = "<insufficient privilege>";
 
 impl Session {
     pub(crate) fn is_administrator(&self) -> bool {
@@ -73,8 +71,8 @@ impl Node {
     pub fn list_visible_queries(&self, role: &str) -> Vec<QueryRecord> {
         let mut queries = self.executor.list_queries();
         if !self.catalog.get_snapshot().is_administrator(role) {
-            for query in queries.iter_mut().filter(|query| *query.role_name != *role) {
-                (query.sql, query.planned) = (REDACTED_TEXT.into(), None);
+            for query in queries.iter_mut().filter(|query| *query.origin.role_name != *role) {
+                (query.origin.sql, query.planned) = (REDACTED_TEXT.into(), None);
                 if let Some(Err(error)) = &mut query.outcome {
                     error.message = REDACTED_TEXT.into();
                 }

@@ -15,6 +15,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 
 use crate::Node;
+use crate::activity::{ActivityFilter, ActivityReport};
 use crate::cursors::create_missing_cursor_error;
 use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
@@ -34,6 +35,10 @@ pub struct SessionContext {
     /// The names of the views that the binder has resolved.
     pub bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub node_selection: Arc<NodeSelection>,
+    /// What the binder has asked of `activity`.
+    pub requested_activity: Arc<Mutex<ActivityFilter>>,
+    pub activity: Option<Arc<ActivityReport>>,
+    pub process_id: i32,
     pub user: Arc<str>,
     pub is_administrator: bool,
     pub settings: Settings,
@@ -51,6 +56,9 @@ impl SessionContext {
             is_catalog_current: true,
             bound_views: Arc::default(),
             node_selection: Arc::default(),
+            requested_activity: Arc::default(),
+            activity: None,
+            process_id: 0,
             user: "".into(),
             is_administrator: true,
             settings: Settings::default(),
@@ -127,7 +135,8 @@ impl BindContext for SessionContext {
     fn evaluate_constant_plan(&self, plan: &Plan) -> Result<Batch> {
         let node =
             self.node.as_ref().ok_or_else(|| Error::unsupported("a query without a node"))?;
-        let context = LocalContext::new(node.get_id(), node.get_name(), node.resources.clone());
+        let mut context = LocalContext::new(node.get_id(), node.get_name(), node.resources.clone());
+        context.is_cancelled = cutwise_runtime::get_cancellation_flag();
         Ok(execute_local(plan, &context)?.batch)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_runtime::{run_blocking, run_compute};
 use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement};
-use cutwise_types::{Result, TimeZone, truncate_text};
+use cutwise_types::{Result, TimeZone};
 use tokio::runtime::Handle;
 
 /// Parsing shorter text costs less than the switch to another thread.
@@ -14,7 +14,6 @@ const MAX_INLINE_BYTES: usize = 4096;
 const MEMORY_BYTES_PER_OPERAND: usize = 750;
 const MEMORY_BYTES_PER_OPERATOR: usize = 450;
 const MEMORY_BYTES_PER_SEPARATOR: usize = 100;
-const MAX_LOGGED_CHARACTERS: usize = 4096;
 
 /// A parsed statement. It is bound again at each execution, with that execution's parameters.
 #[derive(Clone)]
@@ -28,7 +27,6 @@ pub struct Command {
 
 struct Request {
     statements: Vec<ParsedStatement>,
-    summary: Arc<str>,
     /// `None` for a short request.
     reservation: Option<Reservation>,
 }
@@ -62,9 +60,9 @@ impl Command {
         Self { description: Some(description), ..self }
     }
 
-    /// The start of the request, for the query log and for errors. It ends before any password.
+    /// The start of the statement, for the query log and for errors. It ends before any password.
     pub(crate) fn get_summary(&self) -> Arc<str> {
-        self.request.summary.clone()
+        self.statement.get_summary()
     }
 }
 
@@ -107,10 +105,7 @@ fn estimate_memory(text: &str) -> usize {
 
 fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<Command>> {
     let statements = cutwise_sql::parse(&text)?;
-    let start = truncate_text(&text, MAX_LOGGED_CHARACTERS);
-    let summary =
-        start[..start.to_ascii_lowercase().find("password").unwrap_or(start.len())].into();
-    let request = Arc::new(Request { statements, summary, reservation });
+    let request = Arc::new(Request { statements, reservation });
     Ok(request
         .statements
         .iter()

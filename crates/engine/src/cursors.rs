@@ -81,7 +81,7 @@ impl Session {
             return Ok(StatementResult::from_tag(format!("MOVE {}", indexes.len())));
         }
         let (columns, batch) = (cursor.rows.columns.clone(), cursor.rows.batch.take(&indexes));
-        let rows = ResultSet::new(columns, batch, &self.node.resources.memory)?;
+        let rows = self.hold_rows(columns, batch)?;
         Ok(StatementResult { tag: format!("FETCH {}", indexes.len()), rows: Some(rows) })
     }
 

@@ -11,7 +11,7 @@ use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 use crate::transaction::TransactionStatus;
 use crate::upsert::upsert_rows;
 use crate::write_set::TableWrites;
-use crate::{ResultSet, Session, StatementResult};
+use crate::{Session, StatementResult};
 
 /// The buffered rows of a `COPY` at which they move to a bulk load.
 const SPILL_BYTES: usize = 16 << 20;
@@ -77,7 +77,10 @@ impl Session {
             error = interruption => Err(error),
             result = buffering => result,
         };
-        result.inspect_err(|_| self.fail_transaction())
+        result.inspect_err(|error| {
+            self.record_failure(error);
+            self.fail_transaction();
+        })
     }
 
     /// A node with an old disk may bind a statement before it knows every node. Its catalog is
@@ -146,7 +149,7 @@ impl Session {
         let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
         if let Some(Returning { exprs, columns }) = returning {
             let batch = run_compute(move || project_rows(&exprs, &rows)).await?;
-            result.rows = Some(ResultSet::new(columns, batch, &self.node.resources.memory)?);
+            result.rows = Some(self.hold_rows(columns, batch)?);
         }
         Ok(result)
     }
@@ -176,10 +179,10 @@ impl Session {
 
     fn reserve_write_memory(&mut self) -> Result<()> {
         let transaction = &mut self.transaction;
-        let reservation = transaction
-            .reservation
-            .get_or_insert_with(|| self.node.resources.memory.create_reservation());
-        reservation.resize(transaction.writes.estimate_bytes())
+        let reservation = transaction.reservation.get_or_insert_with(|| {
+            self.entry.track_reservation(self.node.resources.memory.create_reservation())
+        });
+        reservation.lock().resize(transaction.writes.estimate_bytes())
     }
 }
 

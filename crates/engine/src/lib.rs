@@ -1,5 +1,6 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
+mod activity;
 mod authorization;
 mod bind_context;
 mod catalog_barrier;
@@ -36,6 +37,7 @@ mod transaction;
 mod upsert;
 mod write_set;
 
+pub use activity::{ActivityFilter, ActivityReport, QueryReport};
 pub use command::Command;
 pub use cutwise_execution::AdmissionLimits;
 pub use export::CopyOut;

@@ -13,6 +13,7 @@ use cutwise_types::{NodeId, NodeSet, Result};
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
+use crate::activity::{SessionRegistry, serve_activity_requests};
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::diverged_tables::import_diverged_copies;
 use crate::dropped_tables::inspect_dropped_fragments;
@@ -84,6 +85,7 @@ pub struct Node {
     /// Cancelling it stops every task of the node at once, as a crash does.
     pub shutdown: CancellationToken,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) sessions: Arc<SessionRegistry>,
 }
 
 impl Node {
@@ -150,6 +152,7 @@ impl Node {
         );
         let executor = Executor::start(executor_config, inference_cache.clone(), shutdown.clone());
         let node = Self {
+            sessions: SessionRegistry::new(config.node, config.seed, &resources.memory),
             config: Arc::new(config),
             mesh,
             catalog,
@@ -161,6 +164,7 @@ impl Node {
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
+        node.spawn_task(serve_activity_requests(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));

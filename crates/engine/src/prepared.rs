@@ -76,10 +76,12 @@ impl Session {
         let command = commands.pop();
         let description = match &command {
             Some(command) => {
-                self.run_binder(command, move |statement, context| {
+                self.record_statement_start(command.get_summary());
+                self.run_binder(command, None, move |statement, context| {
                     cutwise_sql::describe(statement, context, &declared_types)
                 })
-                .await?
+                .await
+                .inspect_err(|error| self.record_failure(error))?
             }
             None => Description { parameter_types: Vec::new(), columns: None },
         };

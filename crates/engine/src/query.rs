@@ -36,7 +36,7 @@ impl Session {
         } else {
             self.evaluate_plan(query.plan).await?
         };
-        ResultSet::new(query.columns, batch, &self.node.resources.memory)
+        self.hold_rows(query.columns, batch)
     }
 
     pub(crate) async fn explain_query(
@@ -190,8 +190,7 @@ impl Session {
             plan,
             catalog: self.bound_catalog.clone(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
-            sql: self.statement_text.to_string(),
-            role_name: self.get_user(),
+            origin: self.describe_statement(),
             submission_time: (self.node.config.wall_clock)(),
             options,
             overlay,

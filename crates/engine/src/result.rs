@@ -1,12 +1,10 @@
 //! What a statement returns.
 
-use std::sync::Arc;
-
-use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_sql::{CopyIn, OutputColumn};
 use cutwise_types::{Batch, DataType, Error, Result, TimeZone, Value, format_value_in_zone};
 
 use crate::CopyOut;
+use crate::activity::SharedReservation;
 
 /// The result of a statement, or the step that the client protocol must take next.
 pub enum Outcome {
@@ -30,7 +28,7 @@ pub struct ResultSet {
     /// That of the session when the statement ran, which a commit may have reset since.
     pub time_zone: TimeZone,
     /// Counts the rows against the memory limit while a slow client reads them.
-    _reservation: Option<Arc<Reservation>>,
+    _reservation: Option<SharedReservation>,
 }
 
 impl Outcome {
@@ -47,6 +45,15 @@ impl StatementResult {
         Self { tag: tag.into(), rows: None }
     }
 
+    pub(crate) fn from_selected_rows(rows: ResultSet) -> Self {
+        Self { tag: format!("SELECT {}", rows.batch.row_count), rows: Some(rows) }
+    }
+
+    /// Whether the statement closed every cursor, which includes the portals of the client protocol.
+    pub fn closes_all_portals(&self) -> bool {
+        matches!(&*self.tag, "CLOSE CURSOR ALL" | "DISCARD ALL")
+    }
+
     /// Returns the rows as `psql --no-align` prints them, with `NULL` for a null value.
     pub fn format_rows(&self) -> Vec<String> {
         let format_row = |row: Vec<Option<String>>| {
@@ -60,15 +67,9 @@ impl ResultSet {
     pub(crate) fn new(
         columns: Vec<OutputColumn>,
         batch: Batch,
-        memory: &MemoryBudget,
-    ) -> Result<Self> {
-        let reservation = memory.reserve(batch.estimate_bytes())?;
-        Ok(Self {
-            columns,
-            batch,
-            time_zone: TimeZone::UTC,
-            _reservation: Some(Arc::new(reservation)),
-        })
+        reservation: SharedReservation,
+    ) -> Self {
+        Self { columns, batch, time_zone: TimeZone::UTC, _reservation: Some(reservation) }
     }
 
     pub(crate) fn from_text_rows<const N: usize>(

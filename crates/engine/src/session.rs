@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::activity::{ActivityFilter, ActivityReport, SessionEntry};
 use crate::authorization::build_role_settings;
 use crate::bind_context::SessionContext;
 use crate::command::{Command, parse_request};
@@ -59,12 +60,17 @@ pub struct Session {
     pub(crate) notices: Vec<String>,
     pub(crate) warnings: Vec<String>,
     pub(crate) statement_text: Arc<str>,
+    pub(crate) statement_start_time: Instant,
+    /// Statements have increasing numbers, from 1.
+    pub(crate) statement_number: u64,
     /// The catalog that the current statement was bound against.
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
     pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub(crate) node_selection: Arc<NodeSelection>,
     statement_deadline: Option<Instant>,
-    cancel_handle: CancelHandle,
+    /// The activity of other nodes that the current statement reads.
+    requested_activity: Arc<Mutex<ActivityFilter>>,
+    pub(crate) entry: Arc<SessionEntry>,
     reported_settings: BTreeMap<&'static str, String>,
 }
 
@@ -76,6 +82,9 @@ impl Session {
             bound_catalog: catalog,
             bound_views: Arc::default(),
             login: user.map(|user| Login::new(user, node.get_verifier(user))),
+            entry: node
+                .sessions
+                .register_session(user.unwrap_or_default(), (node.config.wall_clock)()),
             node,
             prepared_statements: PreparedStatements::default(),
             cursors: BTreeMap::new(),
@@ -86,15 +95,23 @@ impl Session {
             notices: Vec::new(),
             warnings: Vec::new(),
             statement_text: "".into(),
+            statement_start_time: Instant::now(),
+            statement_number: 0,
             node_selection: Arc::default(),
             statement_deadline: None,
-            cancel_handle: CancelHandle::default(),
+            requested_activity: Arc::default(),
             reported_settings: BTreeMap::new(),
         }
     }
 
     /// Runs the statements in `text` as one simple query, and returns the last one's result.
     pub async fn run_sql(&mut self, text: &str) -> Result<StatementResult> {
+        let result = self.run_request(text).await;
+        self.record_idle_state();
+        result
+    }
+
+    async fn run_request(&mut self, text: &str) -> Result<StatementResult> {
         let commands = self.parse_commands(text.to_owned()).await?;
         let mut last_result = StatementResult::from_tag("");
         for (index, command) in commands.iter().enumerate() {
@@ -105,8 +122,13 @@ impl Session {
     }
 
     pub async fn parse_commands(&mut self, text: String) -> Result<Vec<Command>> {
+        let summary = cutwise_sql::summarize_invalid_text(&text);
         let commands = parse_request(text, &self.node.resources.memory).await;
-        commands.inspect_err(|_| self.fail_transaction())
+        commands.inspect_err(|error| {
+            self.record_statement_start(summary);
+            self.record_failure(error);
+            self.fail_transaction();
+        })
     }
 
     /// Runs `command`. If it `is_last` in an implicit transaction, also commits that.
@@ -127,8 +149,8 @@ impl Session {
         parameters: &[Parameter],
         is_last: bool,
     ) -> Result<Outcome> {
-        self.statement_text = command.get_summary();
-        self.reset_interruption();
+        self.record_statement_start(command.get_summary());
+        self.reset_interruption()?;
 
         let transaction = &self.transaction;
         let is_retryable = is_last
@@ -147,7 +169,7 @@ impl Session {
                         Transaction { settings: settings.clone(), ..Transaction::default() };
                     attempt_count += 1;
                 }
-                outcome => return outcome,
+                outcome => return outcome.inspect_err(|error| self.record_failure(error)),
             }
         }
     }
@@ -155,16 +177,18 @@ impl Session {
     /// Commits the implicit transaction of commands of which none was known to be the last. The
     /// timeout or a late cancellation of the previous command does not apply.
     pub async fn finish_pipeline(&mut self) -> Result<()> {
-        self.reset_interruption();
+        self.reset_interruption()?;
         self.commit_implicit_transaction().await
     }
 
-    fn reset_interruption(&mut self) {
+    /// Fails if the session was terminated.
+    fn reset_interruption(&mut self) -> Result<()> {
         self.statement_deadline = self
             .get_settings()
             .get_time_limit(STATEMENT_TIMEOUT)
             .map(|limit| Instant::now() + limit);
-        *self.cancel_handle.0.lock() = self.node.shutdown.child_token();
+        *self.entry.cancel_handle.0.lock() = self.node.shutdown.child_token();
+        self.entry.get_termination_error().map_or(Ok(()), Err)
     }
 
     /// The first attempt of a write is optimistic. A retry holds the fragment's write lock.
@@ -187,9 +211,29 @@ impl Session {
             check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
         }
         if command.ends_transaction() || (is_last && !matches!(outcome, Outcome::CopyIn(_))) {
-            self.commit_implicit_transaction().await?;
+            self.attempt_implicit_commit().await?;
         }
         Ok(outcome)
+    }
+
+    /// The binder performs no I/O, so a statement that reads the activity of other nodes is bound
+    /// twice: first to find out what it needs.
+    async fn bind_command(
+        &mut self,
+        command: &Command,
+        parameters: &[Parameter],
+    ) -> Result<Statement> {
+        let parameters: Arc<[Parameter]> = parameters.into();
+        let bind = move |statement: &ParsedStatement, context: &SessionContext| {
+            cutwise_sql::bind(statement, context, &parameters)
+        };
+        let statement = self.run_binder(command, None, bind.clone()).await?;
+        let filter = *self.requested_activity.lock();
+        if filter == ActivityFilter::default() {
+            return Ok(statement);
+        }
+        let report = self.gather_activity(filter).await;
+        self.run_binder(command, Some(Arc::new(report)), bind).await
     }
 
     async fn bind_and_execute(
@@ -200,12 +244,7 @@ impl Session {
     ) -> Result<Outcome> {
         let mut restart_count = 0;
         loop {
-            let parameters = parameters.to_vec();
-            let statement = self
-                .run_binder(command, move |statement, context| {
-                    cutwise_sql::bind(statement, context, &parameters)
-                })
-                .await?;
+            let statement = self.bind_command(command, parameters).await?;
             if let Some(description) = &command.description {
                 description.check_result_types(&statement)?;
             }
@@ -234,11 +273,10 @@ impl Session {
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
-                let rows = self.run_query(query).await?;
-                StatementResult {
-                    tag: format!("SELECT {}", rows.batch.row_count),
-                    rows: Some(rows),
-                }
+                StatementResult::from_selected_rows(self.run_query(query).await?)
+            }
+            Statement::SignalSessions { query, signals } => {
+                StatementResult::from_selected_rows(self.signal_sessions(query, signals).await?)
             }
             Statement::Explain { query, is_analyze } => {
                 self.explain_query(query, is_analyze).await?
@@ -350,6 +388,7 @@ impl Session {
     pub(crate) async fn run_binder<T: Send + 'static>(
         &mut self,
         command: &Command,
+        activity: Option<Arc<ActivityReport>>,
         bind: impl Fn(&ParsedStatement, &SessionContext) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         if !command.ends_transaction() {
@@ -358,10 +397,15 @@ impl Session {
         let bind = Arc::new(bind);
         let mut is_catalog_current = false;
         loop {
-            let context = SessionContext { is_catalog_current, ..self.create_context() };
+            let context = SessionContext {
+                is_catalog_current,
+                activity: activity.clone(),
+                ..self.create_context()
+            };
             self.bound_catalog = context.catalog.clone();
             self.bound_views = context.bound_views.clone();
             self.node_selection = context.node_selection.clone();
+            self.requested_activity = context.requested_activity.clone();
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind());
             let error =
@@ -391,6 +435,9 @@ impl Session {
             is_catalog_current: false,
             bound_views: Arc::default(),
             node_selection: Arc::default(),
+            requested_activity: Arc::default(),
+            activity: None,
+            process_id: self.entry.process_id,
             user: self.get_user(),
             is_administrator: self.is_administrator(),
             prepared_statements: self.prepared_statements.clone(),
@@ -415,8 +462,9 @@ impl Session {
 
     /// Completes when the current statement is cancelled or times out, or the node stops.
     pub(crate) fn wait_for_interruption(&self) -> impl Future<Output = Error> + use<> {
-        let (token, deadline) = (self.cancel_handle.0.lock().clone(), self.statement_deadline);
-        let shutdown = self.node.shutdown.clone();
+        let (token, deadline) =
+            (self.entry.cancel_handle.0.lock().clone(), self.statement_deadline);
+        let (shutdown, entry) = (self.node.shutdown.clone(), self.entry.clone());
         async move {
             match deadline {
                 Some(deadline) => drop(tokio::time::timeout_at(deadline, token.cancelled()).await),
@@ -427,7 +475,9 @@ impl Session {
                 (false, true) => "user request",
                 (false, false) => "statement timeout",
             };
-            Error::new(SqlState::CANCELLED, format!("canceling statement due to {cause}"))
+            let message = format!("canceling statement due to {cause}");
+            let termination_message = entry.get_termination_error().map(|error| error.message);
+            Error::new(SqlState::CANCELLED, termination_message.unwrap_or(message))
         }
     }
 
@@ -443,7 +493,7 @@ impl Session {
     }
 
     pub fn get_cancel_handle(&self) -> CancelHandle {
-        self.cancel_handle.clone()
+        self.entry.cancel_handle.clone()
     }
 
     pub fn take_warnings(&mut self) -> Vec<String> {

@@ -16,6 +16,9 @@ pub const FORCE_REPLANNING: &str = "cutwise.force_replanning";
 pub const FORCE_STREAMING: &str = "cutwise.force_streaming";
 const PERTURBATION_SEED: &str = "cutwise.perturbation_seed";
 pub const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub const IDLE_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+pub const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
+pub const APPLICATION_NAME: &str = "application_name";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const READ_ONLY: &str = "transaction_read_only";
 const TIME_ZONE: &str = "TimeZone";
@@ -23,7 +26,7 @@ pub const CLIENT_MIN_MESSAGES: &str = "client_min_messages";
 
 /// The settings whose values clients are sent without asking.
 pub const REPORTED_NAMES: [&str; 10] = [
-    "application_name",
+    APPLICATION_NAME,
     "client_encoding",
     "DateStyle",
     DEFAULT_READ_ONLY,
@@ -81,7 +84,7 @@ const DEFINITIONS: &[Definition] = &[
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
     define(READ_ONLY, "off", Domain::Boolean, "Whether the current transaction is read-only."),
     define(CLIENT_MIN_MESSAGES, "notice", Domain::Choice(&["debug", "log", "notice", "warning", "error"]), "Levels above notice suppress notices."),
-    define("application_name", "", Domain::Text, "The client's name."),
+    define(APPLICATION_NAME, "", Domain::Text, "The client's name."),
     define("extra_float_digits", "1", Domain::Choice(&["1", "2", "3"]), "Floats always print in their shortest exact form."),
     define(TIME_ZONE, "UTC", Domain::TimeZone, "The time zone of TIMESTAMPTZ input and output."),
     define("DateStyle", "ISO, MDY", Domain::Fixed(&["ISO", "ISO,MDY", "MDY"]), "The format of dates."),
@@ -101,7 +104,8 @@ const DEFINITIONS: &[Definition] = &[
     define("default_table_access_method", "cutwise", Domain::Fixed(&[]), "The only storage format of tables."),
     define("password_encryption", "scram-sha-256", Domain::Fixed(&[]), "The only kind of password verifier."),
     define("lock_timeout", "0", Domain::Fixed(&[]), "Transactions hold no locks between statements."),
-    define("idle_in_transaction_session_timeout", "0", Domain::Fixed(&[]), "Idle transactions block nothing."),
+    define(IDLE_TRANSACTION_TIMEOUT, "0", Domain::Duration, "How long a session may be idle in a transaction; 0 is no limit."),
+    define(IDLE_SESSION_TIMEOUT, "0", Domain::Duration, "How long a session may be idle outside a transaction; 0 is no limit."),
 ];
 
 type SwitchAccessor = fn(&mut PlannerOptions) -> &mut bool;

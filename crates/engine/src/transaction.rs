@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_operators::Reservation;
 use cutwise_sql::{IsolationLevel, TransactionModes};
 use cutwise_storage::{BulkLoad, WriteGuard};
 use cutwise_types::{Error, Result, SqlState, TableId};
+use serde::{Deserialize, Serialize};
 
+use crate::activity::SharedReservation;
 use crate::settings::{
     DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
     list_definitions,
@@ -18,7 +19,7 @@ use crate::{ResultSet, Session, StatementResult};
 
 const MAX_SAVEPOINT_COUNT: usize = 256;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionStatus {
     /// Outside a transaction block. The statements of one request form an implicit transaction.
     #[default]
@@ -35,7 +36,7 @@ pub struct Transaction {
     pub start_time: Option<i64>,
     pub writes: WriteSet,
     /// The memory of `writes`.
-    pub reservation: Option<Reservation>,
+    pub reservation: Option<SharedReservation>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     /// Held by a single-statement transaction that is retried after a conflict.
     pub write_guard: Option<WriteGuard>,
@@ -93,6 +94,11 @@ impl Session {
 
     /// Commits, unless a transaction block is open.
     pub async fn commit_implicit_transaction(&mut self) -> Result<()> {
+        self.attempt_implicit_commit().await.inspect_err(|error| self.record_failure(error))
+    }
+
+    /// As [`Self::commit_implicit_transaction`], but logs no error, because the caller may retry.
+    pub(crate) async fn attempt_implicit_commit(&mut self) -> Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
             self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_cursors();

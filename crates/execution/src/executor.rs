@@ -7,13 +7,13 @@ use cutwise_inference::InferenceCache;
 use cutwise_job::{JobNode, JobResult, Program, ProgramKind, ProgramRunner, Rank};
 use cutwise_metadata::{Metadata, RefreshProgram, prepare_declared_subjects};
 use cutwise_runtime::decode_message;
-use cutwise_types::Result;
+use cutwise_types::{Error, Result};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::query::{Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, WarmedShapes};
 use crate::stage::Backlog;
-use crate::{ExecutorConfig, QueryMetrics, QueryOutput, QueryRecord, QueryRequest};
+use crate::{ExecutorConfig, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord, QueryRequest};
 
 /// Coordinates this node's queries and runs its ranks of all jobs. Clones share one executor.
 #[derive(Clone)]
@@ -96,6 +96,17 @@ impl Executor {
     /// Returns the last 100 queries that this node coordinated, newest first.
     pub fn list_queries(&self) -> Vec<QueryRecord> {
         self.state.query_log.list_records()
+    }
+
+    /// Logs the error that the client of a statement gets, whether or not the statement ran a query.
+    pub fn record_failure(&self, origin: &QueryOrigin, error: &Error) {
+        self.state.query_log.record_failure(origin, error);
+    }
+
+    /// Returns a new flow, which links serve like a query that was submitted at `submission_time`.
+    pub fn create_flow(&self, submission_time: i64) -> u64 {
+        let ids = &self.state.node.job_ids;
+        ids.generate_id(ids.assign_priority(submission_time)).to_flow()
     }
 
     pub fn get_query_metrics(&self) -> QueryMetrics {

@@ -13,7 +13,7 @@ pub use cutwise_job::{
 };
 pub use executor::Executor;
 pub use query::{
-    Measurements, QueryMetrics, QueryOptions, QueryOutput, QueryRecord, QueryRequest,
+    Measurements, QueryMetrics, QueryOptions, QueryOrigin, QueryOutput, QueryRecord, QueryRequest,
     format_node_names,
 };
 pub use stage::{CacheMode, StageProfile};

@@ -15,8 +15,8 @@ mod task;
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{
     MAX_COMPUTE_THREAD_COUNT, check_cancellation, create_scratch_reservation,
-    replace_computation_state, run_compute, run_compute_unless, run_without_preemption,
-    set_scratch_budget, yield_if_preempted,
+    get_cancellation_flag, replace_computation_state, run_compute, run_compute_unless,
+    run_without_preemption, set_scratch_budget, yield_if_preempted,
 };
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};

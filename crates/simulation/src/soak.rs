@@ -225,7 +225,7 @@ impl Soak {
             violation.map(|violation| format!("{violation} after {latency:?} on {node:?}: {text}")),
         );
         let mut records = process.executor.list_queries().into_iter();
-        let record = records.rfind(|record| record.start_time >= start_time);
+        let record = records.rfind(|record| record.origin.start_time >= start_time);
         if let Some(planned) = record.and_then(|record| record.planned) {
             planned.plan.root.visit_operators(&mut |operator| {
                 if let Some(kind) = get_operator_kind(operator) {

@@ -23,10 +23,10 @@ pub use context::{
 };
 pub use identifier::format_identifier;
 pub use parser::{
-    CatalogFunction, MAX_STATEMENT_BYTES, ParsedStatement, parse, parse_catalog_functions,
-    truncate_name,
+    CatalogFunction, MAX_STATEMENT_BYTES, ParsedStatement, REDACTION_MARKER, parse,
+    parse_catalog_functions, summarize_invalid_text, truncate_name,
 };
 pub use statement::{
     CopyFormat, CopyIn, CopyOptions, FetchDirection, Insert, IsolationLevel, Modification,
-    OnConflict, OutputColumn, Query, Returning, Statement, TransactionModes,
+    OnConflict, OutputColumn, Query, Returning, Signal, Statement, TransactionModes,
 };

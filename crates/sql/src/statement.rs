@@ -5,12 +5,19 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
 use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value, ViewEnvironment};
+use serde::{Deserialize, Serialize};
 
 use crate::{AccessStatement, Description, ParsedStatement};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
     Query(Query),
+    /// A query that calls `pg_cancel_backend` or `pg_terminate_backend`. At each column index of
+    /// `signals`, the plan outputs a process id and the client gets whether that session exists.
+    SignalSessions {
+        query: Query,
+        signals: Vec<(usize, Signal)>,
+    },
     Explain {
         query: Query,
         is_analyze: bool,
@@ -130,6 +137,12 @@ pub struct Query {
     /// A normalized plan whose output columns correspond to `columns` by position.
     pub plan: Plan,
     pub columns: Vec<OutputColumn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    Cancel,
+    Terminate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -264,7 +277,7 @@ impl Statement {
             Some(names.iter().map(create_column).collect())
         };
         match self {
-            Self::Query(query) => Some(query.columns.clone()),
+            Self::Query(query) | Self::SignalSessions { query, .. } => Some(query.columns.clone()),
             Self::Fetch { columns, .. } => columns.clone(),
             Self::Explain { .. } => create_text_columns(&["QUERY PLAN"]),
             Self::Show(Some(name)) => create_text_columns(&[name]),

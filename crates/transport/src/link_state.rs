@@ -162,7 +162,7 @@ impl LinkState {
         self.get_route(node).map(|(_, hop_count)| hop_count)
     }
 
-    pub(crate) fn get_first_hop(&self, destination: NodeId) -> Option<NodeId> {
+    pub fn get_first_hop(&self, destination: NodeId) -> Option<NodeId> {
         let detour = self.get_bypass().and_then(|bypass| bypass.get_route(destination));
         detour.or_else(|| self.get_route(destination)).map(|(first_hop, _)| first_hop)
     }

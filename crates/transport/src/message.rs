@@ -21,6 +21,8 @@ impl Service {
     pub const METADATA: Self = Self(5);
     pub const ENGINE: Self = Self(6);
     pub const OPERATIONS: Self = Self(7);
+    pub const ACTIVITY: Self = Self(8);
+    pub const ROUTED_WRITES: Self = Self(9);
 }
 
 /// The scheduling class of a message, in descending priority.

@@ -113,6 +113,16 @@ SELECT 'public' AS schemaname, table_name AS viewname, view_definition AS defini
 FROM cutwise.tables
 WHERE view_definition IS NOT NULL;
 
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT 1 AS datid, 'cutwise' AS datname, pid, NULL::integer AS leader_pid, roles.oid AS usesysid,
+    role_name AS usename, application_name, client_address AS client_addr,
+    NULL::text AS client_hostname, NULL::integer AS client_port, connected_at AS backend_start,
+    transaction_started_at AS xact_start, query_started_at AS query_start,
+    state_changed_at AS state_change, NULL::text AS wait_event_type, NULL::text AS wait_event, state,
+    NULL::bigint AS backend_xid, NULL::bigint AS backend_xmin, NULL::bigint AS query_id, query,
+    'client backend' AS backend_type, node
+FROM cutwise.sessions LEFT JOIN cutwise.roles USING (role_name);
+
 -- These kinds of objects do not exist.
 
 CREATE VIEW pg_catalog.pg_am AS

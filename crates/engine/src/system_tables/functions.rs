@@ -24,6 +24,9 @@ pub fn build_internal_call(
 ) -> Result<Expr> {
     let catalog = &*context.catalog;
     match (name, arguments) {
+        ("pg_backend_pid", []) => {
+            Ok(Expr::literal(Value::Integer(context.process_id.into()), DataType::Integer))
+        }
         ("pg_get_userbyid", [oid]) => {
             build_oid_lookup(oid, list_roles(catalog).map(|role| (role.oid, role.name)))
         }

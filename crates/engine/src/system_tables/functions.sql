@@ -4,6 +4,9 @@
 CREATE FUNCTION version()
 RETURN 'PostgreSQL ' || current_setting('server_version');
 
+CREATE FUNCTION pg_backend_pid()
+LANGUAGE internal;
+
 CREATE FUNCTION pg_is_in_recovery()
 RETURN false;
 

@@ -1,9 +1,10 @@
 //! Read-only tables that describe the cluster, as the connected node sees it.
 //!
-//! The tables of the `cutwise` schema are built from memory and cause no traffic. Those of
-//! `pg_catalog` and `information_schema` are views of them.
+//! The tables of the `cutwise` schema are built from memory, and only `sessions` and
+//! `cluster_queries` cause traffic. Those of `pg_catalog` and `information_schema` are views of them.
 
 mod access;
+mod activity;
 mod functions;
 mod objects;
 mod operations;
@@ -46,7 +47,9 @@ pub fn read_system_table(
         "links" => operations::list_links(node),
         "fragments" => operations::list_fragments(node),
         "replicas" => operations::list_replicas(node),
-        "queries" => operations::list_queries(node, &context.user),
+        "queries" => activity::list_queries(node, context),
+        "cluster_queries" => activity::list_cluster_queries(context),
+        "sessions" => activity::list_sessions(context),
         "tables" => schema::list_tables(&context.catalog),
         "columns" => schema::list_columns(context),
         "constraints" => schema::list_constraints(&context.catalog),
@@ -108,6 +111,7 @@ macro_rules! implement_sql_value {
 
 implement_sql_value!(bool, DataType::Boolean, Value::Boolean);
 implement_sql_value!(i64, DataType::BigInt, Value::Integer);
+implement_sql_value!(i32, DataType::Integer, |number: i32| Value::Integer(number.into()));
 implement_sql_value!(f64, DataType::Double, Value::Float);
 implement_sql_value!(String, DataType::Text, Value::from);
 implement_sql_value!(Vec<String>, DataType::Text.to_array(), |texts: Self| Value::Array(

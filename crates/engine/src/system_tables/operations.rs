@@ -1,4 +1,4 @@
-//! The system tables of nodes, links, fragments, replicas and queries.
+//! The system tables of nodes, links, fragments and replicas.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use cutwise_sql::CatalogRelation;
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 
-use super::{TableBuilder, Timestamp};
+use super::TableBuilder;
 use crate::Node;
 use crate::bind_context::SessionContext;
 use crate::readable_nodes::list_readable_nodes;
@@ -83,34 +83,10 @@ pub fn list_replicas(node: &Node) -> CatalogRelation {
         .build()
 }
 
-pub fn list_queries(node: &Node, role: &str) -> CatalogRelation {
-    let current_time = (node.config.wall_clock)();
-    TableBuilder::new(node.list_visible_queries(role))
-        .add_column("id", |query| query.id as i64)
-        .add_column("started_at", |query| {
-            Timestamp(current_time - query.start_time.elapsed().as_micros() as i64)
-        })
-        .add_column("is_running", |query| query.outcome.is_none())
-        .add_column("duration_ms", |query| {
-            convert_to_milliseconds(query.duration.unwrap_or_else(|| query.start_time.elapsed()))
-        })
-        .add_column("row_count", |query| Some(query.outcome.clone()?.ok()? as i64))
-        .add_column("rounds", |query| query.measurements.rounds)
-        .add_column("predicted_rounds", |query| Some(query.planned.as_ref()?.prediction.rounds))
-        .add_column("attempt_count", |query| i64::from(query.measurements.attempt_count))
-        .add_column("sqlstate", |query| {
-            Some(query.outcome.clone()?.err()?.state.as_str().to_owned())
-        })
-        .add_column("error", |query| Some(query.outcome.clone()?.err()?.message))
-        .add_column("query", |query| query.sql.clone())
-        .add_column("role_name", |query| query.role_name.to_string())
-        .build()
-}
-
 pub fn join_names(topology: &Topology, nodes: impl Iterator<Item = NodeId>) -> String {
     nodes.map(|node| topology.get_name(node)).collect::<Vec<_>>().join(",")
 }
 
-fn convert_to_milliseconds(duration: Duration) -> f64 {
+pub fn convert_to_milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }

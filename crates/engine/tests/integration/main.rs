@@ -1,5 +1,6 @@
 //! Tests of SQL sessions on an in-process cluster.
 
+mod activity;
 mod catalog_recovery;
 mod compatibility;
 mod equal_values;

@@ -101,7 +101,7 @@ impl<'a> QueryRun<'a> {
     }
 
     pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
-        let record = self.query_log.open_record(&self.request.sql, self.request.role_name.clone());
+        let record = self.query_log.open_record(&self.request.origin);
         let time_limit =
             self.get_time_limit().saturating_add(self.request.options.unavailable_timeout);
         let attempts = async {

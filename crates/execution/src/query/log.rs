@@ -1,4 +1,4 @@
-//! The recent queries that this node coordinated.
+//! The recent queries that this node coordinated, and its failed statements.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,15 +15,31 @@ use tokio::time::Instant;
 use super::{Measurements, QueryOutput};
 
 const RECORD_CAPACITY: usize = 100;
-const MAX_SQL_BYTES: usize = 4096;
+
+/// The statement that a query belongs to.
+#[derive(Clone)]
+pub struct QueryOrigin {
+    /// Identifies the session in the cluster.
+    pub process_id: i32,
+    /// Counts the statements of the session.
+    pub statement_number: u64,
+    pub sql: Arc<str>,
+    pub role_name: Arc<str>,
+    pub start_time: Instant,
+    /// `start_time` on the wall clock, in microseconds.
+    pub start_timestamp: i64,
+}
+
+impl QueryOrigin {
+    fn is_same_statement(&self, other: &Self) -> bool {
+        (self.process_id, self.statement_number) == (other.process_id, other.statement_number)
+    }
+}
 
 #[derive(Clone)]
 pub struct QueryRecord {
     pub id: u64,
-    /// Truncated to 4,096 bytes.
-    pub sql: String,
-    pub role_name: Arc<str>,
-    pub start_time: Instant,
+    pub origin: QueryOrigin,
     /// `None` while the query runs, as is `outcome`.
     pub duration: Option<Duration>,
     /// The row count or the error.
@@ -61,21 +77,37 @@ pub(crate) struct OpenRecord<'a> {
 }
 
 impl QueryLog {
-    pub fn open_record(&self, sql: &str, role_name: Arc<str>) -> OpenRecord<'_> {
+    pub fn open_record(&self, origin: &QueryOrigin) -> OpenRecord<'_> {
         let mut records = self.records.lock();
         let id = records.front().map_or(1, |newest| newest.id + 1);
-        records.truncate(RECORD_CAPACITY - 1);
+        // A statement that starts again replaces its record.
+        records.retain(|record| !record.origin.is_same_statement(origin));
+        while records.len() >= RECORD_CAPACITY
+            && let Some(index) = records.iter().rposition(|record| record.outcome.is_some())
+        {
+            records.remove(index);
+        }
         records.push_front(QueryRecord {
             id,
-            sql: sql[..sql.floor_char_boundary(MAX_SQL_BYTES)].to_owned(),
-            role_name,
-            start_time: Instant::now(),
+            origin: origin.clone(),
             duration: None,
             outcome: None,
             planned: None,
             measurements: Measurements::default(),
         });
         OpenRecord { log: self, id }
+    }
+
+    pub fn record_failure(&self, origin: &QueryOrigin, error: &Error) {
+        self.metrics.errors.get_or_create(&[("sqlstate", error.state.as_str().to_owned())]).inc();
+        let mut records = self.records.lock();
+        match records.iter_mut().find(|record| record.origin.is_same_statement(origin)) {
+            Some(record) => record.outcome = Some(Err(error.clone())),
+            None => {
+                drop(records);
+                self.open_record(origin).finish(&Err(error.clone()));
+            }
+        }
     }
 
     pub fn list_records(&self) -> Vec<QueryRecord> {
@@ -88,12 +120,8 @@ impl OpenRecord<'_> {
         let mut records = self.log.records.lock();
         let is_open = |record: &&mut QueryRecord| record.id == self.id && record.outcome.is_none();
         let Some(record) = records.iter_mut().find(is_open) else { return };
-        let duration = *record.duration.insert(record.start_time.elapsed());
+        let duration = *record.duration.insert(record.origin.start_time.elapsed());
         self.log.metrics.durations.observe(duration.as_secs_f64());
-        if let Err(error) = result {
-            let labels = [("sqlstate", error.state.as_str().to_owned())];
-            self.log.metrics.errors.get_or_create(&labels).inc();
-        }
         record.outcome =
             Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
         if let Ok(output) = result {

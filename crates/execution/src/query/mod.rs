@@ -21,7 +21,7 @@ use cutwise_types::{Batch, NodeId};
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::costs::ShapeCosts;
 pub(crate) use self::log::QueryLog;
-pub use self::log::{QueryMetrics, QueryRecord};
+pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
 pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
 pub(crate) use self::warming::WarmedShapes;
@@ -34,10 +34,7 @@ pub struct QueryRequest {
     pub catalog: Arc<CatalogSnapshot>,
     /// The views that were expanded into `plan`.
     pub view_names: Vec<String>,
-    /// The statement's text, for the query log.
-    pub sql: String,
-    /// The role that submitted the statement, for the query log.
-    pub role_name: Arc<str>,
+    pub origin: QueryOrigin,
     /// Microseconds on the wall clock. Older queries are served first; no answer depends on it.
     pub submission_time: i64,
     pub options: QueryOptions,

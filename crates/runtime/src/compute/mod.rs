@@ -24,7 +24,8 @@ pub(crate) use self::preemption::can_block_thread;
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
 use self::scope::ComputationScope;
 pub use self::scope::{
-    check_cancellation, create_scratch_reservation, replace_computation_state, set_scratch_budget,
+    check_cancellation, create_scratch_reservation, get_cancellation_flag,
+    replace_computation_state, set_scratch_budget,
 };
 use crate::blocking::{join_task, runs_inline};
 

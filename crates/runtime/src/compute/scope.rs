@@ -39,6 +39,11 @@ pub fn check_cancellation() -> Result<()> {
     Ok(())
 }
 
+/// Returns the flag that [`check_cancellation`] reads.
+pub fn get_cancellation_flag() -> Arc<AtomicBool> {
+    IS_CANCELLED.with_borrow(Clone::clone).unwrap_or_default()
+}
+
 /// Replaces a value that is dropped when the current computation ends.
 pub fn replace_computation_state(state: Option<Box<dyn Any>>) -> Option<Box<dyn Any>> {
     STATE.replace(state)

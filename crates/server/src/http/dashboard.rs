@@ -60,11 +60,11 @@ fn describe_mesh(node: &Node) -> Value {
 }
 
 fn summarize_query(query: &QueryRecord) -> Value {
-    let (outcome, age) = (query.outcome.as_ref(), query.start_time.elapsed());
+    let (outcome, age) = (query.outcome.as_ref(), query.origin.start_time.elapsed());
     let error = outcome.and_then(|outcome| outcome.as_ref().err());
     json!({
         "id": query.id,
-        "sql": query.sql,
+        "sql": *query.origin.sql,
         "duration_ms": query.duration.unwrap_or(age).as_secs_f64() * 1e3,
         "is_running": outcome.is_none(),
         "row_count": outcome.and_then(|outcome| outcome.as_ref().ok()),

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use cutwise_engine::CancelHandle;
+use cutwise_engine::{CancelHandle, Session};
 use parking_lot::Mutex;
 
-/// The process id and secret of `BackendKeyData`. Both are random.
+/// The process id and the random secret of `BackendKeyData`.
 pub type CancelKey = (i32, i32);
 
 #[derive(Clone, Default)]
@@ -21,9 +21,9 @@ pub struct Registration {
 }
 
 impl CancelRegistry {
-    pub fn register_session(&self, handle: CancelHandle) -> Registration {
-        let key = (rand::random_range(1..i32::MAX), rand::random());
-        self.handles.lock().insert(key, handle);
+    pub fn register_session(&self, session: &Session) -> Registration {
+        let key = (session.get_process_id(), rand::random());
+        self.handles.lock().insert(key, session.get_cancel_handle());
         Registration { key, registry: self.clone() }
     }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::time::Duration;
 
 use cutwise_engine::{
     CancelHandle, Command, Outcome, ResultSet, Session, StatementResult, TransactionStatus,
@@ -11,6 +12,7 @@ use cutwise_engine::{
 use cutwise_formats::{ValueFormat, encode_tuple};
 use cutwise_sql::Parameter;
 use cutwise_types::{Error, SqlState};
+use futures::FutureExt;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::ParameterStatus;
@@ -23,6 +25,9 @@ use super::portal::Portal;
 use super::wire::{
     Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, get_format,
 };
+
+/// How long a terminated session may take to reach the point where it tells its client.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub reader: MessageReader,
@@ -54,15 +59,38 @@ impl Connection {
         }
     }
 
-    /// Returns when the client leaves, or between two messages once `drain` is cancelled.
+    /// Returns when the client leaves, when the session is terminated, or between two messages once
+    /// `drain` is cancelled.
     pub async fn serve_messages(mut self, drain: &CancellationToken) -> io::Result<()> {
+        let termination = self.session.wait_for_termination();
+        let error = tokio::select! {
+            biased;
+            result = self.handle_messages(drain) => result?,
+            () = termination.then(|_| tokio::time::sleep(TERMINATION_TIMEOUT)) => None,
+        };
+        let Self { mut writer, session, portals, .. } = self;
+        drop((session, portals));
+        let Some(error) = error else { return Ok(()) };
+        writer.send_error("FATAL", &error).await?;
+        writer.close().await
+    }
+
+    /// Returns the error that ends the session, or `None` if the client leaves.
+    async fn handle_messages(&mut self, drain: &CancellationToken) -> io::Result<Option<Error>> {
         self.writer.send_timeout = self.session.get_send_timeout();
         self.send_ready_status().await?;
-        while let Some(message) = drain.run_until_cancelled(self.reader.read_message()).await {
+        while let Some(message) = drain
+            .run_until_cancelled(self.session.wait_while_idle(self.reader.read_message()))
+            .await
+        {
+            let message = match message {
+                Ok(message) => message,
+                Err(error) => return Ok(Some(error)),
+            };
             self.is_awaiting_sync &= !matches!(message, Ok(Frontend::Sync(_)));
             let ends_request = matches!(self.reader.last_type, b'Q' | b'S');
             let result = match message {
-                Ok(Frontend::Terminate(_)) => return Ok(()),
+                Ok(Frontend::Terminate(_)) => return Ok(None),
                 Ok(_) | Err(Failure::Statement(_)) if self.is_awaiting_sync => continue,
                 Ok(message) => self.handle_message(message).await,
                 Err(failure) => Err(failure),
@@ -71,6 +99,11 @@ impl Connection {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
+                    if error.state == SqlState::CANCELLED
+                        && let Some(error) = self.session.wait_for_termination().now_or_never()
+                    {
+                        return Ok(Some(error));
+                    }
                     self.session.fail_transaction();
                     self.is_awaiting_sync = !ends_request;
                     self.writer.send_error("ERROR", &error).await?;
@@ -82,9 +115,7 @@ impl Connection {
             self.writer.flush_if_full().await?;
             tokio::task::consume_budget().await;
         }
-        let error = Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down");
-        self.writer.send_error("FATAL", &error).await?;
-        self.writer.close().await
+        Ok(Some(Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down")))
     }
 
     async fn handle_message(&mut self, message: Frontend) -> WireResult {
@@ -144,7 +175,12 @@ impl Connection {
         }
         self.queue_notices()?;
         match outcome? {
-            Outcome::Complete(result) => Ok(result),
+            Outcome::Complete(result) => {
+                if result.closes_all_portals() {
+                    self.portals.clear();
+                }
+                Ok(result)
+            }
             Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
             Outcome::CopyOut(copy) => self.send_copy(copy).await,
         }

@@ -57,7 +57,7 @@ impl Connection {
     async fn read_copy_chunk(&mut self) -> WireResult<(Vec<u8>, bool)> {
         let mut chunk = Vec::new();
         while chunk.len() < CHUNK_BYTES {
-            match self.reader.read_message().await? {
+            match self.session.wait_for_copy_data(self.reader.read_message()).await?? {
                 Frontend::CopyData(message) => chunk.extend_from_slice(&message.data),
                 Frontend::CopyDone(_) => return Ok((chunk, true)),
                 Frontend::CopyFail(failure) => {

@@ -39,7 +39,8 @@ pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<O
     match handshake.open_session(address, is_encrypted).await {
         Ok(Some((session, permit))) => {
             let Handshake { reader, mut writer, .. } = handshake;
-            let registration = server.cancel_registry.register_session(session.get_cancel_handle());
+            session.set_client_address(address);
+            let registration = server.cancel_registry.register_session(&session);
             let (process_id, secret) = registration.key;
             writer.queue_message(Backend::BackendKeyData(BackendKeyData::new(
                 process_id,

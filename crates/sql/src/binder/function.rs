@@ -140,6 +140,9 @@ impl Binder<'_> {
             ("random" | "clock_timestamp" | "gen_random_uuid" | "nextval" | "pg_sleep", _) => {
                 Err(Error::unsupported(format_args!("the volatile function {}", call.name)))
             }
+            (name, [_]) if super::signal::find_signal(name).is_some() => Err(Error::unsupported(
+                format_args!("{name} other than as an item of the outermost select list"),
+            )),
             ("current_setting", [name, rest @ ..]) if rest.len() < 2 => {
                 self.bind_current_setting(name, rest.first().copied())
             }

@@ -24,6 +24,7 @@ mod recursion;
 mod scope;
 mod select;
 mod set_operation;
+mod signal;
 mod statement;
 mod subquery;
 mod table;

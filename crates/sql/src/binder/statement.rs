@@ -39,7 +39,7 @@ impl Binder<'_> {
                     self.declare_ctes(query.with.as_ref())?;
                     self.bind_general(statement)
                 }
-                _ => self.bind_result_query(query).map(Statement::Query),
+                _ => self.bind_query_statement(query),
             },
             ast::Statement::Explain { statement, analyze, options, format: None, .. } => {
                 let ast::Statement::Query(query) = &**statement else {

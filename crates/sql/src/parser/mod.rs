@@ -7,6 +7,7 @@ mod copy;
 mod cursor;
 mod limits;
 mod subquery_marker;
+mod summary;
 mod tokens;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use catalog_function::{CatalogFunction, parse_catalog_functions};
 pub(crate) use copy::{Copy, CopySource};
 pub use limits::MAX_STATEMENT_BYTES;
 pub(crate) use limits::{MAX_NESTING_DEPTH, create_limit_error};
+pub use summary::{REDACTION_MARKER, summarize_invalid_text};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -31,6 +33,7 @@ pub struct ParsedStatement {
     pub(crate) syntax: Arc<Syntax>,
     /// The name of the time zone of `TIMESTAMPTZ` literals, if it is not that of the session.
     pub(crate) literal_zone: Option<Arc<str>>,
+    summary: Arc<str>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -62,7 +65,12 @@ pub(crate) enum Syntax {
 
 impl ParsedStatement {
     fn new(syntax: Syntax) -> Self {
-        Self { syntax: Arc::new(syntax), literal_zone: None }
+        Self { syntax: Arc::new(syntax), literal_zone: None, summary: Arc::default() }
+    }
+
+    /// Returns the start of the statement's text. It ends before any password.
+    pub fn get_summary(&self) -> Arc<str> {
+        self.summary.clone()
     }
 
     /// Keeps the statement's `TIMESTAMPTZ` literals in `zone`, the time zone in which it was
@@ -134,13 +142,21 @@ pub(crate) fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
 /// Splits `text` at semicolons and parses each statement.
 pub fn parse(text: &str) -> Result<Vec<ParsedStatement>> {
     parse_text(text, |parser| {
-        let mut statements = Vec::new();
+        let (mut statements, mut summarizer) = (Vec::new(), summary::Summarizer::new(text));
         loop {
             while parser.consume_token(&Token::SemiColon) {}
             if is_at_statement_end(parser) {
                 return Ok(statements);
             }
-            statements.push(ParsedStatement::new(parse_statement(parser)?));
+            let start_index = parser.index();
+            let mut syntax = parse_statement(parser)?;
+            let tokens = (start_index..parser.index()).map(|index| parser.token_at(index));
+            let summary =
+                summarizer.summarize_statement(tokens.filter(|token| **token != Token::EOF));
+            if let Syntax::Prepare { statement, .. } = &mut syntax {
+                statement.summary = summary.clone();
+            }
+            statements.push(ParsedStatement { summary, ..ParsedStatement::new(syntax) });
             if !is_at_statement_end(parser) {
                 parser.expected("end of statement", parser.peek_token())?
             }

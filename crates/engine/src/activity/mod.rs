@@ -1,0 +1,51 @@
+//! What the sessions of all nodes are doing, and how one session stops another.
+
+mod gathering;
+mod registry;
+mod report;
+mod signals;
+mod tracking;
+
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_transport::{Class, Service};
+use serde::{Deserialize, Serialize};
+
+use self::gathering::GatherRequest;
+pub use self::registry::{SessionEntry, SessionRegistry, SharedReservation};
+pub use self::report::{ActivityFilter, ActivityReport, QueryReport, REDACTED_TEXT};
+use self::signals::SignalRequest;
+use crate::Node;
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Gather(GatherRequest),
+    Signal(SignalRequest),
+}
+
+pub async fn serve_activity_requests(node: Node) {
+    let mut messages = node.mesh.subscribe(Service::ACTIVITY);
+    while let Some(message) = messages.recv().await {
+        let (Ok(request), Some(address)) =
+            (decode_message(&message.payload), message.reply_address)
+        else {
+            continue;
+        };
+        let receiver = node.clone();
+        node.spawn_task(async move {
+            let reply = match request {
+                Request::Gather(request) => {
+                    encode_message(&request.gather_report(&receiver, address.class).await)
+                }
+                Request::Signal(request) => encode_message(&request.apply_signal(&receiver)),
+            };
+            receiver.mesh.reply(address, reply);
+        });
+    }
+}
+
+impl Node {
+    /// Returns a class whose messages share the links like those of a new query.
+    pub(crate) fn create_query_class(&self) -> Class {
+        Class::Query { flow: self.executor.create_flow((self.config.wall_clock)()) }
+    }
+}

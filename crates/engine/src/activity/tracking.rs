@@ -1,0 +1,121 @@
+//! How a session records its activity, and when it ends against its client's will.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use cutwise_execution::{QueryOrigin, format_node_names};
+use cutwise_sql::{OutputColumn, REDACTION_MARKER};
+use cutwise_types::{Batch, Error, Result, SqlState};
+use tokio::time::Instant;
+
+use super::{ActivityFilter, ActivityReport};
+use crate::settings::{APPLICATION_NAME, IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT};
+use crate::{ResultSet, Session, TransactionStatus};
+
+impl Session {
+    /// Returns the number that identifies the session on all nodes.
+    pub fn get_process_id(&self) -> i32 {
+        self.entry.process_id
+    }
+
+    pub fn set_client_address(&self, address: IpAddr) {
+        self.entry.state.lock().client_address = Some(address);
+    }
+
+    pub(crate) fn record_statement_start(&mut self, text: Arc<str>) {
+        let timestamp = (self.node.config.wall_clock)();
+        self.statement_text = text.clone();
+        self.statement_number += 1;
+        self.statement_start_time = Instant::now();
+        let mut state = self.entry.state.lock();
+        (state.statement_text, state.statement_timestamp) = (text, Some(timestamp));
+        state.transaction_timestamp = self.transaction.start_time.or(Some(timestamp));
+        state.idle_since = None;
+    }
+
+    pub(crate) fn record_idle_state(&self) {
+        let mut state = self.entry.state.lock();
+        state.idle_since = Some(Instant::now());
+        state.transaction_status = self.transaction.status;
+        state.transaction_timestamp = self.transaction.start_time;
+        let name = self.get_settings().get_value(APPLICATION_NAME).unwrap_or_default();
+        name.clone_into(&mut state.application_name);
+    }
+
+    pub(crate) fn describe_statement(&self) -> QueryOrigin {
+        QueryOrigin {
+            process_id: self.entry.process_id,
+            statement_number: self.statement_number,
+            sql: self.statement_text.clone(),
+            role_name: self.entry.role_name.clone(),
+            start_time: self.statement_start_time,
+            start_timestamp: self.entry.state.lock().statement_timestamp.unwrap_or_default(),
+        }
+    }
+
+    /// Adds the current statement to the query log with `error`.
+    pub(crate) fn record_failure(&self, error: &Error) {
+        let mut error = error.clone();
+        if self.statement_text.ends_with(REDACTION_MARKER) {
+            // The message may quote the part of the statement that was redacted.
+            error.message = REDACTION_MARKER.trim_start().into();
+        }
+        self.node.executor.record_failure(&self.describe_statement(), &error);
+    }
+
+    /// Awaits the client's next `request`. An error ends the session.
+    pub async fn wait_while_idle<T>(&mut self, request: impl Future<Output = T>) -> Result<T> {
+        self.record_idle_state();
+        let (setting, state) = match self.transaction.status {
+            TransactionStatus::Idle => (IDLE_SESSION_TIMEOUT, SqlState::IDLE_SESSION_TIMEOUT),
+            _ => (IDLE_TRANSACTION_TIMEOUT, SqlState::IDLE_TRANSACTION_TIMEOUT),
+        };
+        let timeout = self.get_settings().get_time_limit(setting);
+        let result = tokio::select! {
+            biased;
+            error = self.wait_for_termination() => Err(error),
+            request = request => Ok(request),
+            () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {
+                Err(Error::new(state, format!("terminating connection due to {setting}")))
+            }
+        };
+        self.entry.state.lock().idle_since = None;
+        result.inspect_err(|error| self.entry.terminate_session(error.clone()))
+    }
+
+    /// Awaits the next `data` of a `COPY`. A client that sends none holds memory as an idle one does.
+    pub async fn wait_for_copy_data<T>(&mut self, data: impl Future<Output = T>) -> Result<T> {
+        self.entry.state.lock().stalled_since = Some(Instant::now());
+        let result = tokio::select! {
+            biased;
+            data = data => Ok(data),
+            error = self.wait_for_interruption() => Err(error),
+        };
+        self.entry.state.lock().stalled_since = None;
+        result
+    }
+
+    pub fn wait_for_termination(&self) -> impl Future<Output = Error> + use<> {
+        self.entry.clone().wait_for_termination()
+    }
+
+    /// Charges `batch` to the memory limit, and to this session, until the result is dropped.
+    pub(crate) fn hold_rows(&self, columns: Vec<OutputColumn>, batch: Batch) -> Result<ResultSet> {
+        let reservation = self.node.resources.memory.reserve(batch.estimate_bytes())?;
+        Ok(ResultSet::new(columns, batch, self.entry.track_reservation(reservation)))
+    }
+
+    pub(crate) async fn gather_activity(&mut self, filter: ActivityFilter) -> ActivityReport {
+        let topology = self.node.mesh.get_topology();
+        let report =
+            self.node.gather_activity(topology.list_nodes(), filter, &self.entry.role_name).await;
+        let silent_nodes = topology.list_nodes().difference(&report.nodes);
+        if !silent_nodes.is_empty() {
+            let names = format_node_names(&topology, &silent_nodes);
+            self.notices.push(format!(
+                "left out the sessions and queries of {names}, which did not answer"
+            ));
+        }
+        report
+    }
+}
