@@ -7,7 +7,7 @@ use std::time::Duration;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
-use crate::compute::can_block_thread;
+use crate::compute::{can_block_thread, run_without_core};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -136,7 +136,8 @@ impl Reservation {
     }
 
     /// As [`Self::grow`], but a computation on its own thread first waits for other accounts to
-    /// release memory. It does not wait for its own account or for accounts that are waiting too.
+    /// release memory, and leaves its core to them. It does not wait for its own account or for
+    /// accounts that are waiting too.
     pub fn grow_or_wait(
         &mut self,
         byte_count: usize,
@@ -149,13 +150,15 @@ impl Reservation {
         let (pool, own_bytes) = (self.budget.0.pool.clone(), self.budget.get_used_bytes());
         let blocked_bytes = pool.blocked_bytes.fetch_add(own_bytes, Ordering::Relaxed) + own_bytes;
         if blocked_bytes.saturating_add(byte_count) <= pool.limit_bytes {
-            for _ in 0..WAIT_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
-                std::thread::sleep(POLL_INTERVAL);
-                result = check_cancellation().and_then(|()| self.grow(byte_count));
-                if !result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
-                    break;
+            run_without_core(|| {
+                for _ in 0..WAIT_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
+                    std::thread::sleep(POLL_INTERVAL);
+                    result = check_cancellation().and_then(|()| self.grow(byte_count));
+                    if !result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
+                        break;
+                    }
                 }
-            }
+            });
         }
         pool.blocked_bytes.fetch_sub(own_bytes, Ordering::Relaxed);
         result

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::cores::{CoreQueue, Priority};
 use self::preemption::PreemptionSwitch;
-pub(crate) use self::preemption::can_block_thread;
+pub(crate) use self::preemption::{can_block_thread, run_without_core};
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
 use self::scope::ComputationScope;
 pub use self::scope::{
@@ -102,15 +102,23 @@ impl Scheduler {
             let mut running_time = Duration::ZERO;
             loop {
                 let start_time = Instant::now();
-                // A timer costs a system call, so none is set while no computation waits.
-                self.cores.wait_for_contention().await;
-                sleep_until(start_time + TIME_SLICE).await;
+                let wait_for_slice_end = async {
+                    // A timer costs a system call, so none is set while no computation waits.
+                    self.cores.wait_for_contention().await;
+                    sleep_until(start_time + TIME_SLICE).await;
+                };
+                let is_blocked = tokio::select! {
+                    biased;
+                    () = switch.wait_for_blocking_state(true) => true,
+                    () = wait_for_slice_end => false,
+                };
                 running_time += start_time.elapsed();
-                let slice_count = running_time.as_micros() / TIME_SLICE.as_micros();
+                let slice_count = (running_time.as_micros() / TIME_SLICE.as_micros()).max(1);
                 let priority = Priority { level: 1 + slice_count.ilog(LEVEL_GROWTH), sequence };
-                if self.cores.has_waiter_before(priority) {
+                if is_blocked || self.cores.has_waiter_before(priority) {
                     switch.set_preempted(true);
                     drop(core);
+                    switch.wait_for_blocking_state(false).await;
                     core = self.cores.acquire_core(priority).await;
                     switch.set_preempted(false);
                 }
@@ -176,6 +184,21 @@ mod tests {
         }));
         tokio::try_join!(holder, waiter).unwrap();
         assert_eq!(*LOG.lock(), ["holder", "waiter"]);
+    }
+
+    /// The clock is paused, so no time slice ends.
+    #[tokio::test(start_paused = true)]
+    async fn a_computation_that_waits_for_memory_gives_up_its_core() {
+        let (scheduler, budget) = (Scheduler::new(1), crate::MemoryBudget::new(100));
+        let reservation = budget.open_subaccount().reserve(60).unwrap();
+        let (sender, outcome) = oneshot::channel();
+        let waiter = scheduler.clone().spawn_computation(Box::new(move || {
+            let mut reservation = budget.open_subaccount().create_reservation();
+            sender.send(reservation.grow_or_wait(70, &|| Ok(()))).unwrap();
+        }));
+        let holder = scheduler.spawn_computation(Box::new(|| drop(reservation)));
+        tokio::try_join!(waiter, holder).unwrap();
+        assert_eq!(outcome.await.unwrap(), Ok(()));
     }
 
     #[tokio::test]

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
 
 thread_local! {
     static CURRENT_STATE: RefCell<Option<Arc<State>>> = const { RefCell::new(None) };
@@ -13,6 +14,8 @@ thread_local! {
 struct State {
     is_preempted: Mutex<bool>,
     resumption: Condvar,
+    /// Whether the computation is in [`run_without_core`].
+    is_blocked: watch::Sender<bool>,
 }
 
 /// Dropping it resumes the computation, so that a cancelled one can end.
@@ -23,6 +26,11 @@ impl PreemptionSwitch {
     pub fn set_preempted(&self, is_preempted: bool) {
         *self.0.is_preempted.lock() = is_preempted;
         self.0.resumption.notify_one();
+    }
+
+    pub async fn wait_for_blocking_state(&self, is_blocked: bool) {
+        // The sender outlives this borrow of it, so the wait cannot fail.
+        let _ = self.0.is_blocked.subscribe().wait_for(|&state| state == is_blocked).await;
     }
 
     /// Subjects `work` to this switch.
@@ -53,6 +61,16 @@ pub fn yield_if_preempted() {
 /// Whether this thread runs only one computation, which holds no lock that others wait for.
 pub(crate) fn can_block_thread() -> bool {
     CURRENT_STATE.with_borrow(Option::is_some)
+}
+
+/// Runs `wait`, which mostly sleeps, while other computations have this one's core.
+pub(crate) fn run_without_core<T>(wait: impl FnOnce() -> T) -> T {
+    let Some(state) = CURRENT_STATE.with_borrow(Clone::clone) else { return wait() };
+    state.is_blocked.send_replace(true);
+    let output = run_with_state(None, wait);
+    state.is_blocked.send_replace(false);
+    yield_if_preempted();
+    output
 }
 
 /// Runs `work`, which holds a lock that other computations may wait for, without yielding.
