@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::Disk;
+use crate::{Disk, FileReader};
 
 /// The error number of an unreadable sector, which has no stable `ErrorKind`.
 const EIO: i32 = 5;
@@ -53,10 +54,16 @@ impl FileSystemDisk {
 impl Disk for FileSystemDisk {
     fn read_file(&self, name: &str) -> Result<Option<Bytes>> {
         let path = self.path.join(name);
-        allow_missing(read_path(&path)).map_err(|error| match error.raw_os_error() {
-            Some(EIO) => Error::corrupted(format!("cannot read {}: {error}", path.display())),
-            _ => convert_error("read", &path)(error),
-        })
+        allow_missing(read_path(&path)).map_err(|error| convert_read_error(error, &path))
+    }
+
+    fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>> {
+        let path = self.path.join(name);
+        let reader = File::open(&path).and_then(|file| {
+            let length = file.metadata()?.len() as usize;
+            Ok(Box::new(OpenFile { file, length, path: path.clone() }) as _)
+        });
+        allow_missing(reader).map_err(convert_error("open", &path))
     }
 
     fn map_file(&self, name: &str) -> Result<Option<Bytes>> {
@@ -123,6 +130,31 @@ impl Disk for FileSystemDisk {
         let path = self.path.join(format!("reserve{TEMPORARY_SUFFIX}"));
         allocate_file(&path, byte_count).map_err(convert_error("allocate", &path))
     }
+}
+
+struct OpenFile {
+    file: File,
+    length: usize,
+    path: PathBuf,
+}
+
+impl FileReader for OpenFile {
+    fn get_length(&self) -> usize {
+        self.length
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
+        let mut content = vec![0; range.len()];
+        let outcome = self.file.read_exact_at(&mut content, range.start as u64);
+        outcome.map(|()| content.into()).map_err(|error| convert_read_error(error, &self.path))
+    }
+}
+
+fn convert_read_error(error: io::Error, path: &Path) -> Error {
+    if error.raw_os_error() == Some(EIO) || error.kind() == ErrorKind::UnexpectedEof {
+        return Error::corrupted(format!("cannot read {}: {error}", path.display()));
+    }
+    convert_error("read", path)(error)
 }
 
 /// Opens and locks the directory, and removes the temporary files of an earlier process.

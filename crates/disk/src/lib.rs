@@ -4,6 +4,8 @@ mod file_system;
 mod memory;
 mod private_file;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
 
@@ -25,6 +27,11 @@ pub trait Disk: Send + Sync + 'static {
     /// is replaced or removed.
     fn map_file(&self, name: &str) -> Result<Option<Bytes>>;
 
+    /// Opens a file for reads of parts of it, or returns `None` if it does not exist.
+    fn open_file(&self, name: &str) -> Result<Option<Box<dyn FileReader>>> {
+        Ok(self.read_file(name)?.map(|content| Box::new(content) as _))
+    }
+
     /// Creates or replaces a file, atomically and durably.
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<()>;
 
@@ -34,16 +41,22 @@ pub trait Disk: Send + Sync + 'static {
         self.replace_file(name, content)
     }
 
-    /// Like [`stage_file`](Self::stage_file), for data that can be recomputed. Fails unless the file
-    /// leaves ample space for rows: 16 times its size, within 1 to 256 MiB.
+    /// Like [`stage_file`](Self::stage_file), for data that can be recomputed.
     fn stage_derived_file(&self, name: &str, content: &[u8]) -> Result<()> {
-        let byte_count = content.len() as u64;
-        let required_bytes = byte_count + (16 * byte_count).clamp(1 << 20, 256 << 20);
+        self.check_derived_space(name, 0, content.len() as u64)?;
+        self.stage_file(name, content)
+    }
+
+    /// Fails unless a derived file of `written_bytes` can grow by `added_bytes` and leave ample space
+    /// for rows: 16 times its size, within 1 to 256 MiB.
+    fn check_derived_space(&self, name: &str, written_bytes: u64, added_bytes: u64) -> Result<()> {
+        let required_bytes =
+            added_bytes + (16 * (written_bytes + added_bytes)).clamp(1 << 20, 256 << 20);
         if self.get_available_bytes().is_ok_and(|available| available < required_bytes) {
             let message = format!("{name} is written only if {required_bytes} bytes are free");
             return Err(Error::new(SqlState::DISK_FULL, message));
         }
-        self.stage_file(name, content)
+        Ok(())
     }
 
     /// Appends to an existing file. After an error, any prefix of `content` may have been appended.
@@ -65,6 +78,26 @@ pub trait Disk: Send + Sync + 'static {
     /// Withholds `byte_count` bytes from all writers, other programs included, in place of the
     /// earlier reserve. After an error the reserve is unchanged.
     fn set_reserve(&self, byte_count: u64) -> Result<()>;
+}
+
+/// The content of a file, which stays readable after the file is replaced or removed.
+pub trait FileReader: Send + Sync {
+    fn get_length(&self) -> usize;
+
+    /// An unreadable sector and a `range` past the end have the state `DATA_CORRUPTED`.
+    fn read_range(&self, range: Range<usize>) -> Result<Bytes>;
+}
+
+impl FileReader for Bytes {
+    fn get_length(&self) -> usize {
+        self.len()
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Bytes> {
+        self.get(range.clone()).map(|bytes| self.slice_ref(bytes)).ok_or_else(|| {
+            Error::corrupted(format!("bytes {range:?} exceed a file of {} bytes", self.len()))
+        })
+    }
 }
 
 #[cfg(test)]
@@ -90,9 +123,12 @@ mod tests {
         disk.stage_file("data", &content).unwrap();
         assert_eq!(disk.list_files().unwrap(), ["data", "log"]);
         let mapped = disk.map_file("data").unwrap().unwrap();
+        let reader = disk.open_file("data").unwrap().unwrap();
         disk.remove_file("data").unwrap();
         disk.remove_file("data").unwrap();
         assert_eq!(mapped, content);
+        assert_eq!(reader.read_range(5..reader.get_length()).unwrap(), content[5..]);
+        assert_eq!(reader.read_range(5..2 << 20).unwrap_err().state, SqlState::DATA_CORRUPTED);
         assert_eq!(disk.list_files().unwrap(), ["log"]);
     }
 

@@ -3,19 +3,23 @@
 //! One scan builds the factor graph and spills the rows. The graph is partitioned. A few passes
 //! over the spilled rows then collect the sections, each of which is compiled for its summary.
 
-use bytes::Bytes;
+use std::collections::BTreeSet;
+
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
 use cutwise_runtime::{MemoryBudget, check_cancellation, encode_message};
+use cutwise_segment::SnapshotVersion;
 use cutwise_types::{Error, Result, SqlState};
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::changes::{SectionChange, compile_section, encode_summary};
-use super::file::{Extent, FileWriter, read_footer};
+use super::file::{Extent, FileContent, FileWriter, read_footer};
 use super::graph::{FactorGraph, GraphBuilder};
 use super::key_map::{KeyMap, KeyMapWriter};
 use super::partition::{Partition, partition_factors};
+use super::validation::{ComparedRows, identify_part};
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
 use crate::weight::FastWeight;
@@ -29,6 +33,8 @@ const MEMORY_DIVISOR: usize = 6;
 pub struct Footer {
     pub column_indexes: [usize; 4],
     pub row_ids: RoaringTreemap,
+    /// The parts that the rows were read from.
+    pub source_parts: BTreeSet<SnapshotVersion>,
     pub sections: Vec<SectionLayout>,
     /// By the code of each variable that is in one section only.
     pub variable_sections: KeyMap,
@@ -46,16 +52,18 @@ pub struct SectionLayout {
 }
 
 pub struct SectionFile {
-    pub content: Bytes,
+    pub content: FileContent,
     pub footer: Footer,
     /// Covers the checksums of all extents.
     pub version: Version,
+    pub compared_rows: Mutex<ComparedRows>,
 }
 
 impl SectionFile {
-    pub fn open(content: Bytes) -> Result<Self> {
+    pub fn open(content: FileContent) -> Result<Self> {
         let (footer, footer_bytes) = read_footer(&content)?;
-        Ok(Self { content, footer, version: Version::from_content(&footer_bytes) })
+        let version = Version::from_content(&footer_bytes);
+        Ok(Self { content, footer, version, compared_rows: Mutex::default() })
     }
 
     pub fn build(
@@ -67,7 +75,7 @@ impl SectionFile {
     ) -> Result<Self> {
         let mut reservation = memory.create_reservation();
         let mut builder = GraphBuilder::new();
-        // The spill takes the file's name until it is mapped, so a crash leaves no other file.
+        // The spill takes the file's name until it is opened, so a crash leaves no other file.
         let mut writer = FileWriter::create(disk, name)?;
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
         fragment.visit_runs(|run| {
@@ -100,6 +108,7 @@ impl SectionFile {
         let footer = Footer {
             column_indexes: fragment.column_indexes,
             row_ids: fragment.snapshot.list_live_row_ids(),
+            source_parts: fragment.snapshot.parts.iter().map(identify_part).collect(),
             sections: assembler.write_sections(&section_lengths, &boundaries)?,
             variable_sections,
             factor_sections,
@@ -112,7 +121,7 @@ impl SectionFile {
 
 /// Each record of a chunk is the index of a factor, a length and an encoded run.
 struct SpilledRuns {
-    content: Bytes,
+    content: FileContent,
     chunks: Vec<Extent>,
 }
 

@@ -1,6 +1,6 @@
 //! The sections of a snapshot: those of the section file, with the writes since it was built.
 //!
-//! A row id always names the same values, so two sets of row ids determine those writes.
+//! The rows that both have are validated as equal, so two sets of row ids determine those writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use cutwise_runtime::{
     MemoryBudget, Reservation, check_cancellation, decode_message, encode_message,
 };
 use cutwise_types::{Error, Result};
+use itertools::Itertools;
 use serde::Serialize;
 
 use super::build::SectionFile;
@@ -63,16 +64,19 @@ impl<W: Weight> SectionedFragment<W> {
         shared_codes: &[KeyCode],
     ) -> Result<()> {
         let (SectionFile { content, footer, .. }, changes) = (&*self.file, &mut self.changes);
+        let [mut row_sections, mut factor_sections, mut variable_sections] =
+            [&footer.row_sections, &footer.factor_sections, &footer.variable_sections]
+                .map(|map| map.open_reader(content));
         let row_ids = fragment.snapshot.list_live_row_ids();
         let deleted_row_ids = &footer.row_ids - &row_ids;
         self.reservation.grow(size_of::<u64>() * deleted_row_ids.len() as usize)?;
         for row_id in deleted_row_ids {
-            let section = footer.row_sections.find_range(content, row_id as i64)?;
+            let section = row_sections.find_range(row_id as i64)?;
             changes.entry(section).or_default().deleted_row_ids.push(row_id);
         }
         let snapshot = &fragment.snapshot.select_row_ids(&(row_ids - &footer.row_ids));
         ModelFragment { snapshot, ..fragment }.visit_runs(|run| {
-            let section = footer.factor_sections.find_range(content, run.factor_id)?;
+            let section = factor_sections.find_range(run.factor_id)?;
             let SectionChange { added_runs, opened_codes, .. } =
                 changes.entry(section).or_default();
             let previous_length = added_runs.len();
@@ -81,8 +85,8 @@ impl<W: Weight> SectionedFragment<W> {
             self.reservation.grow(2 * (added_runs.len() - previous_length))
         })?;
         let added_codes = changes.values().flat_map(|change| &change.opened_codes);
-        for code in added_codes.chain(shared_codes).copied().collect::<Vec<_>>() {
-            if let Some(section) = footer.variable_sections.find_exact(content, code)? {
+        for code in added_codes.chain(shared_codes).copied().sorted_unstable() {
+            if let Some(section) = variable_sections.find_exact(code)? {
                 changes.entry(section).or_default().opened_codes.insert(code);
             }
         }
@@ -131,7 +135,8 @@ impl<W: Weight> SectionedFragment<W> {
 
     /// Returns the only section that may eliminate the variable `name`, if there is one.
     pub fn find_section(&self, name: &str) -> Result<Option<u32>> {
-        self.file.footer.variable_sections.find_exact(&self.file.content, compute_text_code(name))
+        let mut reader = self.file.footer.variable_sections.open_reader(&self.file.content);
+        reader.find_exact(compute_text_code(name))
     }
 
     /// Returns the forest whose residual is the summary of `section`.

@@ -1,9 +1,11 @@
-//! A file of checksummed extents and a footer, which is written once and then mapped.
+//! A file of checksummed extents and a footer, which is written once.
+//!
+//! It is not mapped, because an unreadable sector would then end the process with SIGBUS.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use cutwise_disk::Disk;
+use cutwise_disk::{Disk, FileReader};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_types::{Error, Result};
 use serde::de::DeserializeOwned;
@@ -11,8 +13,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The last byte is the format version. A file of another version is built again.
-const HEADER: &[u8] = b"CWMS\x01";
+const HEADER: &[u8] = b"CWMS\x02";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// The offset and the checksum of the footer.
+const TRAILER_BYTES: usize = 16;
+
+pub type FileContent = Box<dyn FileReader>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Extent {
@@ -21,9 +27,9 @@ pub struct Extent {
 }
 
 impl Extent {
-    pub fn read_bytes(&self, file: &Bytes) -> Result<Bytes> {
-        let bytes = file.get(self.range.clone()).filter(|bytes| xxh3_64(bytes) == self.checksum);
-        bytes.map(|bytes| file.slice_ref(bytes)).ok_or_else(|| {
+    pub fn read_bytes(&self, file: &FileContent) -> Result<Bytes> {
+        let bytes = file.read_range(self.range.clone())?;
+        (xxh3_64(&bytes) == self.checksum).then_some(bytes).ok_or_else(|| {
             Error::corrupted(format!(
                 "checksum mismatch in bytes {:?} of a section file",
                 self.range
@@ -42,17 +48,21 @@ pub struct FileWriter<'a> {
 
 impl<'a> FileWriter<'a> {
     pub fn create(disk: &'a dyn Disk, name: &'a str) -> Result<Self> {
-        disk.stage_file(name, HEADER)?;
-        Ok(Self { disk, name, buffer: Vec::new(), length: 0 })
+        disk.stage_derived_file(name, HEADER)?;
+        Ok(Self { disk, name, buffer: Vec::new(), length: HEADER.len() })
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         self.buffer.extend_from_slice(bytes);
         self.length += bytes.len();
-        if self.buffer.len() >= WRITE_BUFFER_BYTES {
-            self.disk.append_to_file(self.name, &self.buffer)?;
-            self.buffer.clear();
-        }
+        if self.buffer.len() >= WRITE_BUFFER_BYTES { self.flush_buffer() } else { Ok(()) }
+    }
+
+    fn flush_buffer(&mut self) -> Result<()> {
+        let written_bytes = (self.length - self.buffer.len()) as u64;
+        self.disk.check_derived_space(self.name, written_bytes, self.buffer.len() as u64)?;
+        self.disk.append_to_file(self.name, &self.buffer)?;
+        self.buffer.clear();
         Ok(())
     }
 
@@ -66,29 +76,24 @@ impl<'a> FileWriter<'a> {
         self.append_bytes([range.start as u64, checksum].map(u64::to_le_bytes).as_flattened())
     }
 
-    /// Returns the appended bytes.
-    pub fn finish_file(self) -> Result<Bytes> {
-        self.disk.append_to_file(self.name, &self.buffer)?;
-        map_content(self.disk, self.name)
+    pub fn finish_file(mut self) -> Result<FileContent> {
+        self.flush_buffer()?;
+        open_content(self.disk, self.name)
     }
 }
 
-pub fn map_content(disk: &dyn Disk, name: &str) -> Result<Bytes> {
-    let file = disk.map_file(name)?.filter(|file| file.starts_with(HEADER));
-    let file =
-        file.ok_or_else(|| Error::corrupted(format!("{name} is not a current section file")))?;
-    Ok(file.slice(HEADER.len()..))
+pub fn open_content(disk: &dyn Disk, name: &str) -> Result<FileContent> {
+    let has_header =
+        |file: &FileContent| file.read_range(0..HEADER.len()).is_ok_and(|bytes| bytes == HEADER);
+    (disk.open_file(name)?.filter(has_header))
+        .ok_or_else(|| Error::corrupted(format!("{name} is not a current section file")))
 }
 
 /// Returns the footer and its bytes.
-pub fn read_footer<T: DeserializeOwned>(content: &Bytes) -> Result<(T, Bytes)> {
-    let locate_footer = || {
-        let (rest, checksum) = content.split_last_chunk()?;
-        let (rest, start) = rest.split_last_chunk()?;
-        let range = u64::from_le_bytes(*start) as usize..rest.len();
-        Some(Extent { range, checksum: u64::from_le_bytes(*checksum) })
-    };
-    let extent = locate_footer().ok_or_else(|| Error::corrupted("a section file has no footer"))?;
-    let bytes = extent.read_bytes(content)?;
+pub fn read_footer<T: DeserializeOwned>(content: &FileContent) -> Result<(T, Bytes)> {
+    let end = content.get_length().saturating_sub(TRAILER_BYTES);
+    let trailer = content.read_range(end..end + TRAILER_BYTES)?;
+    let [start, checksum] = [0, 1].map(|index| u64::from_le_bytes(trailer.as_chunks().0[index]));
+    let bytes = Extent { range: end.min(start as usize)..end, checksum }.read_bytes(content)?;
     Ok((decode_message(&bytes)?, bytes))
 }

@@ -4,32 +4,47 @@ use bytes::Bytes;
 use cutwise_types::Result;
 use serde::{Deserialize, Serialize};
 
-use super::file::{Extent, FileWriter};
+use super::file::{Extent, FileContent, FileWriter};
 
 const ENTRY_BYTES: usize = 12;
-const PAGE_BYTES: usize = 1024 * ENTRY_BYTES;
+const PAGE_BYTES: usize = 256 * ENTRY_BYTES;
 
 /// The first key and the location of each page.
 #[derive(Default, Serialize, Deserialize)]
 pub struct KeyMap(Vec<(i64, Extent)>);
 
 impl KeyMap {
-    pub fn find_exact(&self, file: &Bytes, key: i64) -> Result<Option<u32>> {
-        Ok(self.find_entry(file, key)?.filter(|entry| entry.0 == key).map(|entry| entry.1))
+    pub fn open_reader<'a>(&'a self, file: &'a FileContent) -> KeyMapReader<'a> {
+        KeyMapReader { pages: &self.0, file, page_key: None, page: Bytes::new() }
+    }
+}
+
+/// Keeps the last page, so ascending keys read each page once.
+pub struct KeyMapReader<'a> {
+    pages: &'a [(i64, Extent)],
+    file: &'a FileContent,
+    /// The first key of `page`.
+    page_key: Option<i64>,
+    page: Bytes,
+}
+
+impl KeyMapReader<'_> {
+    pub fn find_exact(&mut self, key: i64) -> Result<Option<u32>> {
+        Ok(self.find_entry(key)?.filter(|entry| entry.0 == key).map(|entry| entry.1))
     }
 
     /// Returns the section of the greatest key up to `key`, or 0 if there is none.
-    pub fn find_range(&self, file: &Bytes, key: i64) -> Result<u32> {
-        Ok(self.find_entry(file, key)?.map_or(0, |entry| entry.1))
+    pub fn find_range(&mut self, key: i64) -> Result<u32> {
+        Ok(self.find_entry(key)?.map_or(0, |entry| entry.1))
     }
 
-    fn find_entry(&self, file: &Bytes, key: i64) -> Result<Option<(i64, u32)>> {
-        let Some((_, extent)) = self.0[..self.0.partition_point(|page| page.0 <= key)].last()
-        else {
-            return Ok(None);
-        };
-        let page = extent.read_bytes(file)?;
-        let entries = page.as_chunks().0;
+    fn find_entry(&mut self, key: i64) -> Result<Option<(i64, u32)>> {
+        let page_count = self.pages.partition_point(|page| page.0 <= key);
+        let Some((page_key, extent)) = self.pages[..page_count].last() else { return Ok(None) };
+        if self.page_key != Some(*page_key) {
+            (self.page, self.page_key) = (extent.read_bytes(self.file)?, Some(*page_key));
+        }
+        let entries = self.page.as_chunks().0;
         let count = entries.partition_point(|entry| decode_entry(entry).0 <= key);
         Ok(entries[..count].last().map(decode_entry))
     }

@@ -13,6 +13,7 @@ mod key_map;
 mod partition;
 mod store;
 mod summaries;
+mod validation;
 
 pub use changes::SectionedFragment;
 pub use store::SectionStore;

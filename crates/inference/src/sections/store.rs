@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::SectionedFragment;
 use super::build::SectionFile;
-use super::file::map_content;
+use super::file::open_content;
 use super::summaries::SummaryFile;
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
@@ -25,8 +25,11 @@ const MIN_SECTION_COUNT: u64 = 2;
 /// A file is built again when one row in this many has changed: by a query, and in the background.
 const ROWS_PER_CHANGE_IN_QUERY: u64 = 32;
 const ROWS_PER_CHANGE_IN_BACKGROUND: u64 = 256;
+/// A build needs about this much disk space: a temporary and a final copy of the rows.
+const BUILD_BYTES_PER_ROW: u64 = 40;
 
-/// Its files are derived data. One that is missing, damaged or outdated costs time only.
+/// Its files are derived data. One that is missing, damaged, outdated or of another history costs
+/// time only.
 pub struct SectionStore {
     disk: Arc<dyn Disk>,
     memory: MemoryBudget,
@@ -98,7 +101,7 @@ impl SectionStore {
     fn open_slot(&self, home: NodeId, table: TableId) -> Arc<Slot> {
         let read_slot = || {
             let [file_name, summary_name] = list_file_names(home, table);
-            let file = map_content(&*self.disk, &file_name).and_then(SectionFile::open);
+            let file = open_content(&*self.disk, &file_name).and_then(SectionFile::open);
             Arc::new(Slot {
                 file: Mutex::new(file.ok().map(Arc::new)),
                 summaries: Mutex::new(SummaryFile::open(&*self.disk, summary_name)),
@@ -118,22 +121,25 @@ impl SectionStore {
         let (slot, row_ids) =
             (self.open_slot(fragment.home, fragment.table), snapshot.list_live_row_ids());
         let max_change_count = (row_ids.len() / rows_per_change).max(self.section_row_count.into());
-        let find_recent_file = || {
-            let file = slot.file.lock().clone()?;
-            let is_recent = (&row_ids ^ &file.footer.row_ids).len() <= max_change_count;
-            (is_recent && file.footer.column_indexes == fragment.column_indexes).then_some(file)
+        let find_recent_file = || -> Result<_> {
+            let Some(file) = slot.file.lock().clone() else { return Ok(None) };
+            let is_usable = (&row_ids ^ &file.footer.row_ids).len() <= max_change_count
+                && file.footer.column_indexes == fragment.column_indexes
+                && file.matches_rows(fragment)?;
+            Ok(is_usable.then_some(file))
         };
-        if let Some(file) = find_recent_file() {
+        if let Some(file) = find_recent_file()? {
             return Ok(file);
         }
         let _lock = slot.build_lock.lock();
-        if let Some(file) = find_recent_file() {
+        if let Some(file) = find_recent_file()? {
             return Ok(file);
         }
         let ([name, _], fragment) = (
             list_file_names(fragment.home, fragment.table),
             ModelFragment { snapshot, ..fragment },
         );
+        self.disk.check_derived_space(&name, 0, BUILD_BYTES_PER_ROW * row_ids.len())?;
         match SectionFile::build(fragment, self.section_row_count, &*self.disk, &name, &self.memory)
         {
             Ok(file) => Ok(slot.file.lock().insert(Arc::new(file)).clone()),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_types::Result;
 
-use super::file::{FileWriter, map_content, read_footer};
+use super::file::{FileWriter, open_content, read_footer};
 use crate::wire::Version;
 
 /// A restart compiles at most this many sections again.
@@ -25,7 +25,7 @@ pub struct SummaryFile {
 impl SummaryFile {
     /// A missing or damaged file is empty.
     pub fn open(disk: &dyn Disk, name: String) -> Self {
-        let footer = map_content(disk, &name).and_then(|content| read_footer(&content));
+        let footer = open_content(disk, &name).and_then(|content| read_footer(&content));
         Self { name, summaries: Arc::new(footer.unwrap_or_default().0), unsaved_count: 0 }
     }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use cutwise_disk::{Disk, MemoryDisk};
+use cutwise_disk::{Disk, FileSystemDisk, MemoryDisk};
 use cutwise_inference::InferenceCache;
 use cutwise_runtime::MemoryBudget;
-use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, PartRows};
-use cutwise_types::{Batch, SqlState};
+use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, PartRows, Segment};
+use cutwise_types::{Batch, SqlState, Value};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -85,10 +85,75 @@ fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
     let mut cluster = create_chain_cluster(&disk);
     let expected = cluster.run_query(None, &[("v50", 1)]).unwrap();
     cluster.caches[0] = create_sectioned_cache(&disk, 64);
-    // Reading these rows would fail, because all their values are NULL.
-    let part = &mut cluster.snapshots[0].parts[0];
-    part.rows = PartRows::Memory(Batch::new(Vec::new(), part.row_count()));
+    let PartRows::Segment(segment) = &mut cluster.snapshots[0].parts[0].rows else { panic!() };
+    let mut bytes = segment.bytes().to_vec();
+    bytes[5] ^= 1;
+    *segment = Segment::open(bytes.into()).unwrap();
+    assert!(segment.read(&[0], 0..1).is_err());
     assert_eq!(cluster.run_query(None, &[("v50", 1)]), Ok(expected));
+}
+
+/// A node that continues from a backup gives used row ids to other rows.
+#[test]
+fn a_section_file_of_another_history_is_not_used() {
+    for (is_restarted, is_in_memory) in [false, true].into_iter().cartesian_product([false, true]) {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut cluster = create_chain_cluster(&disk);
+        let earlier = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        let part = &mut cluster.snapshots[0].parts[0];
+        let mut rows = part.read(&[0, 1, 2, 3], 0..part.row_count()).unwrap().to_rows();
+        rows[400][3] = Value::Float(1234.5);
+        let batch = Batch::from_rows(4, &rows);
+        part.rows = match is_in_memory {
+            true => PartRows::Memory(batch),
+            false => PartRows::Segment(Segment::open(Segment::encode(&batch)).unwrap()),
+        };
+        if is_restarted {
+            cluster.caches[0] = create_sectioned_cache(&disk, 64);
+        }
+        let actual = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        cluster.caches[0] = create_sectioned_cache(&Arc::default(), u32::MAX);
+        assert_ne!(actual, earlier);
+        assert_eq!(Ok(actual), cluster.run_query(Some(&["v100"]), &[]));
+    }
+}
+
+#[test]
+fn a_section_file_outlasts_a_compaction() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut cluster = create_chain_cluster(&disk);
+    cluster.run_query(Some(&["v100"]), &[]).unwrap();
+    let name = disk.list_files().unwrap().remove(0);
+    let content = disk.read_file(&name).unwrap();
+    cluster.delete_factor(0, 99);
+    let expected = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+    let part = &mut cluster.snapshots[0].parts[0];
+    part.rows = PartRows::Memory(part.read(&[0, 1, 2, 3], 0..part.row_count()).unwrap());
+    assert_eq!(cluster.run_query(Some(&["v100"]), &[]), Ok(expected));
+    assert_eq!(disk.read_file(&name).unwrap(), content);
+}
+
+#[test]
+fn sections_do_not_take_the_last_free_space() {
+    let expected = create_chain_cluster(&Arc::default()).run_query(None, &[]).unwrap();
+    let disk = Arc::new(MemoryDisk::new());
+    disk.set_capacity(Some(1 << 20));
+    assert_eq!(create_chain_cluster(&disk).run_query(None, &[]), Ok(expected));
+    assert_eq!(disk.count_bytes(), 0);
+}
+
+/// As an unreadable sector does, the truncation would raise SIGBUS in a mapping.
+#[test]
+fn a_section_file_that_becomes_unreadable_is_built_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FileSystemDisk::open(directory.path()).unwrap());
+    let rng = &mut create_rng(2);
+    let mut cluster = Cluster::from_model(&draw_pairwise(list_band_edges(2000, 1), rng), 1, rng);
+    let expected = cluster.run_query(Some(&["v1500"]), &[]).unwrap();
+    cluster.caches[0] = InferenceCache::new(MemoryBudget::unlimited(), disk.clone(), 64);
+    cluster.run_query(Some(&["v1"]), &[]).unwrap();
+    std::fs::write(directory.path().join(&disk.list_files().unwrap()[0]), "").unwrap();
+    assert_eq!(cluster.run_query(Some(&["v1500"]), &[]), Ok(expected));
 }
 
 #[test]

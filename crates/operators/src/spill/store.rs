@@ -2,13 +2,14 @@
 //!
 //! The rows of each batch become a *run*: one byte string with the rows of partition 0, then those
 //! of partition 1, and so on. A run is written with one system call, and a partition keeps the
-//! order in which its rows were added.
+//! order in which its rows were added. The checksums of a spilled run stay in memory.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_types::{Batch, Column, Result};
+use cutwise_types::{Batch, Column, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::SpillFile;
 use super::codec::{ColumnDecoder, ColumnEncoder, Format, RunLayout, estimate_column_bytes};
@@ -34,6 +35,8 @@ struct Run {
     /// The first row and the first byte of each partition, followed by the totals.
     first_rows: Vec<u32>,
     first_bytes: Vec<usize>,
+    /// Of the bytes of each partition. Empty for a resident run.
+    checksums: Vec<u64>,
     decoded_row_bytes: usize,
     /// All bytes of a resident run, or those that were last read of a spilled one.
     buffer: RefCell<RunBuffer>,
@@ -129,7 +132,7 @@ impl<'a> RowWriter<'a> {
     }
 
     fn estimate_index_bytes(&self) -> usize {
-        let run_bytes = size_of::<Run>() + 12 * self.store.row_counts.len();
+        let run_bytes = size_of::<Run>() + 20 * self.store.row_counts.len();
         let dictionary_bytes = self.encoders.iter().map(ColumnEncoder::estimate_dictionary_bytes);
         self.store.runs.len() * run_bytes + dictionary_bytes.sum::<usize>()
     }
@@ -148,7 +151,9 @@ impl<'a> RowWriter<'a> {
         }
         let (file_offset, reservations) =
             (self.store.file_bytes, self.store.reserve_run(bytes.len()));
+        let mut checksums = Vec::new();
         if reservations.is_none() {
+            checksums.extend(first_bytes.windows(2).map(|ends| xxh3_64(&bytes[ends[0]..ends[1]])));
             self.store.spill_bytes(&std::mem::take(&mut bytes)).map_err(convert_io_error)?;
         }
         let decoded_row_bytes = std::mem::take(&mut self.pending_bytes) / self.partitions.len();
@@ -157,6 +162,7 @@ impl<'a> RowWriter<'a> {
             layouts,
             first_rows,
             first_bytes,
+            checksums,
             decoded_row_bytes,
             buffer,
             file_offset,
@@ -293,6 +299,13 @@ impl RowStore<'_> {
                 .map_err(convert_io_error)?;
         }
         let mut input = &buffer.bytes[start - buffer.start..end - buffer.start];
+        if run.checksums.get(partition).is_some_and(|&checksum| checksum != xxh3_64(input)) {
+            let offset = run.file_offset + start as u64;
+            return Err(Error::corrupted(format!(
+                "checksum mismatch in {} bytes at offset {offset} of a spill file",
+                input.len()
+            )));
+        }
         for (decoder, layout) in decoders.iter_mut().zip(&run.layouts) {
             decoder.read_rows(layout, run.count_rows(partition), &mut input)?;
         }

@@ -246,6 +246,41 @@ fn full_disk_fails_the_query_and_releases_its_memory() {
     assert_eq!(context.resources.memory.get_used_bytes(), 0);
 }
 
+/// Inverts one bit in the middle of each write.
+struct FaultyFile(MemoryFile);
+
+struct FaultyStorage;
+
+impl SpillStorage for FaultyStorage {
+    fn create_file(&self) -> io::Result<Box<dyn SpillFile>> {
+        Ok(Box::new(FaultyFile(MemoryFile { bytes: Vec::new(), max_bytes: usize::MAX })))
+    }
+}
+
+impl SpillFile for FaultyFile {
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_bytes(offset, bytes)?;
+        self.0.bytes[offset as usize + bytes.len() / 2] ^= 1;
+        Ok(())
+    }
+
+    fn read_bytes(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.0.read_bytes(offset, bytes)
+    }
+}
+
+#[test]
+fn a_corrupted_spill_file_fails_the_query() {
+    let context = create_context(MEMORY_BYTES, Arc::new(FaultyStorage));
+    for plan in [
+        generate_numbers(0).sort(sort_ascending(get_column(0)), 0, None),
+        generate_numbers(0).aggregate(vec![(ColumnId(4), get_column(0))], Vec::new()),
+    ] {
+        let outcome = stream_local(&plan, &context, &mut |_| Ok(ControlFlow::Continue(())));
+        assert_eq!(outcome.map_err(|error| error.state), Err(SqlState::DATA_CORRUPTED));
+    }
+}
+
 /// Each result would have 10 GB.
 #[test]
 fn oversized_lists_are_refused_before_they_are_built() {
