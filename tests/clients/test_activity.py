@@ -34,3 +34,14 @@ def test_idle_transaction_ends_after_its_timeout(dsn):
     wait_for_disconnect(connection)
     with pytest.raises(psycopg.Error, match="idle_in_transaction_session_timeout"):
         connection.execute("SELECT 1")
+
+
+def test_connection_closes_when_its_password_has_changed(dsn):
+    with psycopg.connect(dsn, autocommit=True) as operator:
+        operator.execute("CREATE ROLE rotated PASSWORD 'first'")
+        connection = psycopg.connect(dsn, user="rotated", password="first")
+        operator.execute("ALTER ROLE rotated PASSWORD 'second'")
+        with pytest.raises(psycopg.Error, match="has a new password"):
+            connection.execute("SELECT 1")
+        assert connection.closed
+        operator.execute("DROP ROLE rotated")

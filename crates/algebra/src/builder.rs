@@ -1,7 +1,7 @@
 //! Constructors of operators.
 
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::DataType;
+use cutwise_types::{Batch, DataType};
 
 use crate::{Aggregate, AggregateCall, AggregateFunction, Join, JoinKey, JoinKind, Plan, SortKey};
 
@@ -20,6 +20,12 @@ pub fn pass_fields(fields: impl IntoIterator<Item = Field>) -> Vec<(ColumnId, Ex
 impl Plan {
     pub fn empty(fields: Vec<Field>) -> Self {
         Self::Values { fields, rows: Vec::new() }
+    }
+
+    /// Returns the rows of `batch`, whose column `i` has the `i`th of `types` and `ColumnId(i)`.
+    pub fn from_batch(types: impl Iterator<Item = DataType>, batch: &Batch) -> Self {
+        let fields = (0..).zip(types).map(|(id, data_type)| Field::new(ColumnId(id), data_type));
+        Self::Values { fields: fields.collect(), rows: batch.to_rows() }
     }
 
     /// One row without columns: the identity of an inner join.

@@ -15,6 +15,7 @@ mod output;
 mod pages;
 mod process;
 mod seeding;
+mod split_load;
 
 use std::process::ExitCode;
 

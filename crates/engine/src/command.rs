@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_operators::{MemoryBudget, Reservation};
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement};
+use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement, Statement};
 use cutwise_types::{Result, TimeZone};
 use tokio::runtime::Handle;
 
@@ -32,6 +32,22 @@ struct Request {
 }
 
 impl Command {
+    /// Wraps a `statement` that another node has bound. It is treated as a long request.
+    pub(crate) fn from_bound(
+        statement: Statement,
+        summary: Arc<str>,
+        memory: &MemoryBudget,
+    ) -> Self {
+        let statement = ParsedStatement::from_bound(statement, summary);
+        let (statements, reservation) =
+            (vec![statement.clone()], Some(memory.create_reservation()));
+        Self {
+            statement,
+            request: Arc::new(Request { statements, reservation }),
+            description: None,
+        }
+    }
+
     pub(crate) fn get_statement(&self) -> &ParsedStatement {
         &self.statement
     }

@@ -12,7 +12,7 @@ use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 
 /// More rows replicate outside the log, where they do not delay small writes.
 const MAX_LOGGED_BYTES: usize = 64 << 10;
-const MAX_QUOTED_CHARACTERS: usize = 200;
+pub const MAX_QUOTED_CHARACTERS: usize = 200;
 
 /// How far a commit got, which determines what its error means.
 #[derive(Default)]

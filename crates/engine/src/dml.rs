@@ -8,6 +8,7 @@ use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
 use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 
+use crate::routing::{Operation, encode_rows};
 use crate::transaction::TransactionStatus;
 use crate::upsert::upsert_rows;
 use crate::write_set::TableWrites;
@@ -15,32 +16,62 @@ use crate::{Session, StatementResult};
 
 /// The buffered rows of a `COPY` at which they move to a bulk load.
 const SPILL_BYTES: usize = 16 << 20;
+/// A plain `INSERT` of more rows goes to another home in parts, as a `COPY` does.
+const MAX_ROUTED_ROW_COUNT: usize = 4096;
 
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
-        let mut rows = self.evaluate_source(insert.source).await?;
-        if let Some(homes) = rows.columns.pop_if(|_| insert.has_home_column) {
-            self.check_row_homes(&homes)?;
+        let Insert { table, source, has_home_column, on_conflict, returning } = insert;
+        let mut rows = self.evaluate_source(source).await?;
+        let home = match rows.columns.pop_if(|_| has_home_column) {
+            Some(names) => self.find_row_home(&table, &names).await?,
+            None => Some(self.node.get_id()),
+        };
+        let is_bulk =
+            on_conflict.is_none() && returning.is_none() && rows.row_count > MAX_ROUTED_ROW_COUNT;
+        match home {
+            Some(home) if !self.select_home(home)? => {
+                let on_conflict = on_conflict.map(|clause| clause.with_home(&self.node.get_name()));
+                rows = self.insert_rows(&table, rows, on_conflict).await?;
+            }
+            Some(home) if is_bulk => self.forward_rows(home, table.id, &rows).await?,
+            Some(home) => {
+                let rows = encode_rows(rows).await;
+                let operation = Operation::Insert { table: table.id, rows, on_conflict, returning };
+                return self.forward_statement(home, operation).await;
+            }
+            None => {}
         }
-        let rows = self.insert_rows(&insert.table, rows, insert.on_conflict).await?;
-        self.build_result("INSERT 0", rows, insert.returning).await
+        self.build_result("INSERT 0", rows, returning).await
     }
 
-    pub(crate) async fn execute_update(&mut self, update: Modification) -> Result<StatementResult> {
-        let rows = self.delete_matching_rows(&update).await?;
-        let rows = self.insert_rows(&update.table, rows, None).await?;
-        self.build_result("UPDATE", rows, update.returning).await
-    }
-
-    pub(crate) async fn execute_delete(&mut self, delete: Modification) -> Result<StatementResult> {
-        let rows = self.delete_matching_rows(&delete).await?;
-        self.build_result("DELETE", rows, delete.returning).await
+    pub(crate) async fn execute_modification(
+        &mut self,
+        modification: Modification,
+        is_update: bool,
+    ) -> Result<StatementResult> {
+        let rows = match modification.home {
+            Some(home) if self.select_home(home)? => {
+                let Modification { table, plan, returning, .. } = modification;
+                let operation = Operation::Modify { table: table.id, is_update, plan, returning };
+                return self.forward_statement(home, operation).await;
+            }
+            Some(_) if is_update => {
+                let rows = self.delete_matching_rows(&modification).await?;
+                self.insert_rows(&modification.table, rows, None).await?
+            }
+            Some(_) => self.delete_matching_rows(&modification).await?,
+            None => Batch::empty(modification.table.columns.len()),
+        };
+        self.build_result(if is_update { "UPDATE" } else { "DELETE" }, rows, modification.returning)
+            .await
     }
 
     pub(crate) async fn execute_truncate(
         &mut self,
         deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
+        self.select_home(self.node.get_id())?;
         for delete in &deletes {
             self.delete_matching_rows(delete).await?;
         }
@@ -61,16 +92,17 @@ impl Session {
         );
         let interruption = self.wait_for_interruption();
         let buffering = async {
-            self.insert_rows(&copy.table, rows, None).await?;
-            let transaction = &self.transaction;
-            let writes = &transaction.writes.tables[&copy.table.id];
-            // A savepoint could not undo a spill, and DDL could still change the table.
-            let can_spill =
-                transaction.savepoints.is_empty() && transaction.writes.catalog.is_none();
-            if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
-                self.spill_rows(&copy.table).await?;
+            let home = match copy.find_home_field() {
+                Some(index) => self.find_row_home(&copy.table, &batch.columns[index]).await?,
+                None => Some(self.node.get_id()),
+            };
+            match home {
+                Some(home) if self.select_home(home)? => {
+                    self.forward_rows(home, copy.table.id, &rows).await
+                }
+                Some(_) => self.buffer_copied_rows(&copy.table, rows).await,
+                None => Ok(()),
             }
-            Ok(())
         };
         let result = tokio::select! {
             biased;
@@ -81,6 +113,22 @@ impl Session {
             self.record_failure(error);
             self.fail_transaction();
         })
+    }
+
+    pub(crate) async fn buffer_copied_rows(
+        &mut self,
+        table: &Arc<TableSchema>,
+        rows: Batch,
+    ) -> Result<()> {
+        self.insert_rows(table, rows, None).await?;
+        let transaction = &self.transaction;
+        let writes = &transaction.writes.tables[&table.id];
+        // A savepoint could not undo a spill, and DDL could still change the table.
+        let can_spill = transaction.savepoints.is_empty() && transaction.writes.catalog.is_none();
+        if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
+            self.spill_rows(table).await?;
+        }
+        Ok(())
     }
 
     /// A node with an old disk may bind a statement before it knows every node. Its catalog is
@@ -147,7 +195,8 @@ impl Session {
         returning: Option<Returning>,
     ) -> Result<StatementResult> {
         let mut result = StatementResult::from_tag(format!("{command} {}", rows.row_count));
-        if let Some(Returning { exprs, columns }) = returning {
+        if let Some(returning) = returning {
+            let Returning { exprs, columns } = returning.with_home(&self.node.get_name());
             let batch = run_compute(move || project_rows(&exprs, &rows)).await?;
             result.rows = Some(self.hold_rows(columns, batch)?);
         }

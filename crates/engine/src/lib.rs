@@ -28,7 +28,7 @@ mod replica_controller;
 mod result;
 mod retention;
 mod roles;
-mod row_homes;
+mod routing;
 mod session;
 mod settings;
 mod system_tables;

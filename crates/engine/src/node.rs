@@ -23,6 +23,7 @@ use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
+use crate::routing::serve_routed_writes;
 
 /// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
 /// expiry and the order in which queries are served.
@@ -165,6 +166,7 @@ impl Node {
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(serve_activity_requests(node.clone()));
+        node.spawn_task(serve_routed_writes(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));

@@ -75,6 +75,9 @@ impl Session {
     }
 
     async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
+        if let Some(home) = self.find_query_home(&plan) {
+            return Box::pin(self.forward_query(home, plan)).await;
+        }
         // A query that waits for other nodes must not block this node's writers.
         self.transaction.write_guard = None;
         let _permit = reserve_query_slot(&self.node)?;

@@ -21,6 +21,7 @@ use crate::login::Login;
 use crate::prepared::PreparedStatements;
 use crate::readable_nodes::NodeSelection;
 use crate::result::check_local_times;
+use crate::routing::Binding;
 use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
 };
@@ -31,7 +32,7 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 /// How often a statement may start again because a node that it selected became unreadable.
 const MAX_RESTART_COUNT: usize = 32;
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
-const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
+pub const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
 const UNKNOWN_NAME_STATES: [SqlState; 3] =
     [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::UNAVAILABLE];
 
@@ -67,6 +68,10 @@ pub struct Session {
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
     pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub(crate) node_selection: Arc<NodeSelection>,
+    /// Set in a session that runs the writes of another node's client.
+    pub(crate) routed_binding: Option<Binding>,
+    /// Whether the current statement is the only write of an implicit transaction.
+    pub(crate) is_whole_transaction: bool,
     statement_deadline: Option<Instant>,
     /// The activity of other nodes that the current statement reads.
     requested_activity: Arc<Mutex<ActivityFilter>>,
@@ -98,6 +103,8 @@ impl Session {
             statement_start_time: Instant::now(),
             statement_number: 0,
             node_selection: Arc::default(),
+            routed_binding: None,
+            is_whole_transaction: false,
             statement_deadline: None,
             requested_activity: Arc::default(),
             reported_settings: BTreeMap::new(),
@@ -153,15 +160,16 @@ impl Session {
         self.reset_interruption()?;
 
         let transaction = &self.transaction;
-        let is_retryable = is_last
+        self.is_whole_transaction = is_last
             && transaction.status == TransactionStatus::Idle
             && transaction.writes.is_empty();
         let settings = transaction.settings.clone();
         let mut attempt_count = 1;
         loop {
-            match self.run_attempt(command, parameters, is_last, attempt_count > 1).await {
+            let outcome = self.run_attempt(command, parameters, is_last, attempt_count > 1).await;
+            match outcome.map_err(|error| self.classify_routed_error(error)) {
                 Err(error)
-                    if is_retryable
+                    if self.is_whole_transaction
                         && attempt_count < MAX_ATTEMPT_COUNT
                         && error.state == SqlState::SERIALIZATION_FAILURE =>
                 {
@@ -182,7 +190,7 @@ impl Session {
     }
 
     /// Fails if the session was terminated.
-    fn reset_interruption(&mut self) -> Result<()> {
+    pub(crate) fn reset_interruption(&mut self) -> Result<()> {
         self.statement_deadline = self
             .get_settings()
             .get_time_limit(STATEMENT_TIMEOUT)
@@ -228,6 +236,7 @@ impl Session {
             cutwise_sql::bind(statement, context, &parameters)
         };
         let statement = self.run_binder(command, None, bind.clone()).await?;
+        self.adopt_routed_binding()?;
         let filter = *self.requested_activity.lock();
         if filter == ActivityFilter::default() {
             return Ok(statement);
@@ -260,7 +269,7 @@ impl Session {
         }
     }
 
-    /// Has no effect outside the session, so it may be dropped at any point.
+    /// May be dropped at any point. Only a routed write can commit here, which it records first.
     async fn execute_statement(
         &mut self,
         command: &Command,
@@ -268,7 +277,8 @@ impl Session {
         is_retry: bool,
     ) -> Result<Outcome> {
         if let Some(login) = &mut self.login {
-            login.check_role(&self.node.catalog.get_snapshot())?;
+            let result = login.check_role(&self.node.catalog.get_snapshot());
+            result.inspect_err(|error| self.entry.terminate_session(error.clone()))?;
         }
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
@@ -347,8 +357,8 @@ impl Session {
         Ok(Outcome::Complete(match statement {
             Statement::CopyIn(copy) => return Ok(Outcome::CopyIn(copy)),
             Statement::Insert(insert) => self.execute_insert(insert).await?,
-            Statement::Update(update) => self.execute_update(update).await?,
-            Statement::Delete(delete) => self.execute_delete(delete).await?,
+            Statement::Update(update) => self.execute_modification(update, true).await?,
+            Statement::Delete(delete) => self.execute_modification(delete, false).await?,
             Statement::Truncate(deletes) => self.execute_truncate(deletes).await?,
             Statement::CreateIndex => {
                 let notice =
@@ -363,6 +373,9 @@ impl Session {
             Statement::AcknowledgeLoss { node_names } => self.acknowledge_loss(&node_names).await?,
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
+            }
+            _ if self.get_routed_home().is_some() => {
+                return Err(Error::unsupported("DDL in a transaction that writes to another node"));
             }
             ddl => self.execute_ddl(ddl).await?,
         }))
@@ -487,9 +500,7 @@ impl Session {
 
     /// Returns how long the client may read no data before it is disconnected.
     pub fn get_send_timeout(&self) -> Duration {
-        let limits =
-            [SEND_TIMEOUT, STATEMENT_TIMEOUT].map(|name| self.get_settings().get_time_limit(name));
-        limits.into_iter().flatten().min().unwrap_or(Duration::MAX)
+        self.get_settings().get_time_limit(SEND_TIMEOUT).unwrap_or(Duration::MAX)
     }
 
     pub fn get_cancel_handle(&self) -> CancelHandle {

@@ -224,6 +224,11 @@ impl Settings {
         Ok(())
     }
 
+    /// Returns the names and values of the settings that were set.
+    pub fn list_overrides(&self) -> Vec<(String, String)> {
+        self.overrides.iter().map(|(name, value)| (name.to_string(), value.clone())).collect()
+    }
+
     pub fn has_value(&self, name: &str, expected: &str) -> bool {
         self.get_value(name) == Ok(expected)
     }

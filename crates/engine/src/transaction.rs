@@ -10,6 +10,7 @@ use cutwise_types::{Error, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::SharedReservation;
+use crate::routing::RoutedTransaction;
 use crate::settings::{
     DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
     list_definitions,
@@ -37,6 +38,7 @@ pub struct Transaction {
     pub writes: WriteSet,
     /// The memory of `writes`.
     pub reservation: Option<SharedReservation>,
+    pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     /// Held by a single-statement transaction that is retried after a conflict.
     pub write_guard: Option<WriteGuard>,
@@ -59,7 +61,7 @@ pub struct SettingChanges {
 }
 
 pub struct Savepoint {
-    id: u64,
+    pub id: u64,
     name: String,
     writes: WriteSet,
     settings: SettingChanges,
@@ -100,6 +102,7 @@ impl Session {
     /// As [`Self::commit_implicit_transaction`], but logs no error, because the caller may retry.
     pub(crate) async fn attempt_implicit_commit(&mut self) -> Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
+            self.commit_routed_writes().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_cursors();
         }
@@ -166,8 +169,36 @@ impl Session {
         transaction.status = TransactionStatus::Active;
         let id = transaction.savepoints[index].id;
         transaction.restored_savepoint_id = Some(id);
+        transaction.routed.iter_mut().for_each(|routed| routed.record_rollback(id));
         self.roll_back_cursors(id);
         Ok(StatementResult::from_tag("ROLLBACK"))
+    }
+
+    /// In a remote session, undoes the changes since the savepoint `rollback_id`, and then keeps
+    /// exactly the savepoints `ids`. One that is new here has seen no change since its creation.
+    pub(crate) fn mirror_savepoints(
+        &mut self,
+        rollback_id: Option<u64>,
+        ids: &[u64],
+    ) -> Result<()> {
+        let mut savepoints = self.transaction.savepoints.iter();
+        if let Some(savepoint) =
+            rollback_id.and_then(|id| savepoints.find(|savepoint| savepoint.id >= id))
+        {
+            self.restore_savepoint(&savepoint.name.clone())?;
+        }
+        self.check_transaction_status()?;
+        let Transaction { savepoints, writes, settings, .. } = &mut self.transaction;
+        savepoints.retain(|savepoint| ids.contains(&savepoint.id));
+        for &id in &ids[savepoints.len()..] {
+            savepoints.push(Savepoint {
+                id,
+                name: id.to_string(),
+                writes: writes.clone(),
+                settings: settings.clone(),
+            });
+        }
+        Ok(())
     }
 
     pub fn get_latest_savepoint_id(&self) -> u64 {

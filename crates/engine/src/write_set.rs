@@ -17,11 +17,13 @@ pub struct WriteSet {
     /// committed catalog that it was derived from.
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
+    /// The tables that have writes on another home. Then the other fields are empty.
+    pub routed_tables: BTreeSet<TableId>,
 }
 
 impl WriteSet {
     pub fn is_empty(&self) -> bool {
-        self.catalog_changes.is_empty() && self.tables.is_empty()
+        self.catalog_changes.is_empty() && self.tables.is_empty() && self.routed_tables.is_empty()
     }
 
     /// Returns `snapshot`, a fragment on this node, as the transaction sees it.

@@ -10,6 +10,7 @@ mod stage;
 
 pub use cutwise_job::{
     Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, SnapshotOverlay,
+    is_binding_valid,
 };
 pub use executor::Executor;
 pub use query::{

@@ -17,7 +17,9 @@ mod row_order;
 mod statement;
 
 pub use access::{AccessStatement, GrantSubject, Privilege, RoleChange, RoleOptions};
-pub use binder::{HOME_COLUMN_NAME, bind, build_lookup, describe, get_json_type};
+pub use binder::{
+    HOME_COLUMN_NAME, bind, build_lookup, create_home_column, describe, get_json_type,
+};
 pub use context::{
     BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,
 };

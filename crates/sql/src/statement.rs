@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use cutwise_algebra::Plan;
-use cutwise_expression::Expr;
-use cutwise_types::{ColumnSchema, DataType, Retention, TableSchema, Value, ViewEnvironment};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{
+    ColumnSchema, DataType, NodeId, Retention, TableSchema, Value, ViewEnvironment,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::binder::create_home_column;
 use crate::{AccessStatement, Description, ParsedStatement};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -145,7 +148,7 @@ pub enum Signal {
     Terminate,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputColumn {
     pub name: String,
     pub data_type: DataType,
@@ -154,7 +157,7 @@ pub struct OutputColumn {
 /// The executor enforces `NOT NULL` and the primary key.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Insert {
-    /// Has a fragment on the current node.
+    /// Has a fragment on the current node, unless `has_home_column`.
     pub table: Arc<TableSchema>,
     /// Outputs every column of `table`, in order and with its declared type. A constant `VALUES`
     /// list is a `Plan::Values`.
@@ -165,7 +168,7 @@ pub struct Insert {
     pub returning: Option<Returning>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OnConflict {
     DoNothing,
     /// In a table of `n` columns, `ColumnId(i)` is column `i` of the existing row and
@@ -176,17 +179,19 @@ pub enum OnConflict {
     },
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Returning {
     /// `ColumnId(i)` is column `i` of the inserted, updated or deleted row.
     pub exprs: Vec<Expr>,
     pub columns: Vec<OutputColumn>,
 }
 
-/// An `UPDATE` or `DELETE` that is confined to the current node's fragment.
+/// An `UPDATE` or `DELETE` that is confined to one fragment.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Modification {
     pub table: Arc<TableSchema>,
+    /// `None` if the predicates exclude every fragment.
+    pub home: Option<NodeId>,
     /// Outputs the row id of each affected row once, followed by every column of the new row for
     /// an `UPDATE`, or of the old row for a `DELETE` with `returning`. Subqueries may read other
     /// nodes' fragments.
@@ -196,9 +201,9 @@ pub struct Modification {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CopyIn {
-    /// Has a fragment on the current node.
+    /// Has a fragment on the current node, unless the input names each row's home.
     pub table: Arc<TableSchema>,
-    /// The table's column index for each input field.
+    /// The table's column index for each input field. `cutwise_node` follows the stored columns.
     pub column_indexes: Vec<usize>,
     /// A value for each column of `table`, for the columns that the input leaves out.
     pub default_row: Vec<Value>,
@@ -246,6 +251,45 @@ pub enum FetchDirection {
     Relative(i64),
     /// The row with this number.
     Absolute(i64),
+}
+
+/// Stands for `cutwise_node` in [`OnConflict`] and [`Returning`], until the home is known.
+pub(crate) const HOME_COLUMN_ID: ColumnId = ColumnId(u32::MAX);
+
+fn substitute_home<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, home_name: &str) {
+    for expr in exprs {
+        *expr = expr
+            .clone()
+            .substitute_columns(&|id| (id == HOME_COLUMN_ID).then(|| Expr::text(home_name)));
+    }
+}
+
+impl OnConflict {
+    pub fn with_home(mut self, home_name: &str) -> Self {
+        if let Self::DoUpdate { new_row, predicate } = &mut self {
+            substitute_home(new_row.iter_mut().chain(predicate), home_name);
+        }
+        self
+    }
+}
+
+impl Returning {
+    pub fn with_home(mut self, home_name: &str) -> Self {
+        substitute_home(&mut self.exprs, home_name);
+        self
+    }
+}
+
+impl CopyIn {
+    pub fn list_input_columns(&self) -> Vec<ColumnSchema> {
+        let columns = self.column_indexes.iter().map(|&index| self.table.columns.get(index));
+        columns.map(|column| column.cloned().unwrap_or_else(create_home_column)).collect()
+    }
+
+    /// Returns the index of the input field `cutwise_node`.
+    pub fn find_home_field(&self) -> Option<usize> {
+        self.column_indexes.iter().position(|&index| index == self.table.columns.len())
+    }
 }
 
 impl Statement {

@@ -1,4 +1,5 @@
 //! `cutwise load`: loads each file with one `COPY`, so a file is loaded completely or not at all.
+//! A file with the column `cutwise_node` gets one `COPY` for each home.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cutwise_formats::{CopyEncoder, CopyEncoding, FileReader};
+use cutwise_sql::{HOME_COLUMN_NAME, create_home_column};
 use cutwise_types::{ColumnSchema, DataType, TimeZone, quote_identifier};
 use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -15,6 +17,7 @@ use tokio_postgres::{Client, Row};
 use crate::client::ConnectionArguments;
 use crate::file_arguments::FileArguments;
 use crate::process::run_async;
+use crate::split_load::{SplitRows, print_outcomes};
 
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -27,6 +30,9 @@ pub struct Arguments {
     table: String,
     #[command(flatten)]
     file_options: FileArguments,
+    /// Load only the rows whose column cutwise_node is one of these, separated by commas.
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    only_nodes: Option<Vec<String>>,
     /// CSV files, Parquet files or dataset directories. Loading stops at the first one that fails.
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -36,11 +42,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = arguments.file_options.to_options();
     run_async(async {
         let client = arguments.connection.connect().await?;
-        let columns = fetch_columns(&client, &arguments.table).await?;
+        let mut columns = fetch_columns(&client, &arguments.table).await?;
+        columns.extend((!options.is_headerless).then(create_home_column));
         for path in &arguments.files {
             let start_time = Instant::now();
             let reader = FileReader::open(path, &columns, options)?;
-            let row_count = copy_file(&client, &arguments.table, &columns, path, reader).await?;
+            let row_count = copy_file(&client, &arguments, &columns, path, reader).await?;
             println!(
                 "{}: loaded {row_count} rows in {:.2} s",
                 path.display(),
@@ -73,13 +80,16 @@ pub async fn fetch_columns(client: &Client, table: &str) -> Result<Vec<ColumnSch
 
 async fn copy_file(
     client: &Client,
-    table: &str,
+    arguments: &Arguments,
     columns: &[ColumnSchema],
     path: &Path,
     mut reader: FileReader,
 ) -> Result<u64> {
     let indexes = reader.list_column_indexes();
-    for index in (0..columns.len()).filter(|index| !indexes.contains(index)) {
+    let is_home_column = |index: &usize| columns[*index].name == HOME_COLUMN_NAME;
+    for index in
+        (0..columns.len()).filter(|index| !indexes.contains(index) && !is_home_column(index))
+    {
         eprintln!(
             "warning: {} has no column \"{}\", which gets its default",
             path.display(),
@@ -90,16 +100,36 @@ async fn copy_file(
         indexes.iter().map(|&index| quote_identifier(&columns[index].name)).collect();
     let statement = format!(
         "COPY {} ({}) FROM STDIN (FORMAT binary)",
-        quote_identifier(table),
+        quote_identifier(&arguments.table),
         names.join(", ")
     );
-    let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await?);
     let encoder = CopyEncoder::new(
         CopyEncoding::Binary,
         indexes.iter().map(|&index| columns[index].data_type.clone()),
         TimeZone::UTC,
     );
     let progress = create_progress_bar(path)?;
+    if let Some(home_index) = indexes.iter().position(is_home_column) {
+        let mut rows = SplitRows::new(client, &arguments.table, encoder).await?;
+        while let Some(batch) = reader.next().transpose()? {
+            rows.add_batch(&batch, home_index).with_context(|| path.display().to_string())?;
+            progress.set_position((100.0 * reader.get_progress()) as u64);
+        }
+        warn_of_skipped_rows(&reader, path);
+        if let Some(names) = &arguments.only_nodes {
+            rows.select_homes(names)?;
+        }
+        progress.set_message("sending to the homes");
+        let outcomes = rows.copy_to_homes(&arguments.connection, &statement).await;
+        progress.finish_and_clear();
+        return print_outcomes(path, outcomes);
+    }
+    ensure!(
+        arguments.only_nodes.is_none(),
+        "{}: --only-nodes needs the column cutwise_node",
+        path.display()
+    );
+    let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await?);
     let mut data = Vec::new();
     encoder.encode_header(None, &mut data);
     while let Some(batch) = reader.next().transpose()? {
@@ -111,16 +141,20 @@ async fn copy_file(
         }
         progress.set_position((100.0 * reader.get_progress()) as u64);
     }
+    warn_of_skipped_rows(&reader, path);
+    encoder.encode_trailer(&mut data);
+    sink.send(data.into()).await?;
+    progress.set_message("replicating");
+    sink.finish().await.with_context(|| path.display().to_string())
+}
+
+fn warn_of_skipped_rows(reader: &FileReader, path: &Path) {
     if let row_count @ 1.. = reader.get_skipped_row_count() {
         eprintln!(
             "warning: {}: skipped {row_count} empty rows; --keep-empty-rows loads them as NULLs",
             path.display()
         );
     }
-    encoder.encode_trailer(&mut data);
-    sink.send(data.into()).await?;
-    progress.set_message("replicating");
-    sink.finish().await.with_context(|| path.display().to_string())
 }
 
 fn create_progress_bar(path: &Path) -> Result<ProgressBar> {

@@ -31,6 +31,33 @@ fn load_applies_each_file_completely_or_not_at_all() {
 }
 
 #[test]
+fn load_splits_a_file_among_its_homes_and_reports_each() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    node.run_sql("CREATE TABLE notes (id BIGINT PRIMARY KEY)").unwrap();
+    cluster.nodes[2].run_sql("INSERT INTO notes VALUES (2)").unwrap();
+    let rows: String =
+        (0..30_000).map(|id| format!("{},{id}\n", ["a", "b", "c"][id % 3])).collect();
+    workspace.write_file("central.csv", format!("cutwise_node,id\n{rows}"));
+    workspace.write_file("invalid.csv", format!("cutwise_node,id\n{rows}d,-1\n"));
+    let load_file = |arguments: &[&str]| {
+        workspace.run_cutwise(&[&["load", "--dsn", &node.dsn, "--table=notes"], arguments].concat())
+    };
+    let count_rows =
+        || node.run_sql("SELECT cutwise_node, count(*) FROM notes GROUP BY 1 ORDER BY 1").unwrap();
+
+    assert_failure(load_file(&["invalid.csv"]), "row 30001: cutwise_node is \"d\"");
+    assert_eq!(count_rows(), "c,1");
+    assert_failure(load_file(&["central.csv"]), "--only-nodes c");
+    assert_eq!(count_rows(), "a,10000 b,10000 c,1");
+    node.run_sql("DELETE FROM notes WHERE cutwise_node = 'c'").unwrap();
+    let output = load_file(&["--only-nodes=c", "central.csv"]).unwrap();
+    assert!(output.starts_with("central.csv: node c: loaded 10000 rows\n"), "{output}");
+    assert_eq!(count_rows(), "a,10000 b,10000 c,10000");
+}
+
+#[test]
 fn sql_prints_tables_csv_and_json() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();

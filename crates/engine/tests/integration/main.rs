@@ -20,6 +20,7 @@ mod readable_nodes;
 mod replica_changes;
 mod retention;
 mod roles;
+mod routed_writes;
 mod sessions;
 mod stages;
 mod stale_catalogs;

@@ -99,10 +99,10 @@ impl Connection {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
-                    if error.state == SqlState::CANCELLED
-                        && let Some(error) = self.session.wait_for_termination().now_or_never()
+                    if let Some(cause) = self.session.wait_for_termination().now_or_never()
+                        && (error.state == SqlState::CANCELLED || error == cause)
                     {
-                        return Ok(Some(error));
+                        return Ok(Some(cause));
                     }
                     self.session.fail_transaction();
                     self.is_awaiting_sync = !ends_request;

@@ -23,8 +23,7 @@ impl Connection {
         copy: &CopyIn,
         is_last: bool,
     ) -> WireResult<StatementResult> {
-        let columns: Vec<_> =
-            copy.column_indexes.iter().map(|&index| copy.table.columns[index].clone()).collect();
+        let columns = copy.list_input_columns();
         let response = create_response(CopyInResponse::new, &copy.options, columns.len());
         self.writer.queue_message(Backend::CopyInResponse(response))?;
         self.writer.flush().await?;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use cutwise_algebra::Plan;
 use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant, fold_constants};
-use cutwise_types::{ColumnSchema, DataType, Error, Result, SqlState, TableSchema, TimeZone};
+use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::naming::get_unqualified_name;
 use super::query::count_values_columns;
 use super::scope::{Clause, Scope};
-use super::table::{HOME_COLUMN_NAME, find_column_indexes};
+use super::table::{HOME_COLUMN_NAME, create_home_column, find_column_indexes};
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
@@ -34,12 +34,7 @@ fn list_target_columns(table: &TableSchema, names: &[String]) -> Result<Vec<usiz
 
 fn add_home_column(table: &TableSchema) -> TableSchema {
     let mut table = table.clone();
-    table.columns.push(ColumnSchema {
-        name: HOME_COLUMN_NAME.into(),
-        data_type: DataType::Text,
-        is_nullable: false,
-        default_sql: Some("current_node()".into()),
-    });
+    table.columns.push(create_home_column());
     table
 }
 
@@ -54,7 +49,9 @@ impl Binder<'_> {
             (insert.by_name, "INSERT BY NAME"),
             (insert.output.is_some(), "OUTPUT"),
         ])?;
-        let table = self.find_local_table(name)?;
+        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
+        let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
+        let table = self.find_target_table(name, has_home_column)?;
         let alias = insert
             .table_alias
             .as_ref()
@@ -67,8 +64,6 @@ impl Binder<'_> {
             Some(_) => return Err(Error::unsupported("ON DUPLICATE KEY UPDATE")),
         };
         let returning = self.bind_returning(&table, &alias, insert.returning.as_deref())?;
-        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
-        let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
         let mut source = match has_home_column {
             true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
             false => self.bind_insert_source(&table, &names, insert)?,
@@ -93,16 +88,24 @@ impl Binder<'_> {
         Err(self.create_confinement_error("ON CONFLICT DO UPDATE", table, remedy))
     }
 
-    fn find_local_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
+    fn find_target_table(
+        &mut self,
+        name: &ast::ObjectName,
+        has_home_column: bool,
+    ) -> Result<Arc<TableSchema>> {
         let table = self.find_table(name)?;
         self.check_privilege(&table.name, Privilege::Insert)?;
         let current_node = self.context.get_current_node();
-        let Some(homes) = table.pinned_nodes.as_ref().filter(|homes| !homes.contains(current_node))
+        let Some(homes) = table
+            .pinned_nodes
+            .as_ref()
+            .filter(|homes| !has_home_column && !homes.contains(current_node))
         else {
             return Ok(table);
         };
         let message = format!(
-            "table \"{}\" has no fragment on node {}; connect to one of its home nodes: {}",
+            "table \"{}\" has no fragment on node {}; connect to one of its home nodes: {}, or \
+             name one in the column cutwise_node",
             table.name,
             self.context.get_node_name(current_node),
             self.format_node_names(homes)
@@ -259,11 +262,13 @@ impl Binder<'_> {
                 return Err(create_syntax_error("COPY FROM requires a table"));
             }
             (CopySource::Table { name, columns }, true) => {
-                let table = self.find_local_table(name)?;
-                let column_indexes = list_target_columns(
-                    &table,
-                    &columns.iter().map(fold_identifier).collect_vec(),
-                )?;
+                let names = columns.iter().map(fold_identifier).collect_vec();
+                let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
+                let table = self.find_target_table(name, has_home_column)?;
+                let column_indexes = match has_home_column {
+                    true => list_target_columns(&add_home_column(&table), &names)?,
+                    false => list_target_columns(&table, &names)?,
+                };
                 let default_row =
                     self.bind_default_row(&table)?.iter().map(evaluate_constant).try_collect()?;
                 return Ok(Statement::CopyIn(CopyIn {

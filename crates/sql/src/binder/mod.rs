@@ -50,7 +50,7 @@ use cte::Cte;
 pub(crate) use definition::get_public_name;
 use grouping::KeyDependency;
 use scope::Level;
-pub use table::HOME_COLUMN_NAME;
+pub use table::{HOME_COLUMN_NAME, create_home_column};
 
 const MAX_PLAN_DEPTH: usize = 400;
 /// The stack that a pass over a plan and an expression of the maximum depths may need.

@@ -1,10 +1,8 @@
-//! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only the current node's fragment.
-
-use std::sync::Arc;
+//! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only one fragment.
 
 use cutwise_algebra::{Plan, ScanColumn};
 use cutwise_expression::{Expr, fold_constants};
-use cutwise_types::{DataType, Error, Result, SqlState, TableSchema};
+use cutwise_types::{DataType, Error, NodeId, Result, SqlState, TableSchema};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -17,6 +15,7 @@ use crate::parser::fold_identifier;
 use crate::plan_factory::Ranking;
 use crate::predicate::{ColumnSet, references_any};
 use crate::properties::plan_references;
+use crate::statement::HOME_COLUMN_ID;
 use crate::{Modification, OutputColumn, Privilege, Returning};
 
 /// The clauses that the three statements share.
@@ -110,6 +109,7 @@ impl Binder<'_> {
         self.check_privilege(&table.name, clauses.command)?;
         let (mut scan, mut scope) = self.build_scan(&table);
         let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
+        let home_column = ColumnSet::from([scan.columns[table.columns.len()].1.id]);
         let row_id = self.factory.columns.allocate_field(DataType::BigInt);
         scan.columns.push((ScanColumn::RowId, row_id.clone()));
         if let Some(alias) = clauses.alias {
@@ -143,28 +143,23 @@ impl Binder<'_> {
                 }
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
             })?;
+        let has_home_predicate = plan_references(&plan, &home_column);
         let plan = self.finish_plan(plan)?;
-        self.check_confinement(&plan, &table, clauses.command.get_name())?;
-        Ok(Modification { table, plan, returning })
-    }
-
-    /// Checks that pruning left no home but the current node in the scan that yields row ids.
-    fn check_confinement(
-        &self,
-        plan: &Plan,
-        table: &Arc<TableSchema>,
-        command: &str,
-    ) -> Result<()> {
-        let current_node = self.context.get_current_node();
-        let is_unconfined = plan.list_scans().iter().any(|scan| {
-            scan.columns.iter().any(|(column, _)| *column == ScanColumn::RowId)
-                && scan.homes.iter().any(|home| home != current_node)
-        });
-        if !is_unconfined || self.is_describing() {
-            return Ok(());
-        }
-        let remedy = "add the predicate cutwise_node = current_node()";
-        Err(self.create_confinement_error(command, table, remedy))
+        let home = match list_modified_homes(&plan)[..] {
+            [] => None,
+            [home] if has_home_predicate || home == self.context.get_current_node() => Some(home),
+            _ if self.is_describing() => None,
+            _ => {
+                let remedy =
+                    "add the predicate cutwise_node = current_node() or cutwise_node = 'NAME'";
+                return Err(self.create_confinement_error(
+                    clauses.command.get_name(),
+                    &table,
+                    remedy,
+                ));
+            }
+        };
+        Ok(Modification { table, home, plan, returning })
     }
 
     pub(super) fn create_confinement_error(
@@ -178,8 +173,8 @@ impl Binder<'_> {
             .as_ref()
             .map_or("every node".into(), |homes| self.format_node_names(homes));
         let message = format!(
-            "{command} must be confined to the fragment of the connected node {}, but table \"{}\" \
-             has fragments on {homes}: {remedy}, or SET cutwise.scope = 'local'",
+            "{command} must be confined to the fragment of the connected node {} or of a named \
+             one, but table \"{}\" has fragments on {homes}: {remedy}, or SET cutwise.scope = 'local'",
             self.context.get_node_name(self.context.get_current_node()),
             table.name
         );
@@ -237,7 +232,7 @@ impl Binder<'_> {
         for item in
             self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?
         {
-            if !item.expr.get_columns().is_empty() {
+            if item.expr.get_columns().iter().any(|&id| id != HOME_COLUMN_ID) {
                 self.check_privilege(&table.name, Privilege::Select)?;
             }
             returning
@@ -247,6 +242,14 @@ impl Binder<'_> {
         }
         Ok(Some(returning))
     }
+}
+
+/// Returns the homes that pruning left in the scan that yields row ids.
+fn list_modified_homes(plan: &Plan) -> Vec<NodeId> {
+    let scans = plan.list_scans().into_iter();
+    let targets =
+        scans.filter(|scan| scan.columns.iter().any(|(column, _)| *column == ScanColumn::RowId));
+    targets.flat_map(|scan| scan.homes.iter()).unique().collect()
 }
 
 fn list_targets(assignment: &ast::Assignment) -> &[ast::ObjectName] {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_types::{DataType, Error, NodeSet, Result, SqlState, TableSchema};
+use cutwise_types::{ColumnSchema, DataType, Error, NodeSet, Result, SqlState, TableSchema};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -12,10 +12,20 @@ use super::Binder;
 use super::grouping::KeyDependency;
 use super::naming::split_object_name;
 use super::scope::{Relation, Scope};
+use crate::statement::HOME_COLUMN_ID;
 use crate::{CatalogRelation, Privilege};
 
 /// The hidden column that names a row's home node.
 pub const HOME_COLUMN_NAME: &str = "cutwise_node";
+
+pub fn create_home_column() -> ColumnSchema {
+    ColumnSchema {
+        name: HOME_COLUMN_NAME.into(),
+        data_type: DataType::Text,
+        is_nullable: false,
+        default_sql: Some("current_node()".into()),
+    }
+}
 
 pub fn find_column_index(table: &TableSchema, name: &str) -> Result<usize> {
     table.columns.iter().position(|column| column.name == name).ok_or_else(|| {
@@ -139,7 +149,7 @@ impl Binder<'_> {
         (scan, scope)
     }
 
-    /// Names the columns of a row of the current node's fragment, with ids from `first_id`.
+    /// Names the columns of a written row, with ids from `first_id`.
     pub(super) fn build_row_scope(
         &self,
         table: &TableSchema,
@@ -149,7 +159,7 @@ impl Binder<'_> {
         let columns = table.columns.iter().zip(first_id as u32..);
         let exprs =
             columns.map(|(column, id)| Expr::column(ColumnId(id), column.data_type.clone()));
-        let home = Expr::text(self.context.get_node_name(self.context.get_current_node()));
+        let home = Expr::column(HOME_COLUMN_ID, DataType::Text);
         build_table_scope(table, name, exprs.chain([home]))
     }
 

@@ -68,6 +68,11 @@ impl ParsedStatement {
         Self { syntax: Arc::new(syntax), literal_zone: None, summary: Arc::default() }
     }
 
+    /// Wraps a `statement` that another node has bound.
+    pub fn from_bound(statement: Statement, summary: Arc<str>) -> Self {
+        Self { summary, ..Self::new(Syntax::Command(Box::new(statement))) }
+    }
+
     /// Returns the start of the statement's text. It ends before any password.
     pub fn get_summary(&self) -> Arc<str> {
         self.summary.clone()

@@ -13,6 +13,7 @@ fn modifications_must_be_confined_to_the_current_node() {
     for sql in [
         "DELETE FROM notes",
         "TRUNCATE notes",
+        "UPDATE meters SET feeder = 1 WHERE cutwise_node = 's2'",
         "UPDATE meters SET feeder = 1 WHERE id = 2 AND cutwise_node = current_node()",
         "DELETE FROM meters WHERE cutwise_node = 's1' AND id IN (SELECT meter FROM readings)",
     ] {
@@ -22,7 +23,7 @@ fn modifications_must_be_confined_to_the_current_node() {
         "DELETE FROM meters WHERE id = 2",
         "TRUNCATE notes, feeders",
         "DELETE FROM meters WHERE cutwise_node = current_node() OR id = 2",
-        "UPDATE meters SET feeder = 1 WHERE cutwise_node = 's2'",
+        "UPDATE meters SET feeder = 1 WHERE cutwise_node IN ('s1', 's2')",
         "DELETE FROM meters USING readings r WHERE id = meter AND r.cutwise_node = current_node()",
     ] {
         catalog.is_local_scope = false;

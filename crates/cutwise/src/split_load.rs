@@ -1,0 +1,150 @@
+//! Splits the rows of a file by their column `cutwise_node`, and loads each home's in one
+//! transaction. The whole file is read first, so an invalid row leaves every home unchanged.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use cutwise_formats::CopyEncoder;
+use cutwise_types::Batch;
+use futures::{SinkExt, StreamExt, stream};
+use tokio_postgres::Client;
+
+use crate::client::{ConnectionArguments, format_error};
+
+/// The rows of a home move to the temporary file in chunks of this size.
+const CHUNK_BYTES: usize = 64 << 10;
+const MAX_CONNECTION_COUNT: usize = 16;
+
+pub struct SplitRows {
+    encoder: CopyEncoder,
+    /// Has an entry for each home of the table.
+    homes: BTreeMap<String, HomeRows>,
+    temporary_file: File,
+    row_count: u64,
+}
+
+/// `COPY` data without its header and trailer.
+#[derive(Default)]
+struct HomeRows {
+    /// The offset and length of each chunk in the temporary file.
+    chunks: Vec<(u64, usize)>,
+    /// The data after `chunks`.
+    buffer: Vec<u8>,
+}
+
+/// The name of a home, and the number of rows that it loaded.
+pub type HomeOutcome = (String, Result<u64>);
+
+impl SplitRows {
+    pub async fn new(client: &Client, table: &str, encoder: CopyEncoder) -> Result<Self> {
+        let query = "SELECT node FROM cutwise.nodes, cutwise.tables WHERE table_name = $1 \
+            AND coalesce(node = ANY (string_to_array(tables.nodes, ',')), true)";
+        let rows = client.query(query, &[&table]).await?;
+        let homes = rows.iter().map(|row| Ok((row.try_get(0)?, HomeRows::default())));
+        let temporary_file = tempfile::tempfile().context("cannot create a temporary file")?;
+        Ok(Self { encoder, homes: homes.collect::<Result<_>>()?, temporary_file, row_count: 0 })
+    }
+
+    pub fn add_batch(&mut self, batch: &Batch, home_index: usize) -> Result<()> {
+        for (row, name) in batch.columns[home_index].iter().enumerate() {
+            self.row_count += 1;
+            let name = name.as_text().unwrap_or_default();
+            let home = self.homes.get_mut(name).with_context(|| {
+                format!(
+                    "row {}: cutwise_node is \"{name}\", which is no home of the table",
+                    self.row_count
+                )
+            })?;
+            self.encoder.encode_row(batch, row, &mut home.buffer);
+            if home.buffer.len() >= CHUNK_BYTES {
+                home.chunks.push((self.temporary_file.stream_position()?, home.buffer.len()));
+                self.temporary_file
+                    .write_all(&home.buffer)
+                    .context("cannot write a file in TMPDIR")?;
+                home.buffer.clear();
+            }
+        }
+        Ok(())
+    }
+
+    /// Discards the rows of every home that is not in `names`.
+    pub fn select_homes(&mut self, names: &[String]) -> Result<()> {
+        for name in names {
+            ensure!(
+                self.homes.contains_key(name),
+                "--only-nodes names \"{name}\", which is no home of the table"
+            );
+        }
+        self.homes.retain(|name, _| names.contains(name));
+        Ok(())
+    }
+
+    /// Runs `statement`, a `COPY`, for each home that has rows. A failure does not stop the others.
+    pub async fn copy_to_homes(
+        &self,
+        connection: &ConnectionArguments,
+        statement: &str,
+    ) -> Vec<HomeOutcome> {
+        let homes = self
+            .homes
+            .iter()
+            .filter(|(_, rows)| !rows.chunks.is_empty() || !rows.buffer.is_empty());
+        let copies = stream::iter(homes).map(async |(name, rows): (&String, &HomeRows)| {
+            (name.clone(), self.copy_rows(connection, statement, rows).await)
+        });
+        let outcomes: BTreeMap<_, _> =
+            copies.buffer_unordered(MAX_CONNECTION_COUNT).collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    async fn copy_rows(
+        &self,
+        connection: &ConnectionArguments,
+        statement: &str,
+        rows: &HomeRows,
+    ) -> Result<u64> {
+        let client = connection.connect().await?;
+        let mut sink = pin!(client.copy_in::<_, Bytes>(statement).await?);
+        let mut data = Vec::new();
+        self.encoder.encode_header(None, &mut data);
+        sink.send(data.into()).await?;
+        for &(offset, length) in &rows.chunks {
+            let mut chunk = vec![0; length];
+            self.temporary_file.read_exact_at(&mut chunk, offset)?;
+            sink.send(chunk.into()).await?;
+        }
+        let mut data = rows.buffer.clone();
+        self.encoder.encode_trailer(&mut data);
+        sink.send(data.into()).await?;
+        Ok(sink.finish().await?)
+    }
+}
+
+/// Returns the number of loaded rows, or an error if any home failed.
+pub fn print_outcomes(path: &Path, outcomes: Vec<HomeOutcome>) -> Result<u64> {
+    let (path, mut total_count, mut failed_names) = (path.display(), 0, Vec::new());
+    for (name, outcome) in outcomes {
+        match outcome {
+            Ok(row_count) => {
+                println!("{path}: node {name}: loaded {row_count} rows");
+                total_count += row_count;
+            }
+            Err(error) => {
+                println!("{path}: node {name}: failed: {}", format_error(&error));
+                failed_names.push(name);
+            }
+        }
+    }
+    ensure!(
+        failed_names.is_empty(),
+        "{path}: loaded {total_count} rows, but not those of every home; to load the others, pass --only-nodes {}",
+        failed_names.join(",")
+    );
+    Ok(total_count)
+}

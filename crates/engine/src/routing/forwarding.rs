@@ -1,0 +1,224 @@
+//! The client's side of a transaction that writes to another home.
+
+use cutwise_algebra::Plan;
+use cutwise_encoding::{decode_batch, encode_batch};
+use cutwise_runtime::{run_blocking, run_compute_unless};
+use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, truncate_text};
+
+use super::channel::Channel;
+use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
+use crate::commit::MAX_QUOTED_CHARACTERS;
+use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::{Session, StatementResult, TransactionStatus};
+
+/// Converting fewer bytes costs less than the switch to another thread.
+const MAX_INLINE_BYTES: usize = 4096;
+/// The memory of the rows of one `Copy` operation.
+const COPY_CHUNK_BYTES: usize = 2 << 20;
+
+pub struct RoutedTransaction {
+    channel: Channel,
+    sequence_number: u64,
+    /// The earliest savepoint that was restored since the home last confirmed a step.
+    rollback_id: Option<u64>,
+    /// Whether the latest step commits.
+    is_committing: bool,
+    is_committed: bool,
+}
+
+impl RoutedTransaction {
+    pub fn record_rollback(&mut self, savepoint_id: u64) {
+        self.rollback_id = Some(self.rollback_id.map_or(savepoint_id, |id| id.min(savepoint_id)));
+    }
+}
+
+pub async fn encode_rows(rows: Batch) -> Vec<u8> {
+    match rows.estimate_bytes() <= MAX_INLINE_BYTES {
+        true => encode_batch(&rows),
+        false => run_blocking(move || encode_batch(&rows)).await,
+    }
+}
+
+pub(super) async fn decode_rows(bytes: Vec<u8>) -> Result<Batch> {
+    run_compute_unless(bytes.len() <= MAX_INLINE_BYTES, move || decode_batch(&bytes)).await
+}
+
+impl Session {
+    /// Returns the other node that has uncommitted writes of the transaction.
+    pub(crate) fn get_routed_home(&self) -> Option<NodeId> {
+        let routed = self.transaction.routed.as_ref();
+        routed
+            .filter(|_| !self.transaction.writes.routed_tables.is_empty())
+            .map(|routed| routed.channel.home)
+    }
+
+    /// Runs an `INSERT`, `UPDATE` or `DELETE` on `home`. If it is the whole transaction, the home also
+    /// commits it, and so can retry it after a conflict.
+    pub(crate) async fn forward_statement(
+        &mut self,
+        home: NodeId,
+        operation: Operation,
+    ) -> Result<StatementResult> {
+        let columns = match &operation {
+            Operation::Insert { returning, .. } | Operation::Modify { returning, .. } => {
+                returning.as_ref().map(|returning| returning.columns.clone())
+            }
+            _ => None,
+        };
+        let output = self.forward_operation(home, operation, self.is_whole_transaction).await?;
+        let mut result = StatementResult::from_tag(output.tag);
+        if let Some((columns, rows)) = columns.zip(output.rows) {
+            let batch = decode_rows(rows).await?;
+            result.rows = Some(self.hold_rows(columns, batch)?);
+        }
+        Ok(result)
+    }
+
+    pub(crate) async fn forward_rows(
+        &mut self,
+        home: NodeId,
+        table: TableId,
+        rows: &Batch,
+    ) -> Result<()> {
+        let chunk_count = rows.estimate_bytes().div_ceil(COPY_CHUNK_BYTES).max(1);
+        let indexes = Vec::from_iter(0..rows.row_count as u32);
+        for indexes in indexes.chunks(rows.row_count.div_ceil(chunk_count).max(1)) {
+            let rows = encode_rows(rows.take(indexes)).await;
+            self.forward_operation(home, Operation::Copy { table, rows }, false).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the home that must run `plan`, because it reads the transaction's writes there.
+    pub(crate) fn find_query_home(&self, plan: &Plan) -> Option<NodeId> {
+        let tables = &self.transaction.writes.routed_tables;
+        self.get_routed_home().filter(|&home| {
+            plan.list_scans()
+                .iter()
+                .any(|scan| tables.contains(&scan.table) && scan.homes.contains(home))
+        })
+    }
+
+    pub(crate) async fn forward_query(&mut self, home: NodeId, plan: Plan) -> Result<Batch> {
+        let output = self.forward_operation(home, Operation::Query(plan), false).await?;
+        decode_rows(output.rows.unwrap_or_default()).await
+    }
+
+    pub(crate) async fn commit_routed_writes(&mut self) -> Result<()> {
+        let Some(home) = self.get_routed_home() else { return Ok(()) };
+        let interruption = self.wait_for_interruption();
+        let result = tokio::select! {
+            biased;
+            result = Box::pin(self.forward_operation(home, Operation::Commit, true)) => result.map(drop),
+            error = interruption => Err(error),
+        };
+        result.map_err(|error| self.classify_routed_error(error))
+    }
+
+    /// Turns `error` into 40003 if the home may have committed.
+    pub(crate) fn classify_routed_error(&self, error: Error) -> Error {
+        let outcome = match &self.transaction.routed {
+            Some(routed) if routed.is_committed => "committed, but its result is lost",
+            Some(routed) if routed.is_committing && routed.channel.is_in_doubt => {
+                "has an unknown outcome"
+            }
+            _ => return error,
+        };
+        let statement = truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS);
+        Error::new(
+            SqlState::OUTCOME_UNKNOWN,
+            format!("the statement \"{statement}\" {outcome}: {error}"),
+        )
+    }
+
+    async fn forward_operation(
+        &mut self,
+        home: NodeId,
+        operation: Operation,
+        is_last: bool,
+    ) -> Result<StepOutput> {
+        // Waiting for another node must not block this node's writers.
+        self.transaction.write_guard = None;
+        let timeout = self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        let context = self.describe_routed_write(home, &operation);
+        if self.get_routed_home().is_none() {
+            let channel = Channel::open(self.node.clone(), home, &self.get_user(), timeout).await;
+            self.transaction.routed = Some(RoutedTransaction {
+                channel: channel.map_err(|error| error.add_context(&context))?,
+                sequence_number: 0,
+                rollback_id: None,
+                is_committing: false,
+                is_committed: false,
+            });
+        }
+        self.transaction.writes.routed_tables.extend(operation.get_written_table());
+        loop {
+            let mut step = self.build_step(operation.clone(), is_last)?;
+            let routed = self.transaction.routed.as_mut().expect("the channel is open");
+            routed.sequence_number += 1;
+            routed.is_committing = is_last;
+            (step.sequence_number, step.rollback_id) = (routed.sequence_number, routed.rollback_id);
+            let reply = routed.channel.send_step(step, timeout).await;
+            match reply.map_err(|error| error.add_context(&context))? {
+                StepReply::Finished(output) => {
+                    let mut output = output?;
+                    (routed.rollback_id, routed.is_committed) = (None, is_last);
+                    if is_last {
+                        self.transaction.writes.routed_tables.clear();
+                    }
+                    self.notices.append(&mut output.notices);
+                    self.warnings.append(&mut output.warnings);
+                    return Ok(output);
+                }
+                StepReply::NewerCatalog(version) => {
+                    drop(self.node.catalog.wait_for_version(version).await?)
+                }
+                StepReply::UnknownSession => {
+                    let message = "the node rolled the transaction back, after a restart, a \
+                                   timeout or the termination of its session";
+                    return Err(Error::new(SqlState::UNAVAILABLE, message).add_context(&context));
+                }
+            }
+        }
+    }
+
+    /// Leaves `sequence_number` and `rollback_id` to the caller.
+    fn build_step(&mut self, operation: Operation, is_last: bool) -> Result<Step> {
+        let catalog = self.node.catalog.get_snapshot();
+        let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
+        let binding = Binding::new(&operation, self.bound_catalog.clone(), view_names);
+        if !matches!(operation, Operation::Commit) {
+            binding.check_catalog(&catalog)?;
+        }
+        if let Some(login) = &mut self.login {
+            login.check_role(&catalog)?;
+        }
+        Ok(Step {
+            sequence_number: 0,
+            catalog_version: catalog.version,
+            view_names: binding.view_names,
+            statement_text: truncate_text(&self.statement_text, MAX_QUOTED_CHARACTERS).into(),
+            settings: self.get_settings().list_overrides(),
+            rollback_id: None,
+            savepoint_ids: self
+                .transaction
+                .savepoints
+                .iter()
+                .map(|savepoint| savepoint.id)
+                .collect(),
+            is_in_block: self.transaction.status != TransactionStatus::Idle,
+            is_last,
+            operation,
+        })
+    }
+
+    fn describe_routed_write(&self, home: NodeId, operation: &Operation) -> String {
+        let (catalog, mut tables) =
+            (self.node.catalog.get_snapshot(), self.transaction.writes.routed_tables.clone());
+        tables.extend(operation.get_written_table());
+        let names =
+            tables.iter().filter_map(|&id| Some(catalog.get_table_by_id(id)?.name.as_str()));
+        let names = Vec::from_iter(names).join(", ");
+        format!("cannot write to {names} on node {}", catalog.topology.get_name(home))
+    }
+}

@@ -1,0 +1,142 @@
+//! The messages between a session and its remote session.
+//!
+//! Any message may be lost, delayed or sent again. An operation runs at most once, because it names
+//! a remote session that no other `Open` and no restart can create, and that session accepts each
+//! sequence number once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::Plan;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_execution::is_binding_valid;
+use cutwise_sql::{OnConflict, Returning};
+use cutwise_types::{Error, Result, SqlState, TableId};
+use serde::{Deserialize, Serialize};
+
+/// A remote session rolls back after this long without a message.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// The reply is the id of a new remote session.
+    Open {
+        role_name: String,
+    },
+    Session {
+        session_id: u64,
+        message: SessionMessage,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SessionMessage {
+    /// The reply is a [`StepReply`].
+    Step(Box<Step>),
+    /// The reply is whether the step with this sequence number is running.
+    Probe(u64),
+    KeepAlive,
+    Close,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Step {
+    /// Increases from 1. A step cancels an earlier one that is still running.
+    pub sequence_number: u64,
+    /// A version in which `operation` has the meaning that it was bound with.
+    pub catalog_version: u64,
+    pub view_names: Vec<String>,
+    pub statement_text: String,
+    pub settings: Vec<(String, String)>,
+    /// Before `operation`, the changes since the first savepoint with at least this id are undone.
+    pub rollback_id: Option<u64>,
+    /// The savepoints that exist when `operation` starts.
+    pub savepoint_ids: Vec<u64>,
+    pub is_in_block: bool,
+    /// Whether the transaction commits after `operation`.
+    pub is_last: bool,
+    pub operation: Operation,
+}
+
+/// Rows are encoded batches with every column of the table.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Operation {
+    Insert {
+        table: TableId,
+        rows: Vec<u8>,
+        on_conflict: Option<OnConflict>,
+        returning: Option<Returning>,
+    },
+    Copy {
+        table: TableId,
+        rows: Vec<u8>,
+    },
+    Modify {
+        table: TableId,
+        is_update: bool,
+        plan: Plan,
+        returning: Option<Returning>,
+    },
+    /// A query that must see the transaction's writes.
+    Query(Plan),
+    Commit,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum StepReply {
+    Finished(Result<StepOutput>),
+    /// The step did not run, because the home has this later catalog version.
+    NewerCatalog(u64),
+    /// The remote session has ended, or the home has restarted.
+    UnknownSession,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StepOutput {
+    pub tag: String,
+    /// An encoded batch.
+    pub rows: Option<Vec<u8>>,
+    pub notices: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+/// The catalog entries that give an operation its meaning.
+pub struct Binding {
+    pub catalog: Arc<CatalogSnapshot>,
+    pub view_names: Vec<String>,
+    tables: Vec<TableId>,
+}
+
+impl Operation {
+    pub fn get_written_table(&self) -> Option<TableId> {
+        match self {
+            Self::Insert { table, .. } | Self::Copy { table, .. } | Self::Modify { table, .. } => {
+                Some(*table)
+            }
+            Self::Query(_) | Self::Commit => None,
+        }
+    }
+}
+
+impl Binding {
+    pub fn new(
+        operation: &Operation,
+        catalog: Arc<CatalogSnapshot>,
+        view_names: Vec<String>,
+    ) -> Self {
+        let mut tables = Vec::from_iter(operation.get_written_table());
+        if let Operation::Modify { plan, .. } | Operation::Query(plan) = operation {
+            tables.extend(plan.list_scans().iter().map(|scan| scan.table));
+        }
+        Self { catalog, view_names, tables }
+    }
+
+    pub fn check_catalog(&self, current: &CatalogSnapshot) -> Result<()> {
+        if is_binding_valid(&self.catalog, current, &self.tables, &self.view_names) {
+            return Ok(());
+        }
+        let message = "a table, a view or the topology changed during the statement";
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
+    }
+}

@@ -1,0 +1,108 @@
+//! Runs the steps of another node's transaction on this home.
+
+use std::sync::Arc;
+
+use cutwise_algebra::Plan;
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_sql::{Insert, Modification, Query, Statement};
+use cutwise_types::{Error, Result, TableId};
+
+use super::forwarding::{decode_rows, encode_rows};
+use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
+use crate::login::Login;
+use crate::settings::{IDLE_SESSION_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, Settings};
+use crate::{Command, Session, TransactionStatus};
+
+impl Session {
+    pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
+        let result = match self.node.catalog.wait_for_version(step.catalog_version).await {
+            Ok(catalog) if catalog.version > step.catalog_version => {
+                return StepReply::NewerCatalog(catalog.version);
+            }
+            Ok(catalog) => self.apply_step(step, catalog).await,
+            Err(error) => Err(error),
+        };
+        if result.is_err() {
+            // Even an implicit transaction must not continue without the writes that it has lost.
+            self.transaction.status = TransactionStatus::Failed;
+        }
+        StepReply::Finished(result)
+    }
+
+    async fn apply_step(
+        &mut self,
+        step: Step,
+        catalog: Arc<CatalogSnapshot>,
+    ) -> Result<StepOutput> {
+        self.adopt_session_state(&step)?;
+        let get_table = |id: TableId| {
+            let table = catalog.get_table_by_id(id).cloned();
+            table.ok_or_else(|| Error::internal(format!("table {id:?} is not in the catalog")))
+        };
+        self.routed_binding = Some(Binding::new(&step.operation, catalog.clone(), step.view_names));
+        let text: Arc<str> = step.statement_text.into();
+        self.record_statement_start(text.clone());
+        let statement = match step.operation {
+            Operation::Commit => {
+                return self.finish_pipeline().await.map(|()| StepOutput::default());
+            }
+            Operation::Copy { table, rows } => {
+                self.reset_interruption()?;
+                self.buffer_copied_rows(&get_table(table)?, decode_rows(rows).await?).await?;
+                return Ok(StepOutput::default());
+            }
+            Operation::Insert { table, rows, on_conflict, returning } => {
+                let table = get_table(table)?;
+                let types = table.columns.iter().map(|column| column.data_type.clone());
+                let source = Plan::from_batch(types, &decode_rows(rows).await?);
+                Statement::Insert(Insert {
+                    table,
+                    source,
+                    has_home_column: false,
+                    on_conflict,
+                    returning,
+                })
+            }
+            Operation::Modify { table, is_update, plan, returning } => {
+                let (table, home) = (get_table(table)?, Some(self.node.get_id()));
+                let construct = if is_update { Statement::Update } else { Statement::Delete };
+                construct(Modification { table, home, plan, returning })
+            }
+            Operation::Query(plan) => Statement::Query(Query { plan, columns: Vec::new() }),
+        };
+        let command = Command::from_bound(statement, text, &self.node.resources.memory);
+        let result = self.execute_command(&command, &[], step.is_last).await?.into_result()?;
+        let rows = match result.rows {
+            Some(rows) => Some(encode_rows(rows.batch).await),
+            None => None,
+        };
+        let (notices, warnings) = (self.take_notices(), self.take_warnings());
+        Ok(StepOutput { tag: result.tag, rows, notices, warnings })
+    }
+
+    /// Copies the settings, savepoints and transaction status of the client's session.
+    fn adopt_session_state(&mut self, step: &Step) -> Result<()> {
+        self.mirror_savepoints(step.rollback_id, &step.savepoint_ids)?;
+        self.transaction.status = match step.is_in_block {
+            true => TransactionStatus::Active,
+            false => TransactionStatus::Idle,
+        };
+        // The client's node has checked the login against the same catalog version.
+        let role_name = self.get_user();
+        self.login = Some(Login::new(&role_name, self.node.get_verifier(&role_name)));
+        self.committed_settings = Settings::default();
+        let mut settings = (step.settings.iter())
+            .filter(|(name, _)| name != IDLE_SESSION_TIMEOUT && name != IDLE_TRANSACTION_TIMEOUT);
+        settings.try_for_each(|(name, value)| self.committed_settings.set_value(name, value))
+    }
+
+    /// In a remote session, replaces the binding of each attempt with that of the client's node.
+    pub(crate) fn adopt_routed_binding(&mut self) -> Result<()> {
+        if let Some(binding) = &self.routed_binding {
+            binding.check_catalog(&self.bound_catalog)?;
+            self.bound_catalog = binding.catalog.clone();
+            self.bound_views.lock().extend(binding.view_names.iter().cloned());
+        }
+        Ok(())
+    }
+}
