@@ -38,6 +38,11 @@ const FENCED_PERIOD: Duration = Duration::from_secs(5);
 const MAX_LINK_SILENCE: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// `both` treats the candidates alike. With `follow`, the second gets each entry without a ping, as
+/// soon as it is sent to the first.
+static WRITE_POLICY: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("CUTWISE_WRITE_POLICY").unwrap_or_default());
+
 struct Replicator<'a> {
     context: &'a Context,
     copy: &'a LocalCopy,
@@ -201,7 +206,16 @@ impl Replicator<'_> {
                 && peer.untracked_expiry.is_none_or(|expiry| expiry <= Instant::now())
                 && self.context.mesh.is_neighbour_up(peer.node)
         };
+        let is_sent = |position| {
+            position < state.fragment.position
+                || state
+                    .pending
+                    .iter()
+                    .any(|entry| entry.position > position && entry.send_stopwatch.is_some())
+        };
         state.get_home().peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
+            || *WRITE_POLICY == "both"
+            || *WRITE_POLICY == "follow" && is_sent(session.position)
             || state.has_pending_configuration()
             || list_pending_segments(state).next().is_some()
             || state.count_lag_bytes(session.position).is_none_or(|bytes| bytes > MAX_LAG_BYTES)
