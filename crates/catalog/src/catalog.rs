@@ -11,7 +11,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::consensus::{ConsensusClient, MinTerms, run_consensus};
+use crate::consensus::{
+    ConsensusClient, MinTerms, ReplicaConfirmation, poll_voter_logs, run_consensus,
+};
 use crate::file::{CatalogFile, IDENTITY_FILE, SNAPSHOT_FILE};
 use crate::flooding::Flooder;
 use crate::genesis::GENESIS_VERSION;
@@ -80,7 +82,7 @@ impl Catalog {
             handle.wait_until_synchronized().await;
             tokio::join!(
                 biased;
-                run_consensus(history.clone(), consensus_file, min_terms),
+                run_consensus(history.clone(), handle.client.clone(), consensus_file, min_terms),
                 establish_identity(history, handle.client),
             );
         };
@@ -165,6 +167,17 @@ impl Catalog {
                 format!("catalog version {version} did not arrive within {VERSION_TIMEOUT:?}");
             Error::new(SqlState::UNAVAILABLE, message)
         })
+    }
+
+    /// Brings the snapshot up to every change that concerns the copies on this node. Unlike
+    /// [`Self::refresh`], it needs no leader, and only half of the voters. Fails with 57P03.
+    pub async fn confirm_replicas(&self) -> Result<ReplicaConfirmation> {
+        match poll_voter_logs(&self.history).await {
+            Some((version, confirmation)) => {
+                self.wait_for_version(version).await.map(|_| confirmation)
+            }
+            None => self.refresh().await.map(|_| ReplicaConfirmation::ReadsAndSeals),
+        }
     }
 
     /// Returns a snapshot with every change acknowledged before the call. Fails with 57P03 if too

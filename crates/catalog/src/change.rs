@@ -11,7 +11,7 @@ use cutwise_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates, choose_voters};
+use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates};
 use crate::{AccessChange, CatalogSnapshot, RecoveryChange, Role, ScramVerifier, Seal, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +115,8 @@ pub enum CatalogChange {
     ExtendVoters,
     /// The first of these gives the cluster its identifier, which is not part of a snapshot.
     AssignClusterId(cutwise_transport::ClusterId),
+    /// Moves one vote, if the mesh has room for a wider spacing of the voters.
+    SpreadVoters,
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -240,6 +242,10 @@ impl CatalogSnapshot {
             ExtendVoters => {
                 self.has_extended_voters = true;
                 self.replace_voters()
+            }
+            SpreadVoters => {
+                self.spread_voters();
+                Ok(())
             }
             BeginRemoval { expected_topology_version, nodes } => {
                 self.leaving_nodes.extend(nodes.iter());
@@ -407,12 +413,7 @@ impl CatalogSnapshot {
 
     /// Replaces the removed and retired voters. The remaining ones must be able to commit that.
     fn replace_voters(&mut self) -> Result<()> {
-        let voters = choose_voters(
-            &self.topology,
-            &self.retired_nodes,
-            &self.voters,
-            self.has_extended_voters,
-        );
+        let voters = self.choose_voters();
         let leaving = self.voters.difference(&voters);
         let names: Vec<&str> = leaving.iter().map(|node| self.topology.get_name(node)).collect();
         let message = format!(

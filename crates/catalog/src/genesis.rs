@@ -8,13 +8,16 @@ use cutwise_topology::Topology;
 use cutwise_types::{NodeSet, Result, TableId, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::placement::{assign_missing_candidates, choose_voters};
+use crate::placement::assign_missing_candidates;
+use crate::voters::choose_spread_voters;
 use crate::{AccessControl, CatalogChange, CatalogSnapshot, Role};
 
 pub(crate) const GENESIS_VERSION: u64 = 1;
-/// Differs between the fingerprints that format versions 1 and 2 derive from one configuration,
-/// because they choose different voters.
-const FORMAT_BIT: u64 = 1;
+/// These differ between the fingerprints that two format versions derive from one configuration, if
+/// they choose different voters.
+const EXTENDED_VOTERS_BIT: u64 = 1;
+const SPREAD_VOTERS_BIT: u64 = 2;
+const FORMAT_BITS: u64 = EXTENDED_VOTERS_BIT | SPREAD_VOTERS_BIT;
 
 impl CatalogSnapshot {
     /// Derives version 1. Equal arguments give equal snapshots. `tables` get identifiers from 1, in
@@ -27,13 +30,15 @@ impl CatalogSnapshot {
         let no_nodes = NodeSet::new();
         let mut candidates = Vec::new();
         assign_missing_candidates(&topology, &no_nodes, &mut candidates);
+        let (voters, voter_spacing) = choose_spread_voters(&topology, &no_nodes);
         let mut snapshot = Self {
             genesis_fingerprint: 0,
             version: GENESIS_VERSION,
             tables: BTreeMap::new(),
             views: BTreeMap::new(),
             roles: BTreeMap::new(),
-            voters: choose_voters(&topology, &no_nodes, &no_nodes, true),
+            voters,
+            voter_spacing,
             has_extended_voters: true,
             topology,
             topology_version: GENESIS_VERSION,
@@ -66,14 +71,15 @@ impl CatalogSnapshot {
             topology.get_links().iter().map(|link| (link.source, link.target)).collect();
         let role_names: Vec<&String> = self.roles.keys().collect();
         xxh3_64(&encode_message(&(names, links, role_names, &self.tables, &self.views)))
-            ^ FORMAT_BIT
+            ^ EXTENDED_VOTERS_BIT
+            ^ if self.voter_spacing > 0 { SPREAD_VOTERS_BIT } else { 0 }
     }
 
     /// Takes addresses, rates and latencies from the configuration, unless the topology has been
     /// changed on the running cluster.
     pub(crate) fn apply_configuration(&mut self, genesis: &Self) {
         if self.topology_version == GENESIS_VERSION
-            && self.genesis_fingerprint | FORMAT_BIT == genesis.genesis_fingerprint | FORMAT_BIT
+            && self.genesis_fingerprint | FORMAT_BITS == genesis.genesis_fingerprint | FORMAT_BITS
         {
             self.topology = genesis.topology.clone();
         }

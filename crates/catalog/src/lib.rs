@@ -17,10 +17,12 @@ mod identity;
 mod placement;
 mod recovery_state;
 mod snapshot;
+mod voters;
 
 pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
+pub use consensus::ReplicaConfirmation;
 pub use identity::load_identity;
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};

@@ -1,21 +1,15 @@
-//! Chooses replica candidates and voters.
+//! Chooses replica candidates.
 //!
 //! Every node repeats these choices, so they use integer arithmetic only, and changing them changes
 //! the catalog's format.
 
 use std::collections::VecDeque;
 
-use cutwise_topology::{Graph, Topology};
+use cutwise_topology::Topology;
 use cutwise_types::{NodeId, NodeSet};
 use petgraph::unionfind::UnionFind;
 
 pub const MAX_CANDIDATE_COUNT: usize = 2;
-/// A restarted voter reads half of the voters, not counting itself. Eight is the least count at
-/// which the catalog survives a restart of all nodes without any three of them.
-const MAX_VOTER_COUNT: usize = 8;
-const FORMAT_1_MAX_VOTER_COUNT: usize = 5;
-/// A voter may be one hop farther from the centre for each of its links, up to this many.
-const MAX_REWARDED_DEGREE: usize = 4;
 
 /// The biconnected components of a topology. Two neighbours of a node stay connected without it if
 /// and only if their links to it are in the same component.
@@ -101,33 +95,4 @@ pub(crate) fn assign_missing_candidates(
         candidates[home.index()] = connected_pair.unwrap_or(options);
         add_loads(&mut loads, &candidates[home.index()]);
     }
-}
-
-/// Keeps the eligible nodes of `current`, and fills the vacancies with nodes that have many links
-/// and are near the centre of the mesh.
-pub(crate) fn choose_voters(
-    topology: &Topology,
-    retired_nodes: &NodeSet,
-    current: &NodeSet,
-    has_extended_voters: bool,
-) -> NodeSet {
-    let max_count = if has_extended_voters { MAX_VOTER_COUNT } else { FORMAT_1_MAX_VOTER_COUNT };
-    let nodes = topology.list_nodes();
-    let eligible = nodes.difference(retired_nodes);
-    let mut voters = current.intersection(&eligible);
-    if voters.len() == max_count {
-        return voters;
-    }
-    let graph = Graph::new(topology);
-    let hop_counts =
-        graph.get_hop_counts(graph.find_centre(&nodes).expect("a topology is connected"));
-    let mut options: Vec<NodeId> = eligible.difference(&voters).iter().collect();
-    options.sort_by_key(|&node| {
-        let missing_link_count =
-            MAX_REWARDED_DEGREE.saturating_sub(topology.get_neighbours(node).len());
-        (usize::from(hop_counts[node.index()]) + missing_link_count, missing_link_count)
-    });
-    options.truncate(max_count - voters.len());
-    voters.extend(options);
-    voters
 }

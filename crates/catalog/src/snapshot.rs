@@ -47,6 +47,9 @@ pub struct CatalogSnapshot {
     pub access: AccessControl,
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]
     pub recovery: crate::RecoveryState,
+    /// The hops that a new voter keeps from the others, if it can.
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    pub voter_spacing: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,9 +15,10 @@ pub struct StoreConfiguration {
     /// Whether the node has compared its catalog with its neighbours' since it started. Until then
     /// it accepts no entries.
     pub is_synchronized: bool,
-    /// Runs since the start of the last quorum read, whose result this version includes. Without
-    /// one, the catalog may come from a restored disk and have wrong seals.
-    pub quorum_read: Option<Stopwatch>,
+    /// The last quorum read, whose result this version includes. Without one, the catalog may come
+    /// from a restored disk and have wrong seals.
+    pub quorum_read: Option<QuorumRead>,
+    pub voters: NodeSet,
     /// Whether no catalog change can be committed without this node.
     pub is_in_every_quorum: bool,
     /// The ordered replica candidates of each home, indexed by node. A changed list takes effect
@@ -35,6 +36,15 @@ pub struct StoreConfiguration {
     pub possible_losses: BTreeMap<NodeId, PossibleLoss>,
     /// A table below this identifier that is not in `tables` was dropped.
     pub next_table_id: TableId,
+}
+
+/// Shows that the configuration has every change that ends a read of a copy on this node.
+#[derive(Clone, Copy, Debug)]
+pub struct QuorumRead {
+    /// Runs since the start of the read.
+    pub stopwatch: Stopwatch,
+    /// Whether a read of this process has also covered every seal that an earlier one stored.
+    pub has_confirmed_seals: bool,
 }
 
 /// While a home has a seal, its candidates refuse its entries.

@@ -28,7 +28,7 @@ mod survivors;
 mod write;
 
 pub use bulk::{BulkLoad, StagedRows};
-pub use configuration::{HandoverState, SealState, StoreConfiguration};
+pub use configuration::{HandoverState, QuorumRead, SealState, StoreConfiguration};
 pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
 pub use cutwise_types::Position;
 pub use divergence::DivergedCopy;

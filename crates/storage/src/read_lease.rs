@@ -40,7 +40,8 @@ fn get_lease_age(configuration: &StoreConfiguration, state: &CopyState) -> Durat
         Role::Replica(replica) => replica.read_lease,
         Role::Home(_) => None,
     };
-    let leases = granted_lease.iter().chain(&configuration.quorum_read);
+    let leases =
+        granted_lease.iter().chain(configuration.quorum_read.as_ref().map(|read| &read.stopwatch));
     leases.map(Stopwatch::get_elapsed_time).min().unwrap_or(Duration::MAX)
 }
 

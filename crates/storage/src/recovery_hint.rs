@@ -13,6 +13,11 @@ pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String
     let (configuration, topology) = (context.get_configuration(), context.mesh.get_topology());
     let unreachable_nodes =
         topology.list_nodes().difference(context.mesh.get_link_state().get_reachable_nodes());
+    // The command needs a majority of the voters.
+    if 2 * configuration.voters.intersection(&unreachable_nodes).len() >= configuration.voters.len()
+    {
+        return "; too few catalog voters are reachable, see `cutwise status`".to_owned();
+    }
     let undeclared_nodes = unreachable_nodes.difference(&configuration.lost_nodes);
     // This node is then more likely to be cut off than the others are to be lost.
     if undeclared_nodes.len() >= context.mesh.get_link_state().get_reachable_nodes().len() {

@@ -49,7 +49,7 @@ impl ConsensusClient {
         xxh3_64(&encode_message(&self.create_proposal_id()))
     }
 
-    fn create_proposal_id(&self) -> ProposalId {
+    pub(super) fn create_proposal_id(&self) -> ProposalId {
         let sequence = self.proposal_count.fetch_add(1, Ordering::Relaxed);
         ProposalId { node: self.history.mesh.get_node(), seed: self.seed, sequence }
     }
@@ -121,7 +121,12 @@ impl ConsensusClient {
         let snapshot = self.history.get_snapshot();
         let names: Vec<&str> =
             snapshot.voters.iter().map(|voter| snapshot.topology.get_name(voter)).collect();
-        let message = format!("no majority of the catalog voters ({}) answered", names.join(", "));
+        let mut message =
+            format!("no majority of the catalog voters ({}) answered", names.join(", "));
+        let link_state = self.history.mesh.get_link_state();
+        if let Some(advice) = snapshot.describe_missing_voters(link_state.get_reachable_nodes()) {
+            message = format!("{message}; {advice}");
+        }
         match is_outcome_unknown {
             true => {
                 Error::new(SqlState::OUTCOME_UNKNOWN, message + "; the change may still be applied")

@@ -1,6 +1,7 @@
 //! Orders catalog changes with the `openraft` library.
 
 mod client;
+mod leaderless_read;
 mod min_terms;
 mod network;
 mod recovery;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::CatalogChange;
 
 pub(crate) use client::ConsensusClient;
+pub use leaderless_read::ReplicaConfirmation;
+pub(crate) use leaderless_read::poll_voter_logs;
 pub(crate) use min_terms::MinTerms;
 pub(crate) use voter::run_consensus;
 

@@ -44,6 +44,10 @@ pub(super) enum Request {
     ReadVersion,
     /// Applies to the receiver's current recovery only.
     DeclareLost(NodeSet),
+    /// Asks a recovered voter whether its last entries concern the replicas on `node`.
+    InspectLog {
+        node: NodeId,
+    },
 }
 
 pub(super) type AppendReply = Result<Option<LogId>, StreamAppendError<RaftTypes>>;

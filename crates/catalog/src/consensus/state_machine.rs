@@ -26,7 +26,7 @@ pub(super) struct AppliedState {
     pub last_applied: Option<LogId>,
     pub membership: StoredMembershipOf<RaftTypes>,
     /// It may lag behind the flooded snapshot of this node.
-    catalog: Arc<CatalogSnapshot>,
+    pub catalog: Arc<CatalogSnapshot>,
     outcomes: VecDeque<(ProposalId, Outcome)>,
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     cluster_id: Option<ClusterId>,
@@ -41,6 +41,22 @@ impl AppliedState {
             outcomes: VecDeque::new(),
             cluster_id: None,
         }
+    }
+
+    pub fn apply_proposal(&mut self, proposal: &Proposal) -> Outcome {
+        let Self { catalog, outcomes, .. } = self;
+        if let Some((_, outcome)) = outcomes.iter().find(|(id, _)| *id == proposal.id) {
+            return outcome.clone();
+        }
+        let outcome = catalog.apply_change(&proposal.change).map(|next| {
+            *catalog = Arc::new(next);
+            catalog.version
+        });
+        if outcomes.len() == MAX_RETAINED_OUTCOMES {
+            outcomes.pop_front();
+        }
+        outcomes.push_back((proposal.id, outcome.clone()));
+        outcome
     }
 
     pub fn into_snapshot(self) -> RaftSnapshot {
@@ -80,24 +96,13 @@ impl StateMachine {
             self.state.cluster_id.get_or_insert(id);
             self.publish_state();
         }
-        let AppliedState { catalog, outcomes, .. } = &mut self.state;
-        if let Some((_, outcome)) = outcomes.iter().find(|(id, _)| *id == proposal.id) {
-            return outcome.clone();
-        }
-        let base = catalog.get_position();
-        let outcome = catalog.apply_change(&proposal.change).map(|next| {
-            *catalog = Arc::new(next);
-            catalog.version
-        });
-        if catalog.version > base.version {
+        let base = self.state.catalog.get_position();
+        let outcome = self.state.apply_proposal(&proposal);
+        if self.state.catalog.version > base.version {
             self.history.append_change(base, proposal.change, self.history.mesh.get_node());
             // This has an effect only if the node was not at `base`.
-            self.history.install_snapshot(catalog);
+            self.history.install_snapshot(&self.state.catalog);
         }
-        if outcomes.len() == MAX_RETAINED_OUTCOMES {
-            outcomes.pop_front();
-        }
-        outcomes.push_back((proposal.id, outcome.clone()));
         outcome
     }
 

@@ -13,8 +13,8 @@ use openraft::{EntryPayload, LogState, Membership, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::RaftTypes;
 use super::state_machine::AppliedState;
+use super::{Proposal, RaftTypes};
 use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
 
@@ -56,14 +56,31 @@ impl RaftLog {
 
     /// Returns the voters of the last membership: two sets during a change, and none at first.
     pub fn list_voter_sets(&self) -> Vec<NodeSet> {
-        let unapplied =
-            self.entries.values().filter(|entry| Some(entry.log_id) > self.snapshot.last_applied);
-        let logged = unapplied.rev().find_map(|entry| match &entry.payload {
+        let logged = self.list_unapplied_entries().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(membership),
             _ => None,
         });
         let sets = logged.unwrap_or(self.snapshot.membership.membership()).get_joint_config();
         sets.iter().map(|voters| voters.iter().copied().map(NodeId).collect()).collect()
+    }
+
+    pub fn list_unapplied_proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.list_unapplied_entries().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(proposal) => Some(proposal),
+            _ => None,
+        })
+    }
+
+    /// Lists the entries that follow the snapshot.
+    fn list_unapplied_entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.values().filter(|entry| Some(entry.log_id) > self.snapshot.last_applied)
+    }
+
+    #[cfg(test)]
+    pub fn append_proposal(&mut self, proposal: Proposal) {
+        let log_id = LogId::new(Vote::new(1, 0).leader_id, self.entries.len() as u64);
+        self.entries
+            .insert(log_id.index, Entry { log_id, payload: EntryPayload::Normal(proposal) });
     }
 }
 

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use super::Raft;
-use super::client::LeaderReply;
+use super::client::{ConsensusClient, LeaderReply};
+use super::leaderless_read::LogReport;
 use super::min_terms::MinTerms;
 use super::network::{
     AppendReply, Request, VOTER_CALL_TIMEOUT, VoterNetwork, compute_voter_round_trip,
@@ -25,9 +25,10 @@ use super::network::{
 use super::recovery::{StoredState, recover_state};
 use super::state_machine::StateMachine;
 use super::store::{Vote, VoterStore};
-use crate::CatalogSnapshot;
+use super::{Proposal, Raft};
 use crate::file::CatalogFile;
 use crate::history::{History, choose_class};
+use crate::{CatalogChange, CatalogSnapshot};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,12 +41,13 @@ const ABSENT_NODE: u16 = u16::MAX;
 
 struct Voter {
     history: Arc<History>,
+    client: Arc<ConsensusClient>,
     file: CatalogFile,
     min_terms: MinTerms,
     /// The nodes that an operator has declared lost since the last recovery began.
     lost_nodes: Mutex<NodeSet>,
     /// `None` until recovery has finished.
-    raft: Mutex<Option<Raft>>,
+    raft: Mutex<Option<(Raft, VoterStore)>>,
 }
 
 /// Stops Raft's tasks when the future that runs them is dropped.
@@ -53,7 +55,7 @@ struct RaftGuard<'a>(&'a Voter);
 
 impl Drop for RaftGuard<'_> {
     fn drop(&mut self) {
-        if let Some(raft) = self.0.raft.lock().take()
+        if let Some((raft, _)) = self.0.raft.lock().take()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             runtime.spawn(async move { raft.shutdown().await });
@@ -62,9 +64,20 @@ impl Drop for RaftGuard<'_> {
 }
 
 /// Runs on every node until it is dropped.
-pub(crate) async fn run_consensus(history: Arc<History>, file: CatalogFile, min_terms: MinTerms) {
-    let voter =
-        Voter { history, file, min_terms, lost_nodes: Mutex::default(), raft: Mutex::new(None) };
+pub(crate) async fn run_consensus(
+    history: Arc<History>,
+    client: Arc<ConsensusClient>,
+    file: CatalogFile,
+    min_terms: MinTerms,
+) {
+    let voter = Voter {
+        history,
+        client,
+        file,
+        min_terms,
+        lost_nodes: Mutex::default(),
+        raft: Mutex::new(None),
+    };
     futures::future::join(voter.serve_requests(), voter.supervise_raft()).await;
 }
 
@@ -128,20 +141,29 @@ impl Voter {
         let store = VoterStore::new(state, self.file.clone());
         let state_machine = StateMachine::new(store.clone(), history.clone());
         let config = Arc::new(build_raft_config(&history.get_snapshot(), mesh.get_node()));
-        let raft =
-            Raft::new(mesh.get_node().0, config, VoterNetwork(mesh.clone()), store, state_machine);
+        let raft = Raft::new(
+            mesh.get_node().0,
+            config,
+            VoterNetwork(mesh.clone()),
+            store.clone(),
+            state_machine,
+        );
         let raft = raft.await.map_err(convert_error)?;
         if is_new_cluster && history.get_snapshot().voters.first() == Some(mesh.get_node()) {
             raft.trigger().elect(true).await.map_err(convert_error)?;
         }
-        *self.raft.lock() = Some(raft.clone());
+        *self.raft.lock() = Some((raft.clone(), store));
         let _guard = RaftGuard(self);
+        let mut spread_version = 0;
         loop {
             let voters = history.get_snapshot().voters.clone();
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_error)?;
+            let update = async {
+                self.update_membership(&raft).await?;
+                self.spread_voters(&raft, &voters, &mut spread_version).await
+            };
             if raft.is_leader()
-                && let Ok(Err(error)) =
-                    timeout(VOTER_CALL_TIMEOUT, self.update_membership(&raft)).await
+                && let Ok(Err(error)) = timeout(VOTER_CALL_TIMEOUT, update).await
             {
                 tracing::debug!(%error, "cannot change the catalog voters yet");
             }
@@ -166,6 +188,34 @@ impl Voter {
             raft.add_learner(voter, EmptyNode {}, true).await.map_err(convert_error)?;
         }
         raft.change_membership(voters, false).await.map(drop).map_err(convert_error)
+    }
+
+    /// Moves one vote if the voters can be spread wider. Raft's membership is `voters`, so it lags by
+    /// one vote at most. `spread_version` is the last topology version that needed no move.
+    async fn spread_voters(
+        &self,
+        raft: &Raft,
+        voters: &NodeSet,
+        spread_version: &mut u64,
+    ) -> Result<()> {
+        let (snapshot, change) = (self.history.get_snapshot(), CatalogChange::SpreadVoters);
+        let are_reachable =
+            |voters: &NodeSet| voters.iter().all(|voter| self.history.mesh.is_reachable(voter));
+        if snapshot.topology_version == *spread_version
+            || !snapshot.has_extended_voters
+            || snapshot.voters != *voters
+            || !are_reachable(voters)
+        {
+            return Ok(());
+        }
+        let next = snapshot.apply_change(&change)?;
+        if next.version == snapshot.version {
+            *spread_version = snapshot.topology_version;
+        } else if are_reachable(&next.voters) {
+            let proposal = Proposal { id: self.client.create_proposal_id(), change };
+            raft.client_write(proposal).await.map_err(convert_error)?;
+        }
+        Ok(())
     }
 
     async fn serve_requests(&self) {
@@ -204,7 +254,7 @@ impl Voter {
 
     /// Returns `None` to decline the request.
     async fn handle_request(&self, request: Request) -> Option<Bytes> {
-        let raft = self.raft.lock().clone();
+        let (raft, store) = self.raft.lock().clone().unzip();
         match request {
             // A former voter answers too, because Raft's membership may still name it.
             Request::ReadState { last_log_id, min_terms } => encode_reply(
@@ -229,6 +279,14 @@ impl Voter {
             Request::DeclareLost(nodes) => {
                 self.lost_nodes.lock().extend(nodes.iter());
                 Some(encode_message(&true))
+            }
+            Request::InspectLog { node } => {
+                let log = store?.state.lock().log.clone();
+                Some(encode_message(&LogReport::new(
+                    &log,
+                    self.history.get_snapshot().version,
+                    node,
+                )))
             }
             Request::PreVote(request) => encode_reply(raft?.pre_vote(request).await),
             Request::InstallSnapshot { vote, state } => {

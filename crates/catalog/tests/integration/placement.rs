@@ -40,3 +40,18 @@ fn replicas_are_balanced_and_voters_are_well_connected() {
     assert_eq!(snapshot.voters.len(), 8);
     assert!(snapshot.voters.iter().all(|voter| snapshot.topology.get_neighbours(voter).len() >= 3));
 }
+
+#[test]
+fn voters_of_a_large_mesh_and_their_replacements_are_far_apart() {
+    let genesis = create_genesis(TopologyKind::Mesh, 640);
+    let change =
+        CatalogChange::SetRetired { node: genesis.voters.first().unwrap(), is_retired: true };
+    let graph = Graph::new(&genesis.topology);
+    for voters in [genesis.apply_change(&change).unwrap().voters, genesis.voters] {
+        assert_eq!(voters.len(), 8);
+        for voter in voters.iter() {
+            let is_near = |&other: &NodeId| graph.get_hop_count(voter, other) < Some(5);
+            assert_eq!(voters.iter().filter(is_near).count(), 1);
+        }
+    }
+}

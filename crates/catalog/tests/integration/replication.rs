@@ -26,11 +26,14 @@ struct Cluster {
 
 impl Cluster {
     async fn start(kind: TopologyKind, node_count: usize) -> Self {
+        Self::start_from(create_genesis(kind, node_count)).await
+    }
+
+    async fn start_from(genesis: CatalogSnapshot) -> Self {
         cutwise_runtime::run_inline_on_this_thread();
-        let (genesis, network) = (create_genesis(kind, node_count), MemoryNetwork::new());
         let mut cluster = Self {
             genesis,
-            network,
+            network: MemoryNetwork::new(),
             disks: BTreeMap::new(),
             running: BTreeMap::new(),
             run_count: 0,
@@ -382,4 +385,29 @@ fn a_seed_determines_the_run() {
         runtime.unwrap().block_on(run_fault_schedule(seed))
     };
     (0..3).for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_cluster_spreads_its_voters_and_keeps_its_changes() {
+    for table_count in [0, 1] {
+        let genesis = create_genesis(TopologyKind::Mesh, 40);
+        let voters =
+            genesis.topology.list_nodes().difference(&genesis.voters).iter().take(8).collect();
+        let mut cluster =
+            Cluster::start_from(CatalogSnapshot { voters, voter_spacing: 0, ..genesis.clone() })
+                .await;
+        if table_count > 0 {
+            cluster.propose(create_table("first")).await.unwrap();
+        }
+        sleep(SECOND / 100).await;
+        cluster.running.clear();
+        cluster.genesis = genesis.clone();
+        for node in genesis.topology.list_nodes().iter() {
+            cluster.start_node(node).await;
+        }
+        sleep(45 * SECOND).await;
+        cluster.propose(create_table("second")).await.unwrap();
+        let snapshot = cluster.check_agreement().await;
+        assert_eq!((&snapshot.voters, snapshot.tables.len()), (&genesis.voters, table_count + 1));
+    }
 }

@@ -35,8 +35,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .await?;
         println!("\nReplicas of {node}:");
         print_results(&client, "SELECT * FROM cutwise.replicas", OutputFormat::Table).await?;
-        print_recovery_command(&client).await?;
-        print_losses(&client).await?;
+        print_advice(&client).await?;
         ensure!(
             bad_node_count + bad_link_count == 0,
             "{bad_node_count} nodes and {bad_link_count} links are not healthy"
@@ -45,41 +44,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Prints nothing on a node that reaches only a minority, because that node may be the one cut off.
-async fn print_recovery_command(client: &Client) -> Result<()> {
-    // A running node that stays unreadable may need a node that is already declared lost.
-    let query = "SELECT string_agg(node, ',' ORDER BY node) FILTER (WHERE NOT is_reachable) \
-                 FROM cutwise.nodes \
-                 HAVING bool_or(NOT is_reachable) AND bool_or(NOT is_readable AND NOT is_lost) \
-                 AND count(*) FILTER (WHERE NOT is_reachable AND NOT is_lost) \
-                     < count(*) FILTER (WHERE is_reachable)";
-    if let Some(row) = client.query_opt(query, &[]).await? {
-        let names: &str = row.try_get(0)?;
-        println!(
-            "\nIf queries or writes stay refused, and the unreachable nodes are switched off and \
-             stay off, run:\n  cutwise recover --lost {names}"
-        );
-    }
-    Ok(())
-}
-
-async fn print_losses(client: &Client) -> Result<()> {
-    let query = "SELECT node, may_lack_writes, diverged_tables FROM cutwise.nodes \
-                 WHERE may_lack_writes OR diverged_tables <> '' ORDER BY node";
-    for row in client.query(query, &[]).await? {
-        let (node, tables): (&str, &str) = (row.try_get(0)?, row.try_get(2)?);
-        if row.try_get(1)? {
-            println!(
-                "\nThe rows of {node} may lack acknowledged writes since a forced recovery. Start \
-                 the lost nodes with their data directories. If those are gone, end the warnings \
-                 with:\n  cutwise recover --acknowledge-loss {node}"
-            );
-        }
-        if !tables.is_empty() {
-            println!(
-                "\nThese tables keep rows that {node} has lost. Insert them there again, then drop \
-                 the tables:\n  {tables}"
-            );
+async fn print_advice(client: &Client) -> Result<()> {
+    for row in client.query("SELECT advice, command FROM cutwise.advice", &[]).await? {
+        println!("\n{}", row.try_get::<_, &str>(0)?);
+        if let Some(command) = row.try_get::<_, Option<&str>>(1)? {
+            println!("  {command}");
         }
     }
     Ok(())

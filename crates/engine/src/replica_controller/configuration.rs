@@ -1,8 +1,8 @@
 //! Passes catalog versions and quorum reads to the store.
 
-use cutwise_catalog::CatalogSnapshot;
+use cutwise_catalog::{CatalogSnapshot, ReplicaConfirmation};
 use cutwise_runtime::Stopwatch;
-use cutwise_storage::{HandoverState, SealState, StoreConfiguration};
+use cutwise_storage::{HandoverState, QuorumRead, SealState, StoreConfiguration};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -26,6 +26,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         version: catalog.version,
         is_synchronized: false,
         quorum_read: None,
+        voters: catalog.voters.clone(),
         is_in_every_quorum: false,
         candidates: catalog.candidates.clone(),
         seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
@@ -44,12 +45,16 @@ pub(super) async fn run_store_configuration(node: &Node) {
 }
 
 /// Only nodes next to an outage need one, which spares the voters a request from each node.
-async fn run_quorum_reads(node: &Node, quorum_read: &watch::Sender<Option<Stopwatch>>) {
+async fn run_quorum_reads(node: &Node, quorum_read: &watch::Sender<Option<QuorumRead>>) {
+    let mut has_confirmed_seals = false;
     loop {
         node.store.wait_for_quorum_read_request().await;
         let stopwatch = Stopwatch::start();
-        match node.catalog.refresh().await {
-            Ok(_) => drop(quorum_read.send_replace(Some(stopwatch))),
+        match node.catalog.confirm_replicas().await {
+            Ok(confirmation) => {
+                has_confirmed_seals |= confirmation == ReplicaConfirmation::ReadsAndSeals;
+                quorum_read.send_replace(Some(QuorumRead { stopwatch, has_confirmed_seals }));
+            }
             Err(error) => {
                 tracing::debug!(%error, "a quorum read failed");
                 sleep(RETRY_INTERVAL / 5).await;
@@ -58,7 +63,7 @@ async fn run_quorum_reads(node: &Node, quorum_read: &watch::Sender<Option<Stopwa
     }
 }
 
-async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<Stopwatch>>) {
+async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<QuorumRead>>) {
     node.catalog.wait_until_synchronized().await;
     let mut snapshots = node.catalog.watch_snapshot();
     let mut stored_versions = node.catalog.watch_stored_version();

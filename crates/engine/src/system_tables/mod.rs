@@ -5,6 +5,7 @@
 
 mod access;
 mod activity;
+mod advice;
 mod functions;
 mod objects;
 mod operations;
@@ -44,6 +45,7 @@ pub fn read_system_table(
     let node = context.node.as_ref()?;
     Some(match name {
         "nodes" => operations::list_nodes(node, context),
+        "advice" => advice::list_advice(node),
         "links" => operations::list_links(node),
         "fragments" => operations::list_fragments(node),
         "replicas" => operations::list_replicas(node),

@@ -27,4 +27,5 @@ mod stale_catalogs;
 mod stored_metadata;
 mod system_tables;
 mod transactions;
+mod voter_outages;
 mod writes;

@@ -49,8 +49,9 @@ pub(crate) async fn open_session(
 
 pub(crate) async fn wait_for_quorum_read(context: &Context, copy: &LocalCopy) -> Result<()> {
     context.quorum_read_request.notify_one();
-    let confirmation =
-        copy.wait_until(|_| context.get_configuration().quorum_read.is_some().into());
+    let confirmation = copy.wait_until(|_| {
+        context.get_configuration().quorum_read.is_some_and(|read| read.has_confirmed_seals).into()
+    });
     timeout(QUORUM_READ_TIMEOUT, confirmation).await.map_err(|_| {
         create_refusal("neither the other candidate nor the catalog voters have ruled out a seal")
     })

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cutwise_runtime::{Stopwatch, spawn_task};
 use cutwise_segment::TableSnapshot;
 use cutwise_storage::{
-    CopyStatus, Disk, DiskImage, FragmentSeeder, MemoryDisk, PendingWrite, Pin, Store,
+    CopyStatus, Disk, DiskImage, FragmentSeeder, MemoryDisk, PendingWrite, Pin, QuorumRead, Store,
     StoreConfiguration, find_rows_by_key,
 };
 use cutwise_topology::Topology;
@@ -102,7 +102,9 @@ async fn configure_store(
         tokio::select! {
             biased;
             Ok(()) = configurations.changed() => {}
-            () = store.wait_for_quorum_read_request(), if has_quorum => quorum_read = Some(Stopwatch::start()),
+            () = store.wait_for_quorum_read_request(), if has_quorum => {
+                quorum_read = Some(QuorumRead { stopwatch: Stopwatch::start(), has_confirmed_seals: true });
+            }
             else => return,
         }
         store.set_configuration(StoreConfiguration {
@@ -129,6 +131,7 @@ impl Cluster {
                 version: 1,
                 is_synchronized: true,
                 quorum_read: None,
+                voters: topology.list_nodes(),
                 is_in_every_quorum: false,
                 handovers: BTreeMap::new(),
                 lost_nodes: Default::default(),

@@ -1,0 +1,71 @@
+//! `cutwise.advice`: what an operator can do about unreachable nodes and lost writes.
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_sql::CatalogRelation;
+
+use super::TableBuilder;
+use super::operations::join_names;
+use crate::Node;
+
+struct Advice {
+    text: String,
+    command: Option<String>,
+}
+
+pub fn list_advice(node: &Node) -> CatalogRelation {
+    let catalog = node.catalog.get_snapshot();
+    TableBuilder::new(
+        advise_on_outage(node, &catalog).into_iter().chain(advise_on_losses(&catalog)),
+    )
+    .add_column("advice", |advice| advice.text.clone())
+    .add_column("command", |advice| advice.command.clone())
+    .build()
+}
+
+fn advise_on_outage(node: &Node, catalog: &CatalogSnapshot) -> Option<Advice> {
+    let link_state = node.mesh.get_link_state();
+    let reachable_nodes = link_state.get_reachable_nodes();
+    if let Some(remedy) = catalog.describe_missing_voters(reachable_nodes) {
+        let text =
+            format!("The catalog cannot change, so no node can be declared lost. First {remedy}.");
+        return Some(Advice { text, command: None });
+    }
+    let unreachable_nodes = catalog.topology.list_nodes().difference(reachable_nodes);
+    let undeclared_count = unreachable_nodes.difference(&catalog.recovery.lost_nodes).len();
+    // A running node that stays unreadable may need a node that is already declared lost.
+    let may_help = undeclared_count > 0
+        || !reachable_nodes.intersection(link_state.get_unreadable_nodes()).is_empty();
+    // A node that reaches only a minority is more likely to be cut off than the others to be lost.
+    let reaches_majority = undeclared_count < reachable_nodes.len();
+    let names = join_names(&catalog.topology, unreachable_nodes.iter());
+    (may_help && reaches_majority && !names.is_empty()).then(|| Advice {
+        text: "If queries or writes stay refused, and the unreachable nodes are switched off and \
+               stay off, run:"
+            .to_owned(),
+        command: Some(format!("cutwise recover --lost {names}")),
+    })
+}
+
+fn advise_on_losses(catalog: &CatalogSnapshot) -> Vec<Advice> {
+    let (mut items, incomplete_homes) = (Vec::new(), catalog.list_incomplete_homes());
+    for home in catalog.topology.list_nodes().iter() {
+        let (name, tables) = (catalog.topology.get_name(home), catalog.list_diverged_tables(home));
+        if !tables.is_empty() {
+            let text = format!(
+                "Rows that {name} has lost are kept in {}. Insert them on {name} again, then drop \
+                 those tables.",
+                tables.join(", ")
+            );
+            items.push(Advice { text, command: None });
+        }
+        if incomplete_homes.contains(home) {
+            let text = format!(
+                "The rows of {name} may lack acknowledged writes since a forced recovery. Start the \
+                 lost nodes with their data directories. If those are gone, end the warnings with:"
+            );
+            let command = Some(format!("cutwise recover --acknowledge-loss {name}"));
+            items.push(Advice { text, command });
+        }
+    }
+    items
+}

@@ -1,0 +1,68 @@
+//! Outages that leave the catalog without a majority of its voters.
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::DiskImage;
+use cutwise_topology::{Topology, TopologyKind};
+use cutwise_types::NodeId;
+use tokio::time::sleep;
+
+use crate::harness::check_script;
+use crate::healing::*;
+
+/// Returns a grid with diagonals, and its voters, of which no two are neighbours.
+async fn start_dense_grid() -> (TestCluster, Vec<NodeId>) {
+    let pairs = (0..25).flat_map(|right: usize| (0..right).map(move |left| (left, right)));
+    let pairs = pairs
+        .filter(|(left, right)| right / 5 - left / 5 <= 1 && (left % 5).abs_diff(right % 5) <= 1);
+    let cluster = start_cluster(Topology::from_pairs(25, &Vec::from_iter(pairs)).unwrap()).await;
+    assert_eq!(cluster.genesis.voter_spacing, 2);
+    let voters = cluster.genesis.voters.iter().collect();
+    (cluster, voters)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_five() {
+    let (cluster, voters) = start_dense_grid().await;
+    voters[..4].iter().for_each(|&voter| cluster.crash_node(voter));
+    for _ in 0..8 {
+        sleep(5 * SECOND).await;
+        check_script(&cluster, &format!("7: {COUNT} => [25]")).await;
+    }
+    cluster.crash_node(voters[4]);
+    sleep(20 * SECOND).await;
+    let script = format!(
+        "7: {COUNT} => 57P03 too few catalog voters are reachable, see `cutwise status`
+         7: SELECT command IS NULL FROM cutwise.advice WHERE advice LIKE '%at least 2 of%' => [t]"
+    );
+    check_script(&cluster, &script).await;
+    for &voter in &voters[..2] {
+        cluster.get_disk(voter).restore_image(DiskImage::default());
+        cluster.start_node(voter).await.unwrap();
+    }
+    check_service(&cluster, 25).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_answer_on_both_sides_of_an_even_partition() {
+    let cluster = start_cluster(Topology::generate(TopologyKind::Clique, 8, 1).unwrap()).await;
+    let is_across = |side: u8, home: u16| {
+        let mut candidates = cluster.genesis.get_candidates(NodeId(home)).iter();
+        side >> home & 1 == 0 && candidates.all(|node| side >> node.0 & 1 == 1)
+    };
+    let find_home = |side: u8| (0..8).find(|&home| is_across(side, home));
+    let is_suitable =
+        |&side: &u8| side.count_ones() == 4 && find_home(side).and(find_home(!side)).is_some();
+    let side = (0..=u8::MAX).find(is_suitable).unwrap();
+    set_partition(
+        &cluster,
+        &Vec::from_iter((0..8).filter(|node| side >> node & 1 == 1).map(NodeId)),
+    );
+    sleep(40 * SECOND).await;
+    for side in [side, !side] {
+        let (reader, home) = (side.trailing_zeros(), find_home(side).unwrap());
+        let script = format!(
+            "{reader}: {COUNT} WHERE cutwise_node = 's00{home}' => [1]\n{home}: {INSERT} => 57P03"
+        );
+        check_script(&cluster, &script).await;
+    }
+}
