@@ -85,10 +85,14 @@ fn check_snapshot(
     snapshot: &BTreeSet<usize>,
     read_times: &[Option<Time>],
 ) -> Result<(), String> {
+    if !query.warned_homes.is_empty() && !history.has_forced_recovery {
+        return Err(format!("warns of {:?} without a forced recovery", query.warned_homes));
+    }
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
     for (number, write) in history.writes.iter().enumerate() {
         if snapshot.contains(&number)
             || !is_in_scope(query, write)
+            || query.warned_homes.contains(write.node)
             || history.may_be_discarded(write.node, query.end_time)
         {
             continue;

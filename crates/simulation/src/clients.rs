@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_engine::{Node, StatementResult, TestCluster};
-use cutwise_types::{NodeId, Result, SqlState};
+use cutwise_types::{NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,10 +25,13 @@ pub struct History {
     pub writes: Vec<WriteRecord>,
     pub queries: Vec<QueryRecord>,
     pub actions: Vec<ActionRecord>,
-    /// When the removal of a node with FORCE was first submitted.
-    pub forced_removal_times: BTreeMap<NodeId, Time>,
+    /// Since when the rows of a home may be missing without a warning, as after a forced removal.
+    pub discard_times: BTreeMap<NodeId, Time>,
     /// A transaction may fail with 40001 if a node is added during one of its statements.
     pub has_added_node: bool,
+    pub has_forced_recovery: bool,
+    /// A node that runs on the disk of another installation gets no statements.
+    pub foreign_node: Option<NodeId>,
     pub clock_offsets: BTreeMap<NodeId, ClockOffset>,
     event_count: u64,
     /// The writers that may start a write. A write with an unknown outcome may take effect at any
@@ -50,9 +53,9 @@ impl History {
         offset.max = offset.max.max(offset.current);
     }
 
-    /// Whether a forced removal may have discarded the rows of `home` before `time`.
+    /// Whether an operator may have discarded the rows of `home` before `time`.
     pub fn may_be_discarded(&self, home: NodeId, time: Time) -> bool {
-        self.forced_removal_times.get(&home).is_some_and(|&removal_time| removal_time < time)
+        self.discard_times.get(&home).is_some_and(|&removal_time| removal_time < time)
     }
 }
 
@@ -74,6 +77,8 @@ pub struct QueryRecord {
     pub start_time: Time,
     pub end_time: Time,
     pub result: Result<Vec<Row>>,
+    /// The homes whose rows may lack acknowledged writes, according to a warning.
+    pub warned_homes: NodeSet,
 }
 
 impl std::fmt::Debug for Time {
@@ -151,7 +156,11 @@ impl Clients {
             "SET cutwise.content_cache = 'all'; "
         };
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
-        let result = self.run_sql(node, &format!("{prefix}{}", shape.format_sql())).await?;
+        let text = format!("{prefix}{}", shape.format_sql());
+        let (result, warnings) = self.run_sql_with_warnings(node, &text).await?;
+        let words = warnings.iter().flat_map(|warning| warning.split([' ', ',']));
+        let warned_homes =
+            words.filter_map(|word| self.cluster.genesis.topology.find_node(word)).collect();
         let (end_time, status) =
             (self.record_time(), result.as_ref().map(drop).map_err(Clone::clone));
         tracing::info!("{prefix}{shape:?} on {node:?} from {start_time:?}: {status:?}");
@@ -163,6 +172,7 @@ impl Clients {
             start_time,
             end_time,
             result,
+            warned_homes,
         });
         Some(status)
     }
@@ -178,12 +188,26 @@ impl Clients {
 
     /// A new node accepts no client until it has received the cluster's roles.
     pub fn find_serving_node(&self, node: NodeId) -> Option<Node> {
-        self.cluster.get_node(node).filter(|node| !node.catalog.get_snapshot().roles.is_empty())
+        let is_foreign = self.history.lock().foreign_node == Some(node);
+        self.cluster
+            .get_node(node)
+            .filter(|node| !is_foreign && !node.catalog.get_snapshot().roles.is_empty())
     }
 
     pub async fn run_sql(&self, node: NodeId, text: &str) -> Option<Result<StatementResult>> {
+        Some(self.run_sql_with_warnings(node, text).await?.0)
+    }
+
+    async fn run_sql_with_warnings(
+        &self,
+        node: NodeId,
+        text: &str,
+    ) -> Option<(Result<StatementResult>, Vec<String>)> {
         let shutdown = self.find_serving_node(node)?.shutdown;
-        let statement = self.cluster.run_sql(node, text);
+        let statement = async {
+            let mut session = self.cluster.open_session(node);
+            (session.run_sql(text).await, session.take_warnings())
+        };
         tokio::select! {
             biased;
             () = shutdown.cancelled() => None,

@@ -3,6 +3,7 @@
 //! The nodes are the product's own, on in-memory links and disks and under a paused clock. A seed
 //! selects the topology, the statements and the faults. docs/simulation.md describes the method.
 
+mod advice;
 mod audit;
 mod checker;
 mod clients;

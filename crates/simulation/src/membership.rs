@@ -65,7 +65,7 @@ impl Clients {
                 if catalog.topology.list_nodes().iter().any(|other| catalog.is_joining(other)) {
                     return None;
                 }
-                self.history.lock().forced_removal_times.entry(node).or_insert(start_time);
+                self.history.lock().discard_times.entry(node).or_insert(start_time);
                 statement.push_str(" FORCE");
             }
             TopologyChange::AddNode { .. } => self.history.lock().has_added_node = true,

@@ -5,6 +5,7 @@
 
 mod operations;
 mod outages;
+mod recovery;
 mod schedules;
 
 use std::sync::Arc;
@@ -46,12 +47,15 @@ struct Scenario {
     statements: JoinSet<()>,
     backups: Backups,
     fault_count: usize,
+    /// Names the schedule in the message of a failure.
+    failure_prefix: String,
 }
 
 pub async fn run_scenario(seed: u64) -> Result<Summary, String> {
     let mut scenario = Scenario::start(seed).await?;
-    let outcome = match seed % 5 {
+    let outcome = match seed % 6 {
         4 => scenario.run_outage_schedule().await,
+        5 => scenario.run_recovery_schedule().await,
         _ => scenario.run_schedule().await,
     };
     let progress = match outcome {
@@ -59,7 +63,9 @@ pub async fn run_scenario(seed: u64) -> Result<Summary, String> {
         failure => failure,
     };
     let history = scenario.clients.history.lock();
-    check_history(&history).and(progress)?;
+    check_history(&history)
+        .and(progress)
+        .map_err(|cause| scenario.failure_prefix.clone() + &cause)?;
     Ok(Summary::from_history(&history, scenario.fault_count))
 }
 
@@ -114,6 +120,7 @@ impl Scenario {
             statements,
             backups,
             fault_count,
+            failure_prefix: String::new(),
         };
         scenario.start_burst().await;
         sleep(Duration::from_secs(1)).await;

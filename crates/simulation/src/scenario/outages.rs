@@ -10,10 +10,13 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::{Scenario, retry_statement};
+use crate::advice::AdviceSource;
 use crate::clients::Clients;
 use crate::faults::{Damage, Fault, choose_node, list_cut_links};
 
 const REPLICA_READ_INTERVAL: Duration = Duration::from_millis(300);
+/// Every running node knows which others it reaches after this time.
+const DETECTION_TIME: Duration = Duration::from_secs(5);
 
 impl Scenario {
     pub(super) async fn run_outage_schedule(&mut self) -> Result<(), String> {
@@ -29,21 +32,18 @@ impl Scenario {
         self.wait_for_redundancy().await
     }
 
-    /// All nodes lose power. Up to three stay off until they have been declared lost.
+    /// All nodes lose power, and up to three stay off. If the others are connected and have a
+    /// majority of the voters, one command must restore them. It may need FORCE only if a node stays
+    /// off together with a replica.
     async fn run_blackout(&mut self) -> Result<(), String> {
         let (nodes, catalog) = (self.topology.list_nodes(), self.clients.cluster.genesis.clone());
-        let mut dead_nodes = NodeSet::new();
-        for _ in 0..3 {
-            let next = dead_nodes.union(&NodeSet::single(choose_node(&mut self.random, &nodes)));
-            // A write may exist on its home and one candidate only.
-            let keeps_writes = next
-                .iter()
-                .all(|home| list_candidates(&catalog, home).intersection(&next).is_empty());
-            let has_voters = 2 * catalog.voters.difference(&next).len() > catalog.voters.len() + 1;
-            if keeps_writes && has_voters && can_continue_without(&catalog, &next) {
-                dead_nodes = next;
-            }
-        }
+        let dead_count = self.random.random_range(1..=3).min(nodes.len() - 1);
+        let dead_nodes: NodeSet =
+            (0..dead_count).map(|_| choose_node(&mut self.random, &nodes)).collect();
+        let may_force = dead_nodes
+            .iter()
+            .any(|home| !list_candidates(&catalog, home).intersection(&dead_nodes).is_empty());
+        self.failure_prefix = format!("after a blackout without {dead_nodes:?}: ");
         let survivors = nodes.difference(&dead_nodes);
         self.inject_fault(&Fault::PowerLoss(nodes.clone())).await;
         for node in survivors.iter() {
@@ -52,21 +52,23 @@ impl Scenario {
                 .await?;
             self.sleep_randomly(0..1000).await;
         }
-        let Some(first_dead_node) = dead_nodes.first() else { return Ok(()) };
         self.start_burst().await;
-        let names: Vec<_> = dead_nodes.iter().map(|node| self.topology.get_name(node)).collect();
-        let statement = format!("ALTER CLUSTER DECLARE LOST '{}'", names.join(","));
-        tracing::info!("{statement}");
-        let (coordinator, cluster) =
-            (choose_node(&mut self.random, &survivors), &self.clients.cluster);
-        retry_statement(|| async {
-            Some(cluster.run_sql(coordinator, &statement).await.map(drop))
-        })
-        .await?;
-        self.check_progress().await?;
+        let names: Vec<_> = dead_nodes.iter().map(|node| catalog.topology.get_name(node)).collect();
+        let (coordinator, names) = (choose_node(&mut self.random, &survivors), names.join(","));
+        let declare_nodes_lost = || self.clients.declare_nodes_lost(coordinator, &names, may_force);
+        if can_continue_without(&catalog, &dead_nodes) {
+            retry_statement(declare_nodes_lost).await?;
+            self.check_progress().await?;
+        } else {
+            sleep(DETECTION_TIME).await;
+            declare_nodes_lost().await;
+            self.clients.follow_advice(coordinator, AdviceSource::Status, true).await;
+            self.start_burst().await;
+        }
         self.sleep_randomly(0..30_000).await;
         if self.random.random_bool(0.6) {
-            let damage = Fault::DiskDamage(first_dead_node, Damage::generate(&mut self.random));
+            let node = choose_node(&mut self.random, &dead_nodes);
+            let damage = Fault::DiskDamage(node, Damage::generate(&mut self.random));
             self.inject_fault(&damage).await;
         }
         self.repair_fault(&Fault::PowerLoss(dead_nodes)).await
