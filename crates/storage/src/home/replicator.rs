@@ -1,8 +1,8 @@
 //! Sends the home's entries to one candidate.
 //!
-//! One request is in flight at a time and carries every entry appended meanwhile. The preferred
-//! candidate gets each entry at once. The other gets a batch every few seconds, which saves its
-//! syncs, and at once when the preferred one is late, which hides a crash before it is detected.
+//! One request is in flight at a time and carries every entry appended meanwhile. Each candidate
+//! gets each entry at once, and the first reply confirms it. That hides a crash before it is
+//! detected, and puts an acknowledged entry on a third disk within about a round trip.
 //!
 //! An entry that is sent over a silently failed link makes its tables unreadable on this home for
 //! the rest of a partition. So an idle session exchanges a ping first, during the home's sync.
@@ -17,7 +17,6 @@ use cutwise_types::{NodeId, Result};
 use tokio::time::Instant;
 
 use super::inspect_candidates;
-use super::state::Peer;
 use crate::Position;
 use crate::bulk::stage_segments;
 use crate::context::{Backoff, CALL_TIMEOUT, Context};
@@ -26,10 +25,8 @@ use crate::local::state::CopyState;
 use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, SessionId};
 
-/// An entry that stays unconfirmed for this long goes to every candidate.
-const HEDGE_DELAY: Duration = Duration::from_millis(75);
-const MAX_LAG_TIME: Duration = Duration::from_secs(4);
-const MAX_LAG_BYTES: usize = 8 << 10;
+/// How often a candidate that is fetching rows is polled, and one with a full disk is updated.
+const POLL_INTERVAL: Duration = Duration::from_secs(4);
 /// A session needs no ping for this long after a reply.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(20);
 /// Writes that wait for fences cannot spare a round trip. For this long after such a wait, a ping is
@@ -37,11 +34,6 @@ const MAX_IDLE_TIME: Duration = Duration::from_millis(20);
 const FENCED_PERIOD: Duration = Duration::from_secs(5);
 const MAX_LINK_SILENCE: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// `both` treats the candidates alike. With `follow`, the second gets each entry without a ping, as
-/// soon as it is sent to the first.
-static WRITE_POLICY: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("CUTWISE_WRITE_POLICY").unwrap_or_default());
 
 struct Replicator<'a> {
     context: &'a Context,
@@ -59,8 +51,6 @@ struct Session {
     reply_time: Instant,
     /// The entries up to this one need no ping.
     ping_position: Position,
-    /// Since when the candidate has lacked entries or rows.
-    lag_start_time: Option<Instant>,
 }
 
 enum Step {
@@ -123,7 +113,6 @@ impl Replicator<'_> {
             staged_ids: BTreeSet::new(),
             reply_time: Instant::now(),
             ping_position: Position::default(),
-            lag_start_time: None,
         })
     }
 
@@ -141,7 +130,6 @@ impl Replicator<'_> {
         if let Some(last) = state.pending.back()
             && last.send_stopwatch.is_none()
             && last.position > session.ping_position
-            && (is_due || self.is_urgent(state, session))
         {
             session.ping_position = last.position;
             if self.needs_ping(state, session) {
@@ -174,51 +162,17 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    fn choose_send_time(&self, state: &CopyState, session: &mut Session) -> Option<Instant> {
-        let now = Instant::now();
+    fn choose_send_time(&self, state: &CopyState, session: &Session) -> Option<Instant> {
         let peer = state.get_home().find_peer(self.node)?;
         let lacks_entries = session.position != state.get_sendable_position();
-        if peer.is_disk_full
-            && !peer.needs_probe
-            && (!lacks_entries || state.get_home().is_bypassed(peer))
-        {
-            return Some(
-                session.reply_time + if lacks_entries { MAX_LAG_TIME } else { MAX_RETRY_DELAY },
-            );
+        if peer.needs_probe || lacks_entries && !state.get_home().is_bypassed(peer) {
+            Some(Instant::now())
+        } else if peer.is_disk_full && !lacks_entries {
+            Some(session.reply_time + MAX_RETRY_DELAY)
+        } else {
+            (lacks_entries || peer.missing_row_count > 0)
+                .then(|| session.reply_time + POLL_INTERVAL)
         }
-        if peer.needs_probe || lacks_entries && self.is_urgent(state, session) {
-            return Some(now);
-        }
-        if !lacks_entries && peer.missing_row_count == 0 {
-            return None;
-        }
-        let batch_time = *session.lag_start_time.get_or_insert(now) + MAX_LAG_TIME;
-        let acknowledged = state.get_home().peers.iter().map(|peer| peer.acknowledged).max()?;
-        let waiting = state.pending.iter().find(|pending| pending.position > acknowledged);
-        let hedge_time = waiting.and_then(|pending| Some(pending.release_time? + HEDGE_DELAY));
-        Some(hedge_time.map_or(batch_time, |time| time.min(batch_time)))
-    }
-
-    fn is_urgent(&self, state: &CopyState, session: &Session) -> bool {
-        let is_preferable = |peer: &&Peer| {
-            peer.is_connected
-                && !peer.is_disk_full
-                && peer.untracked_expiry.is_none_or(|expiry| expiry <= Instant::now())
-                && self.context.mesh.is_neighbour_up(peer.node)
-        };
-        let is_sent = |position| {
-            position < state.fragment.position
-                || state
-                    .pending
-                    .iter()
-                    .any(|entry| entry.position > position && entry.send_stopwatch.is_some())
-        };
-        state.get_home().peers.iter().find(is_preferable).is_none_or(|peer| peer.node == self.node)
-            || *WRITE_POLICY == "both"
-            || *WRITE_POLICY == "follow" && is_sent(session.position)
-            || state.has_pending_configuration()
-            || list_pending_segments(state).next().is_some()
-            || state.count_lag_bytes(session.position).is_none_or(|bytes| bytes > MAX_LAG_BYTES)
     }
 
     /// Stops waiting when another candidate confirms the entry that names the segment.
@@ -262,7 +216,7 @@ impl Replicator<'_> {
             .call_peer(self.node, self.copy.home, request, Class::Write, timeout)
             .await?;
         self.backoff.reset_delay();
-        (session.position, session.lag_start_time) = (last_position, None);
+        session.position = last_position;
         session.reply_time = Instant::now();
         session.staged_ids.clear();
         self.copy.update_state(|state| state.handle_append_reply(self.node, last_position, reply));
