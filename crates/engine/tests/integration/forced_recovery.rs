@@ -247,3 +247,17 @@ async fn candidate_with_a_full_disk_does_not_count_as_a_copy_of_a_sealed_fragmen
         assert_eq!(count_complete_copies(&cluster, CENTRE), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_leaf_waits_for_the_witnesses_behind_a_neighbour_that_is_replaced_later() {
+    let cluster = start_grid().await;
+    cluster.crash_node(LEAF_NEIGHBOUR);
+    replace_node(&cluster, LEAF).await;
+    set_partition(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
+    cluster.get_disk(LEAF_NEIGHBOUR).restore_image(DiskImage::default());
+    cluster.start_node(LEAF_NEIGHBOUR).await.unwrap();
+    sleep(3 * SECOND).await;
+    cluster.network.heal_all();
+    sleep(30 * SECOND).await;
+    check_script(&cluster, &format!("9: {INSERT} => 57P03 has lost acknowledged writes")).await;
+}

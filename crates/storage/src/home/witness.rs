@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Position;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::local::LocalCopy;
+use crate::local::log_format::Integrity;
 use crate::local::state::CopyState;
 use crate::protocol::Request;
 use crate::recovery_hint::format_recovery_hint;
@@ -56,9 +57,12 @@ pub(super) async fn poll_witnesses(
     candidates: &[NodeId],
 ) -> BTreeMap<NodeId, CopyReport> {
     let position = copy.read_state().get_last_position();
-    let is_empty = position == Position::default();
-    let deadline =
-        context.start_time + if is_empty { EMPTY_LOG_ROUTE_TIMEOUT } else { ROUTE_TIMEOUT };
+    // The only route to a witness may lead through a candidate that has just started.
+    let deadline = match copy.read_state().log.condition.integrity {
+        _ if position == Position::default() => Instant::now() + EMPTY_LOG_ROUTE_TIMEOUT,
+        Integrity::Intact => context.start_time + ROUTE_TIMEOUT,
+        Integrity::Damaged | Integrity::Unused => Instant::now() + ROUTE_TIMEOUT,
+    };
     let mut witnesses = list_witnesses(context, context.node, candidates);
     if let Some(loss) = context.get_configuration().find_open_loss(context.node, position) {
         witnesses.extend(loss.candidates.iter().filter(|node| !candidates.contains(node)));
