@@ -122,7 +122,8 @@ impl CatalogSnapshot {
         let missing_count = absent.len().checked_sub(self.voters.len().div_ceil(2))? + 1;
         let names: Vec<_> = absent.iter().map(|voter| self.topology.get_name(voter)).collect();
         Some(format!(
-            "start, reconnect or replace at least {missing_count} of the unreachable catalog voters ({})",
+            "start or reconnect at least {missing_count} of the unreachable catalog voters ({}), or \
+             replace that many if their disks are lost",
             names.join(", ")
         ))
     }

@@ -1,6 +1,5 @@
 //! Outages that leave the catalog without a majority of its voters.
 
-use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
 use cutwise_types::NodeId;
@@ -9,37 +8,28 @@ use tokio::time::sleep;
 use crate::harness::check_script;
 use crate::healing::*;
 
-/// Returns a grid with diagonals, and its voters, of which no two are neighbours.
-async fn start_dense_grid() -> (TestCluster, Vec<NodeId>) {
-    let pairs = (0..25).flat_map(|right: usize| (0..right).map(move |left| (left, right)));
-    let pairs = pairs
-        .filter(|(left, right)| right / 5 - left / 5 <= 1 && (left % 5).abs_diff(right % 5) <= 1);
-    let cluster = start_cluster(Topology::from_pairs(25, &Vec::from_iter(pairs)).unwrap()).await;
-    assert_eq!(cluster.genesis.voter_spacing, 2);
-    let voters = cluster.genesis.voters.iter().collect();
-    (cluster, voters)
-}
-
 #[tokio::test(start_paused = true)]
 async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_five() {
-    let (cluster, voters) = start_dense_grid().await;
+    let cluster = start_cluster(build_grid(&[(0, 4), (2, 4), (4, 6), (4, 8)])).await;
+    let voters = [5, 7, 1, 3, 0].map(NodeId);
+    assert!(voters.iter().all(|&voter| cluster.genesis.voters.contains(voter)));
     voters[..4].iter().for_each(|&voter| cluster.crash_node(voter));
     for _ in 0..8 {
         sleep(5 * SECOND).await;
-        check_script(&cluster, &format!("7: {COUNT} => [25]")).await;
+        check_script(&cluster, &format!("4: {COUNT} => [10]")).await;
     }
     cluster.crash_node(voters[4]);
-    sleep(20 * SECOND).await;
     let script = format!(
-        "7: {COUNT} => 57P03 too few catalog voters are reachable, see `cutwise status`
-         7: SELECT command IS NULL FROM cutwise.advice WHERE advice LIKE '%at least 2 of%' => [t]"
+        "4: {COUNT} => 57P03 too few catalog voters are reachable, see `cutwise status`
+         4: SELECT command IS NULL FROM cutwise.advice WHERE advice LIKE '%at least 2 of%' => [t]"
     );
     check_script(&cluster, &script).await;
     for &voter in &voters[..2] {
         cluster.get_disk(voter).restore_image(DiskImage::default());
         cluster.start_node(voter).await.unwrap();
     }
-    check_service(&cluster, 25).await;
+    follow_refusal(&cluster, "FORCE").await.unwrap();
+    check_service(&cluster, 10).await;
 }
 
 #[tokio::test(start_paused = true)]
