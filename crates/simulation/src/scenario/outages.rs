@@ -13,6 +13,7 @@ use super::{Scenario, retry_statement};
 use crate::advice::AdviceSource;
 use crate::clients::Clients;
 use crate::faults::{Damage, Fault, choose_node, list_cut_links};
+use crate::model::QueryShape;
 
 const REPLICA_READ_INTERVAL: Duration = Duration::from_millis(300);
 /// Every running node knows which others it reaches after this time.
@@ -22,10 +23,12 @@ impl Scenario {
     pub(super) async fn run_outage_schedule(&mut self) -> Result<(), String> {
         self.check_progress().await?;
         self.wait_for_redundancy().await?;
-        match self.random.random_range(0..7) {
+        match self.random.random_range(0..9) {
             0..2 => self.run_blackout().await?,
             2..4 => self.run_loss_of_candidates().await?,
             4..6 => self.run_return_to_dead_candidate().await?,
+            6 => self.run_loss_of_half_the_voters().await?,
+            7 => self.run_even_partition_during_handover().await?,
             _ => self.run_faults_on_full_disks().await?,
         }
         self.check_progress().await?;
@@ -120,6 +123,54 @@ impl Scenario {
                 .all(|nodes| can_continue_without(&catalog, nodes));
         self.run_writes_beside_replica_reads(home, &candidate, can_heal).await?;
         self.repair_fault(&faults[1]).await
+    }
+
+    /// Half of the voters die or are cut off. Replicas that reach half of them must stay readable.
+    async fn run_loss_of_half_the_voters(&mut self) -> Result<(), String> {
+        let catalog = self.clients.cluster.genesis.clone();
+        let side = self.add_half_of_the_voters(NodeSet::new(), &catalog.voters);
+        let fault = self.choose_outage(&side);
+        self.inject_fault(&fault).await;
+        self.sleep_randomly(20_000..40_000).await;
+        for home in self.topology.list_nodes().iter() {
+            let candidates = list_candidates(&catalog, home);
+            let reader = self.clients.cluster.get_node(choose_node(&mut self.random, &candidates));
+            let Some(reader) = reader else { continue };
+            let reachable = reader.mesh.get_link_state().get_reachable_nodes().clone();
+            if candidates.is_subset(&reachable)
+                && !reachable.contains(home)
+                && 2 * catalog.voters.intersection(&reachable).len() >= catalog.voters.len()
+                && let Some(Err(error)) =
+                    self.clients.run_query(reader.get_id(), QueryShape::OneHome(home), false).await
+            {
+                return Err(format!("the replicas of {home:?} refuse without {side:?}: {error}"));
+            }
+        }
+        self.repair_fault(&fault).await
+    }
+
+    /// The candidates of a home are cut off. At some point of its handover, they gain half of the voters.
+    async fn run_even_partition_during_handover(&mut self) -> Result<(), String> {
+        let catalog = self.clients.cluster.genesis.clone();
+        let home = choose_node(&mut self.random, &self.topology.list_nodes());
+        let candidates = list_candidates(&catalog, home);
+        let options = catalog.voters.difference(&NodeSet::single(home));
+        for side in [candidates.clone(), self.add_half_of_the_voters(candidates.clone(), &options)]
+        {
+            let partition = Fault::BlockedLinks(list_cut_links(&self.topology, &side, false));
+            self.inject_fault_without_burst(&partition);
+            self.run_writes_beside_replica_reads(home, &candidates, false).await?;
+            partition.repair_fault(&self.clients.cluster, &self.topology).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds some of `options` to `side`, until it has half of the voters.
+    fn add_half_of_the_voters(&mut self, mut side: NodeSet, options: &NodeSet) -> NodeSet {
+        let voters = &self.clients.cluster.genesis.voters;
+        let count = (voters.len() / 2).saturating_sub(voters.intersection(&side).len());
+        side.extend(options.difference(&side).iter().sample(&mut self.random, count));
+        side
     }
 
     /// Up to two disks have room for their reserve only, while other faults come and go.

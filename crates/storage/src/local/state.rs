@@ -214,11 +214,6 @@ impl CopyState {
         self.latest.set(None);
     }
 
-    /// Returns the bytes of the entries after `position`, or `None` if they are not in memory.
-    pub fn count_lag_bytes(&self, position: Position) -> Option<usize> {
-        Some(self.list_entries_after(position)?.map(|entry| entry.encoded_bytes).sum())
-    }
-
     pub fn create_transfer(&self, receiver_position: Position) -> Transfer {
         match self.list_entries_after(receiver_position) {
             Some(entries) => Transfer { manifest: None, entries: entries.cloned().collect() },
