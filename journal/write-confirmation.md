@@ -51,3 +51,26 @@ the home's sync.
 Without it the median is 17 ms, against a floor of 14 ms for one round trip and one sync. But a quarter of
 all isolations would then leave a substation unable to read its own table for as long as it is cut off.
 Writes that follow each other within 20 ms, or follow a wait for a fence, skip the ping.
+
+## Sending to both, waiting for one: chosen
+
+The second candidate got a batch every 4 s, so losing a home with its first candidate lost up to 4 s of acknowledged writes. The commit
+"Add two ways to keep the second candidate current, for comparison" has all three options under `CUTWISE_WRITE_POLICY`.
+
+| Option | Median, no queries | Median and p99, 5 queries a second | Link bytes a write, no queries | A write after the first or second candidate dies |
+| --- | ---: | ---: | ---: | ---: |
+| Batches, and a retry on the second after 75 ms | 28.8 ms | 23.9, 98 ms | 2,068 | 103, 28 ms |
+| The second gets what was sent to the first, without a ping (`follow`) | 28.1 ms | 23.8, 90 ms | 2,246 | 103, 28 ms |
+| Both alike (`both`), chosen | 25.9 ms | 23.5, 90 ms | 2,463 | 25, 27 ms |
+
+No option left a write in doubt in 50 isolations. At peak, on 64 real nodes that shared an otherwise idle machine of 8 cores, with 12 million rows and
+links of 2 Mbit/s and 5 ms (`cutwise bench --scenario peak --duration 30`, three alternating runs of each):
+
+| Option | Write median | Write p99 | Link bytes | CPU of all nodes |
+| --- | ---: | ---: | ---: | ---: |
+| Batches | 17 to 18 ms | 173 to 179 ms | 21.5 to 21.6 MB | 44 to 51 s |
+| `follow` | 18 ms | 177 to 182 ms | 22.2 to 22.3 MB | 50 to 55 s |
+| `both` | 18 ms | 176 to 180 ms | 22.2 to 22.3 MB | 48 to 57 s |
+
+The expected cost was 20% more bytes, from the figure without queries. At peak it is 3%, because writes that wait for fences
+skip the ping. CPU grew by 8% on average, with overlapping ranges. `both` also has the least code, and hides the crash of either candidate.

@@ -2,7 +2,7 @@
 
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, NodeSet};
 use tokio::time::sleep;
 
 use crate::harness::check_script;
@@ -10,9 +10,13 @@ use crate::healing::*;
 
 #[tokio::test(start_paused = true)]
 async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_five() {
-    let cluster = start_cluster(build_grid(&[(0, 4), (2, 4), (4, 6), (4, 8)])).await;
-    let voters = [5, 7, 1, 3, 0].map(NodeId);
-    assert!(voters.iter().all(|&voter| cluster.genesis.voters.contains(voter)));
+    let cluster = start_cluster(build_grid(&[(0, 4), (2, 4), (4, 6), (4, 8), (4, 9)])).await;
+    let voters = [6, 8, 0, 2, 1].map(NodeId);
+    assert!(
+        NodeSet::from_iter(voters).is_subset(&cluster.genesis.voters),
+        "{:?}",
+        cluster.genesis.voters
+    );
     voters[..4].iter().for_each(|&voter| cluster.crash_node(voter));
     for _ in 0..8 {
         sleep(5 * SECOND).await;
@@ -28,7 +32,11 @@ async fn replicas_answer_with_four_dead_voters_and_the_advice_ends_the_loss_of_f
         cluster.get_disk(voter).restore_image(DiskImage::default());
         cluster.start_node(voter).await.unwrap();
     }
-    follow_refusal(&cluster, "FORCE").await.unwrap();
+    // The command has its majority now. The fifth voter died together with both of its replicas.
+    let error = follow_refusal(&cluster, "").await.unwrap_err();
+    assert!(error.message.contains("no copy of the rows of node s001 survives"), "{error}");
+    cluster.start_node(voters[4]).await.unwrap();
+    follow_refusal(&cluster, "").await.unwrap();
     check_service(&cluster, 10).await;
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cutwise_engine::TestCluster;
+use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::DiskImage;
 use cutwise_types::{NodeId, NodeSet, Result as SqlResult};
 use futures::future::join_all;
@@ -228,8 +228,13 @@ impl Recovery<'_> {
     /// Starts `node` on a disk of another installation with a later catalog, and then on its own.
     async fn try_foreign_disk(&mut self, node: NodeId) -> Result<(), String> {
         let (topology, seed) = (self.scenario.topology.clone(), self.scenario.random.random());
+        // An empty disk joins the installation of any neighbour that has the same credentials.
+        let has_other_credentials = !self.removed_disks.is_empty();
+        let configure = move |config: &mut NodeConfig| {
+            config.authority_fingerprint = has_other_credentials.into();
+        };
         let create_image = async {
-            let installation = TestCluster::start(topology, "", seed).await?;
+            let installation = TestCluster::start_with(topology, "", seed, configure).await?;
             for index in 0..FOREIGN_TABLE_COUNT {
                 installation.run_sql(node, &format!("CREATE TABLE t{index} (id INTEGER)")).await?;
             }
@@ -240,7 +245,9 @@ impl Recovery<'_> {
         self.scenario.failure_prefix += "and a foreign disk: ";
         // Its clients would use the other installation.
         self.scenario.clients.history.lock().foreign_node = Some(node);
-        let own_image = self.swap_disk(node, foreign_image).await?;
+        let own_image = self.scenario.clients.cluster.get_disk(node).take_image();
+        let start_result = self.swap_disk(node, foreign_image).await.map(drop);
+        tracing::info!("{start_result:?}");
         self.scenario.sleep_randomly(2000..30_000).await;
         self.swap_disk(node, own_image).await?;
         self.scenario.clients.history.lock().foreign_node = None;

@@ -73,8 +73,19 @@ async fn restarted_node_acknowledges_nothing_until_its_forgotten_fences_expire()
 }
 
 #[tokio::test(start_paused = true)]
+async fn both_candidates_have_a_write_one_round_trip_after_its_acknowledgement() {
+    let cluster = Cluster::start(3).await;
+    cluster.insert_keys(0..5).await.unwrap();
+    sleep_milliseconds(12).await;
+    for candidate in [FIRST, SECOND] {
+        assert_eq!(cluster.get_status(candidate).position, cluster.get_status(HOME).position);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lagging_candidate_fetches_the_tail_from_the_other() {
     let mut cluster = Cluster::start(3).await;
+    cluster.network.set_blocked(HOME, SECOND, true);
     cluster.insert_keys(0..5).await.unwrap();
     assert!(cluster.get_status(SECOND).position < cluster.get_status(FIRST).position);
     cluster.crash_node(HOME).await;
@@ -165,6 +176,7 @@ async fn home_answers_without_a_write_that_its_only_candidate_cannot_store() {
 #[tokio::test(start_paused = true)]
 async fn write_that_the_home_could_not_sync_is_on_both_candidates_once_it_is_read() {
     let mut cluster = Cluster::start(3).await;
+    cluster.network.set_blocked(HOME, SECOND, true);
     cluster.get_disk(HOME).set_sync_failure(true);
     assert_state(cluster.insert_keys(0..1).await, SqlState::OUTCOME_UNKNOWN);
     sleep_milliseconds(50).await;
@@ -173,6 +185,7 @@ async fn write_that_the_home_could_not_sync_is_on_both_candidates_once_it_is_rea
     assert!(cluster.get_status(SECOND).position < cluster.get_status(FIRST).position);
     cluster.assert_keys(FIRST, [0]).await;
 
+    cluster.network.heal_all();
     cluster.restart_with_image(FIRST, Default::default()).await;
     cluster.get_disk(HOME).set_sync_failure(false);
     cluster.start_node(HOME).await;
