@@ -1,6 +1,7 @@
 //! Compares measured rounds with the bound, for each kind of topology, query and placement.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use cutwise_topology::{Topology, TopologyKind};
@@ -24,14 +25,16 @@ const SHAPES: [(&str, usize, &str); 6] = [
     ("cyclic", 1, "ab bc ca"),
 ];
 const PLACEMENTS: [&str; 3] = ["fragmented", "pinned", "large"];
+/// The pause after loading, in which the nodes gather statistics and build indexes by themselves.
+const BACKGROUND_WORK_TIME: Duration = Duration::from_secs(120);
 
 struct Sample {
     kind: &'static str,
     placement: &'static str,
     shape_name: &'static str,
     internal_bag_count: usize,
-    /// The measured rounds over the bound.
-    ratio: f64,
+    /// The measured rounds over the bound, in the first run and in the second.
+    ratios: [f64; 2],
 }
 
 /// The placement `large` adds two large tables, joined on their random keys, to the pinned ones.
@@ -63,6 +66,7 @@ async fn measure_topology(kind: TopologyKind, node_count: usize, seed: u64) -> R
         tables.insert(format!("large{index}"), generator.generate_large_table(home, KEY_COUNT));
     }
     let testbed = Testbed::start(&topology, tables, seed).await?;
+    tokio::time::sleep(BACKGROUND_WORK_TIME).await;
     let kind = kind.get_name();
     let mut samples = Vec::new();
     for (placement, (shape_name, internal_bag_count, variables)) in
@@ -73,13 +77,19 @@ async fn measure_topology(kind: TopologyKind, node_count: usize, seed: u64) -> R
         let bound = testbed
             .compute_hop_bound(coordinator, &query)
             .max(testbed.compute_cut_bound(large_homes, cut_bytes));
-        let run = testbed.measure_warm(coordinator, &query, &[]).await?;
-        let ratio = run.rounds / bound;
+        let first = testbed.measure_once(coordinator, &query, &[]).await?;
+        let second = testbed.measure_once(coordinator, &query, &[]).await?;
+        // A refusal is an infinite wait.
+        let rounds = [&first, &second]
+            .map(|run| if run.outcome.is_ok() { run.rounds } else { f64::INFINITY });
+        let prediction =
+            second.outcome.map_or_else(|error| error.to_string(), |rounds| format!("{rounds:.0}"));
         println!(
-            "| {kind} | {placement} | {shape_name} | {internal_bag_count} | {bound:.0} | {:.0} | {:.0} | {ratio:.2} |",
-            run.outcome?, run.rounds
+            "| {kind} | {placement} | {shape_name} | {internal_bag_count} | {bound:.0} | {prediction} | {:.0} | {:.0} |",
+            rounds[0], rounds[1]
         );
-        samples.push(Sample { kind, placement, shape_name, internal_bag_count, ratio });
+        let ratios = rounds.map(|rounds| rounds / bound);
+        samples.push(Sample { kind, placement, shape_name, internal_bag_count, ratios });
     }
     Ok(samples)
 }
@@ -94,7 +104,7 @@ fn build_path_panel(samples: &[Sample], placement: &str) -> Panel {
         .map(|samples| Series {
             points: samples
                 .iter()
-                .map(|sample| (sample.internal_bag_count as f64, sample.ratio))
+                .map(|sample| (sample.internal_bag_count as f64, sample.ratios[1]))
                 .collect(),
             ..Series::new(samples[0].kind)
         })
@@ -108,7 +118,7 @@ fn build_path_panel(samples: &[Sample], placement: &str) -> Panel {
 
 pub async fn measure_rounds(seed: u64, node_count: usize, plot_path: &str) -> Result<()> {
     println!(
-        "| Topology | Tables | Query | Internal bags | Bound | Predicted | Measured | Ratio |"
+        "| Topology | Tables | Query | Internal bags | Bound | Predicted | First run | Second run |"
     );
     println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
     let kinds = [TopologyKind::Mesh, TopologyKind::Tree, TopologyKind::Grid, TopologyKind::Line];
@@ -118,12 +128,15 @@ pub async fn measure_rounds(seed: u64, node_count: usize, plot_path: &str) -> Re
     {
         samples.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
     }
-    println!("\n| Topology | Tables | Median ratio | Greatest ratio |\n| --- | --- | --- | --- |");
+    println!("\nThe median and greatest rounds over the bound:\n");
+    println!("| Topology | Tables | First run | Second run |\n| --- | --- | --- | --- |");
     for group in samples.chunks(SHAPES.len()) {
-        let ratios =
-            group.iter().map(|sample| sample.ratio).sorted_by(f64::total_cmp).collect_vec();
-        let (median, greatest) = (ratios[ratios.len() / 2], ratios[ratios.len() - 1]);
-        println!("| {} | {} | {median:.2} | {greatest:.2} |", group[0].kind, group[0].placement);
+        let [first, second] = [0, 1].map(|run_index| {
+            let ratios = group.iter().map(|sample| sample.ratios[run_index]);
+            let ratios = ratios.sorted_by(f64::total_cmp).collect_vec();
+            format!("{:.2}, {:.2}", ratios[ratios.len() / 2], ratios[ratios.len() - 1])
+        });
+        println!("| {} | {} | {first} | {second} |", group[0].kind, group[0].placement);
     }
     println!();
     let cut_panel = Panel {
