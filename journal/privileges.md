@@ -22,3 +22,24 @@ therefore starts with a check of its session's verifier, which consensus orders 
 
 `tests/clients/test_privileges.py` checks 23 statements against PostgreSQL 15: each must succeed with exactly
 its privileges, and fail without any one of them.
+
+## Views as security barriers
+
+A cast in a reader's `WHERE` clause moved below a view's join, and its error showed a row that the view omits.
+
+| Option | Outcome |
+| --- | --- |
+| Remove the values from such errors | `1 / (salary - 7300)` still tells whether a hidden row has that salary |
+| Run without a barrier, and again with one after an error | No cost without an error, but the first error is in `cutwise.queries` |
+| Always evaluate the view first | A filter on a view over the readings would hold the whole table |
+| Evaluate it first only if the reader has an expression that can fail and can move | Chosen, and the only one built. The binder finds those expressions by binding once with a placeholder for the view |
+
+`EXPLAIN` is refused instead of being stripped of numbers, because the choice of a plan also depends on hidden rows.
+
+## Outdated passwords
+
+With one limit for all logins, four clients that retried a wrong password delayed the right one by 3 to 5 s, and twelve
+locked it out. SCRAM does not show whether two wrong proofs come from one password, so repeats cannot be discounted.
+Never limiting valid logins would let a guesser stop waiting after a few milliseconds. The limiter therefore delays only
+failures, which slows every client that waits for its reply, and refuses all logins beyond 20 failures a second. In
+the test, 120 such clients delay no valid login. The cost is that one address can test 20 passwords a second, not one.

@@ -47,8 +47,7 @@ def sessions(dsns):
             "CREATE TABLE guarded (id integer PRIMARY KEY, total integer);"
             "CREATE VIEW published AS SELECT id FROM guarded;"
             "GRANT SELECT ON published TO PUBLIC;"
-            "CREATE USER clerk PASSWORD 'example';"
-            "REVOKE pg_read_all_data FROM clerk"
+            "CREATE USER clerk PASSWORD 'example'"
         )
         clerk = psycopg.connect(
             dsn,

@@ -76,6 +76,14 @@ pub enum AccessChange {
         role: String,
         verifier: ScramVerifier,
     },
+    /// Fails unless `role` is an administrator, so that a demotion stops its open transactions.
+    CheckAdministrator {
+        role: String,
+    },
+    /// Fails if `role` is the only administrator that can log in.
+    CheckOtherLogin {
+        role: String,
+    },
 }
 
 fn set_presence<T: Ord>(set: &mut BTreeSet<T>, element: T, is_present: bool) {
@@ -88,6 +96,15 @@ fn set_presence<T: Ord>(set: &mut BTreeSet<T>, element: T, is_present: bool) {
 impl CatalogSnapshot {
     pub fn is_administrator(&self, role: &str) -> bool {
         self.roles.get(role).is_some_and(|role| !role.is_restricted)
+    }
+
+    pub fn check_administrator(&self, role: &str) -> Result<()> {
+        if self.is_administrator(role) {
+            return Ok(());
+        }
+        let message =
+            format!("permission denied: role \"{role}\" is not an administrator (SUPERUSER)");
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
 
     pub fn is_member(&self, role: &str, parent: PredefinedRole) -> bool {
@@ -150,6 +167,18 @@ impl CatalogSnapshot {
                 self.access.settings.retain(|(owner, setting), _| {
                     owner != role || name.as_ref().is_some_and(|name| name != setting)
                 });
+            }
+            AccessChange::CheckAdministrator { role } => self.check_administrator(role)?,
+            AccessChange::CheckOtherLogin { role } => {
+                let logins = self.roles.values().filter(|other| {
+                    !other.is_restricted && other.verifier.stored_key.iter().any(|&byte| byte != 0)
+                });
+                if logins.map(|other| &other.name).eq([role]) {
+                    return Err(Error::invalid_parameter(format!(
+                        "the cluster must keep at least one administrator with a password, and \
+                         \"{role}\" is the last"
+                    )));
+                }
             }
             AccessChange::CheckVerifier { role, verifier } => {
                 if self.roles.get(role).is_none_or(|current| current.verifier != *verifier) {

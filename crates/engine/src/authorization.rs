@@ -1,8 +1,9 @@
 //! What only administrators may do. The binder checks the privileges on tables and views.
 
+use cutwise_algebra::Plan;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::QueryRecord;
-use cutwise_sql::{AccessStatement, RoleChange, Statement};
+use cutwise_sql::{AccessStatement, Privilege, RoleChange, Statement};
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::activity::REDACTED_TEXT;
@@ -31,9 +32,39 @@ impl Session {
         if is_open_to_all || self.is_administrator() {
             return Ok(());
         }
-        let message =
-            format!("permission denied: role \"{user}\" is not an administrator (SUPERUSER)");
+        self.node.catalog.get_snapshot().check_administrator(&user)
+    }
+
+    /// Estimates and measured sizes describe the rows that a view omits too.
+    pub(crate) fn authorize_estimates(&self, plan: &Plan) -> Result<()> {
+        let (catalog, user) = (self.node.catalog.get_snapshot(), self.get_user());
+        let Some(table) =
+            find_unreadable_table(&catalog, &user, plan).filter(|_| !self.is_administrator())
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "permission denied for table {table}: role \"{user}\" needs SELECT on it to see the plan"
+        );
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// Removes the values from a duplicate-key error, unless the role may read the table.
+    pub(crate) fn redact_key(&self, mut error: Error) -> Error {
+        if error.state == SqlState::UNIQUE_VIOLATION
+            && !self.is_administrator()
+            && let Some((summary, _)) = error.message.split_once(": key (")
+        {
+            let (catalog, user) = (self.node.catalog.get_snapshot(), self.get_user());
+            let table =
+                catalog.tables.keys().find(|name| summary.ends_with(&format!(" \"{name}_pkey\"")));
+            if table.is_none_or(|name| {
+                !catalog.has_privilege(&user, name, Privilege::Select.get_name())
+            }) {
+                error.message.truncate(summary.len());
+            }
+        }
+        error
     }
 
     /// Fails if `settings` let the role use the links for longer than its own setting does.
@@ -53,6 +84,18 @@ impl Session {
         );
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
+}
+
+fn find_unreadable_table<'a>(
+    catalog: &'a CatalogSnapshot,
+    role: &str,
+    plan: &Plan,
+) -> Option<&'a str> {
+    let tables =
+        plan.list_scans().into_iter().filter_map(|scan| catalog.get_table_by_id(scan.table));
+    tables
+        .map(|table| table.name.as_str())
+        .find(|name| !catalog.has_privilege(role, name, Privilege::Select.get_name()))
 }
 
 pub fn build_role_settings(catalog: &CatalogSnapshot, role: &str) -> Settings {

@@ -99,8 +99,11 @@ impl BindContext for SessionContext {
 
     fn check_privilege(&self, relation: &str, privilege: Privilege) -> Result<()> {
         let (catalog, user, privilege) = (&self.catalog, &self.user, privilege.get_name());
+        // A transaction's own copy of the catalog lacks later revocations.
+        let committed =
+            self.node.as_ref().map_or(catalog.clone(), |node| node.catalog.get_snapshot());
         let kind = match relation {
-            _ if self.is_administrator || catalog.has_privilege(user, relation, privilege) => {
+            _ if self.is_administrator || committed.has_privilege(user, relation, privilege) => {
                 return Ok(());
             }
             name if catalog.tables.contains_key(name) => "table",

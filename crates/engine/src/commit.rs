@@ -49,7 +49,8 @@ impl Session {
             progress.is_in_flight = true;
             let id = self.node.catalog.generate_id();
             let change = CatalogChange::Transaction { id, changes };
-            let catalog = self.node.catalog.propose(change).await?;
+            let catalog = self.node.catalog.propose(change.clone()).await?;
+            self.log_access_change(&change);
             *progress = Progress { is_in_flight: false, is_catalog_committed: true };
             self.propagate_transaction(id, catalog.version).await?;
         }

@@ -27,6 +27,9 @@ impl Session {
                 Arc::new(CatalogSnapshot { next_table_id: FIRST_PROVISIONAL_TABLE_ID, ..committed })
             }
         };
+        // The refresh may have revealed a demotion.
+        self.authorize_write(&statement)?;
+        let is_administrator = self.is_administrator();
         if let Statement::CreateView { dependencies, .. } = &mut statement {
             // The other relations are system tables.
             let CatalogSnapshot { tables, views, .. } = &*self.bound_catalog;
@@ -47,7 +50,9 @@ impl Session {
         }
         if let Some(login) = &mut self.login {
             let changes = &mut self.transaction.writes.catalog_changes;
-            if changes.is_empty() && !catalog.is_administrator(&login.user) {
+            if is_administrator {
+                login.require_administrator(changes);
+            } else if changes.is_empty() {
                 changes.push(login.build_password_check());
             }
             login.record_password_change(&change);

@@ -1,6 +1,7 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
 mod activity;
+mod audit_log;
 mod authorization;
 mod bind_context;
 mod catalog_barrier;

@@ -32,6 +32,14 @@ impl Login {
         }
     }
 
+    /// Makes the transaction of `changes` fail unless the role is an administrator when it commits.
+    pub fn require_administrator(&self, changes: &mut Vec<CatalogChange>) {
+        use {AccessChange::CheckAdministrator, CatalogChange::Access};
+        if !matches!(changes.first(), Some(Access(CheckAdministrator { .. }))) {
+            changes.insert(0, Access(CheckAdministrator { role: self.user.to_string() }));
+        }
+    }
+
     /// Returns a change that makes its transaction fail if the role's password was replaced.
     pub fn build_password_check(&self) -> CatalogChange {
         let (role, verifier) = (self.user.to_string(), self.verifier.clone());

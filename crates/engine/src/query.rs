@@ -44,6 +44,7 @@ impl Session {
         query: Query,
         is_analyze: bool,
     ) -> Result<StatementResult> {
+        self.authorize_estimates(&query.plan)?;
         let _permit = reserve_query_slot(&self.node)?;
         let request = self.build_request(query.plan)?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;

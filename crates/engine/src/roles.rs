@@ -24,17 +24,20 @@ pub fn build_access_changes(
             let verifier = resolve_verifier(&name, &options, salt_seed)?
                 .ok_or_else(|| Error::unsupported("a role without a PASSWORD"))?;
             let role = Role { name: name.clone(), verifier, is_restricted: true };
-            let mut changes = vec![CatalogChange::CreateRole(role)];
-            if !options.parent_roles.is_empty() {
-                changes.push(set_membership(&name, PredefinedRole::ReadAllData, false));
-            }
+            let changes = vec![
+                CatalogChange::CreateRole(role),
+                set_membership(&name, PredefinedRole::ReadAllData, false),
+            ];
             [changes, build_option_changes(&name, &options)?].concat()
         }
         AccessStatement::AlterRole { name, change } => {
             build_role_changes(name.unwrap_or(user.into()), change, salt_seed)?
         }
         AccessStatement::DropRole { names, if_exists } => {
-            names.into_iter().map(|name| CatalogChange::DropRole { name, if_exists }).collect()
+            let drop_role = |name: String| {
+                [require_other_login(&name), CatalogChange::DropRole { name, if_exists }]
+            };
+            names.into_iter().flat_map(drop_role).collect()
         }
         AccessStatement::Grant { subject, grantees, is_granted } => {
             let changes =
@@ -52,6 +55,13 @@ fn build_role_changes(
     let change = match change {
         RoleChange::Options(options) => {
             let mut changes = build_option_changes(&role, &options)?;
+            let is_demotion = |change: &CatalogChange| {
+                matches!(change, CatalogChange::AlterRole { is_restricted: Some(true), .. })
+            };
+            let password = options.password.as_ref().map(Option::as_deref);
+            if changes.iter().any(is_demotion) || matches!(password, Some(None | Some(""))) {
+                changes.insert(0, require_other_login(&role));
+            }
             let verifier = resolve_verifier(&role, &options, salt_seed)?;
             changes.push(CatalogChange::AlterRole { name: role, verifier, is_restricted: None });
             return Ok(changes);
@@ -143,6 +153,10 @@ fn find_predefined_role(name: &str) -> Result<PredefinedRole> {
         );
         Error::new(SqlState::UNSUPPORTED, message)
     })
+}
+
+fn require_other_login(role: &str) -> CatalogChange {
+    CatalogChange::Access(AccessChange::CheckOtherLogin { role: role.into() })
 }
 
 fn set_membership(role: &str, parent: PredefinedRole, is_member: bool) -> CatalogChange {

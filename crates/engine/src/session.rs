@@ -164,7 +164,7 @@ impl Session {
             && transaction.status == TransactionStatus::Idle
             && transaction.writes.is_empty();
         let settings = transaction.settings.clone();
-        let mut attempt_count = 1;
+        let (mut attempt_count, start_time) = (1, Instant::now());
         loop {
             let outcome = self.run_attempt(command, parameters, is_last, attempt_count > 1).await;
             match outcome.map_err(|error| self.classify_routed_error(error)) {
@@ -177,7 +177,11 @@ impl Session {
                         Transaction { settings: settings.clone(), ..Transaction::default() };
                     attempt_count += 1;
                 }
-                outcome => return outcome.inspect_err(|error| self.record_failure(error)),
+                outcome => {
+                    let outcome = outcome.map_err(|error| self.redact_key(error));
+                    self.log_outcome(outcome.as_ref().err(), start_time.elapsed());
+                    return outcome.inspect_err(|error| self.record_failure(error));
+                }
             }
         }
     }
@@ -186,7 +190,7 @@ impl Session {
     /// timeout or a late cancellation of the previous command does not apply.
     pub async fn finish_pipeline(&mut self) -> Result<()> {
         self.reset_interruption()?;
-        self.commit_implicit_transaction().await
+        self.commit_implicit_transaction().await.map_err(|error| self.redact_key(error))
     }
 
     /// Fails if the session was terminated.

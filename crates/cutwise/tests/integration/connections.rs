@@ -34,17 +34,26 @@ fn health_check_does_not_wait_for_the_timeout_of_idle_sockets() {
     }
 }
 
+fn restart_with_log(
+    workspace: &Workspace,
+    node: &Node,
+    level: &str,
+) -> (Process, std::path::PathBuf) {
+    node.kill_process();
+    let log_path = workspace.get_path("node.log");
+    let mut command = Command::new(&node.command[0]);
+    command.args(&node.command[1..]).args(["--log-level", level]);
+    let process = Process::spawn(command.stderr(std::fs::File::create(&log_path).unwrap()));
+    wait_until("the node accepts clients", || node.run_sql("SELECT 1").is_ok());
+    (process, log_path)
+}
+
 #[test]
 fn wrong_http_passwords_are_limited_and_logged() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();
     let node = &cluster.nodes[0];
-    node.kill_process();
-    let log_path = workspace.get_path("node.log");
-    let mut command = Command::new(&node.command[0]);
-    command.args(&node.command[1..]).arg("--log-level=warn");
-    let _process = Process::spawn(command.stderr(std::fs::File::create(&log_path).unwrap()));
-    wait_until("the node accepts clients", || node.run_sql("SELECT 1").is_ok());
+    let (_process, log_path) = restart_with_log(&workspace, node, "warn");
     let header = format!("Authorization: Basic {}\r\n", BASE64_STANDARD.encode("analyst:wrong"));
     let mut sockets = Vec::new();
     wait_until("a request is refused", || {
@@ -74,4 +83,27 @@ fn hangup_signal_stops_a_supervisor_but_not_a_node() {
     assert_eq!(cluster.nodes[0].run_sql("SELECT count(*) FROM readings").unwrap(), "2");
     assert!(cluster.supervisor.stop_with(libc::SIGHUP));
     assert!(!send_signal(cluster.nodes[0].pid, 0));
+}
+
+#[test]
+fn access_changes_denials_and_refusals_are_logged_without_passwords() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    let (_process, log_path) = restart_with_log(&workspace, node, "info");
+    node.run_sql("CREATE ROLE clerk PASSWORD 'unlogged'; GRANT INSERT ON readings TO clerk")
+        .unwrap();
+    node.run_sql("SELECT * FROM readings FOR UPDATE").unwrap_err();
+    let dsn = format!("postgresql://clerk:unlogged@{}", node.dsn.split_once('@').unwrap().1);
+    crate::harness::run_sql(&dsn, "SELECT * FROM readings").unwrap_err();
+    let log = std::fs::read_to_string(log_path).unwrap();
+    for expected in [
+        r#""role created","user":"operator","role":"clerk""#,
+        r#""access changed","user":"operator","change":"SetPrivileges"#,
+        r#""statement refused","user":"operator""#,
+        r#""statement denied","user":"clerk","statement":"SELECT * FROM readings""#,
+    ] {
+        assert!(log.contains(expected), "{log} lacks {expected}");
+    }
+    assert!(!log.contains("unlogged"));
 }

@@ -8,7 +8,10 @@ use cutwise_types::{NodeId, SqlState};
 async fn dropped_role_cannot_read_on_its_open_session() {
     let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
     let cluster = TestCluster::start(topology, "CREATE TABLE meters (id BIGINT)", 1).await.unwrap();
-    cluster.run_sql(NodeId(0), "CREATE ROLE analyst PASSWORD 'long-enough-secret'").await.unwrap();
+    cluster
+        .run_sql(NodeId(0), "CREATE ROLE analyst READONLY PASSWORD 'long-enough-secret'")
+        .await
+        .unwrap();
     let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("analyst");
     session.run_sql("SELECT * FROM meters").await.unwrap();
     cluster.run_sql(NodeId(0), "DROP ROLE analyst").await.unwrap();
@@ -35,7 +38,7 @@ async fn statement_without_its_usual_effect_sends_a_notice() {
     for (role, text, expected) in [
         (
             "operator",
-            "CREATE ROLE analyst PASSWORD 'first'; REVOKE ALL ON regions FROM analyst",
+            "CREATE ROLE analyst READONLY PASSWORD 'first'; REVOKE ALL ON regions FROM analyst",
             "keeps SELECT",
         ),
         ("analyst", "ANALYZE", "skipping ANALYZE"),

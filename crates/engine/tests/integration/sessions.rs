@@ -34,7 +34,11 @@ async fn settings_are_validated_and_scoped() {
 #[tokio::test(start_paused = true)]
 async fn read_only_role_cannot_write_until_it_is_altered() {
     let cluster = start_cluster().await;
-    check_script(&cluster, "0: CREATE ROLE analyst LOGIN PASSWORD 'secret' => CREATE ROLE").await;
+    check_script(
+        &cluster,
+        "0: CREATE ROLE analyst LOGIN READONLY PASSWORD 'secret' => CREATE ROLE",
+    )
+    .await;
     let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("analyst");
     assert_eq!(run_statement(&mut session, "SELECT count(*) FROM counters").await, "[0]");
     let writes = [
@@ -107,7 +111,7 @@ async fn new_password_locks_out_the_other_sessions_of_a_role() {
     assert!(run_statement(&mut other, "SELECT 1").await.starts_with("42501"));
     check_script(
         &cluster,
-        "0: DROP ROLE collector; CREATE ROLE collector PASSWORD 'new' => CREATE ROLE",
+        "0: ALTER ROLE operator PASSWORD 'first'; DROP ROLE collector; CREATE ROLE collector PASSWORD 'new' => CREATE ROLE",
     )
     .await;
     assert!(run_statement(&mut owner, "SELECT 1").await.starts_with("42501"));

@@ -209,6 +209,18 @@ impl Binder<'_> {
         Ok(ForeignKey { columns, referenced_table, referenced_columns })
     }
 
+    /// Returns the name and the value of an option in `WITH (...)`.
+    pub(super) fn bind_option(&mut self, option: &ast::SqlOption) -> Result<(String, String)> {
+        let ast::SqlOption::KeyValue { key, value } = option else {
+            return Err(Error::invalid_parameter(format!("option {option} has no value")));
+        };
+        let value = match value {
+            ast::Expr::Identifier(name) => fold_identifier(name).into(),
+            _ => self.bind_constant(value, &DataType::Text, "an option")?,
+        };
+        Ok((get_unqualified_name(key)?, value.as_text().unwrap_or_default().into()))
+    }
+
     fn apply_table_options(
         &mut self,
         options: &[ast::SqlOption],
@@ -217,17 +229,8 @@ impl Binder<'_> {
         let (mut column, mut period) =
             schema.retention.as_ref().map(|old| (old.column, old.period)).unzip();
         for option in options {
-            let ast::SqlOption::KeyValue { key, value } = option else {
-                return Err(Error::invalid_parameter(format!(
-                    "table option {option} has no value"
-                )));
-            };
-            let value = match value {
-                ast::Expr::Identifier(name) => fold_identifier(name).into(),
-                _ => self.bind_constant(value, &DataType::Text, "a table option")?,
-            };
-            let text = value.as_text().unwrap_or_default();
-            match get_unqualified_name(key)?.as_str() {
+            let (name, text) = &self.bind_option(option)?;
+            match name.as_str() {
                 "nodes" => schema.pinned_nodes = Some(self.parse_node_list(text)?),
                 "retention_column" => column = Some(find_column_index(schema, text)?),
                 "retention" => period = parse_retention(text)?,

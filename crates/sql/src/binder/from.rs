@@ -100,7 +100,7 @@ impl Binder<'_> {
             TableFactor::Table { name, alias, args: None, sample: None, with_hints, .. }
                 if with_hints.is_empty() =>
             {
-                (self.bind_named_relation(name)?, alias)
+                (self.bind_guarded_relation(name)?, alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let scope = if *lateral { build_lateral_scope() } else { Scope::default() };

@@ -31,6 +31,7 @@ mod table;
 mod table_function;
 mod unsupported;
 mod view;
+mod view_barrier;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,7 @@ pub(crate) use definition::get_public_name;
 use grouping::KeyDependency;
 use scope::Level;
 pub use table::{HOME_COLUMN_NAME, create_home_column};
+use view_barrier::{ViewBarrier, bind_with_barriers};
 
 const MAX_PLAN_DEPTH: usize = 400;
 /// The stack that a pass over a plan and an expression of the maximum depths may need.
@@ -63,8 +65,7 @@ pub fn bind(
     context: &dyn BindContext,
     parameters: &[Parameter],
 ) -> Result<Statement> {
-    let mut binder = Binder::new(context, Parameters::Values(parameters));
-    binder.bind_parsed_statement(statement)
+    bind_with_barriers(statement, context, parameters)
 }
 
 /// Infers the result columns, and the types of the parameters that have no `declared_types`.
@@ -109,6 +110,7 @@ struct Binder<'a> {
     visible_column_counts: BTreeMap<String, usize>,
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
+    barrier: ViewBarrier,
     nesting_depth: usize,
     /// Covers the cells of `VALUES` lists that are not literals.
     computed_values: Reservation,
@@ -131,6 +133,7 @@ impl<'a> Binder<'a> {
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
+            barrier: ViewBarrier::default(),
             nesting_depth: 0,
             computed_values: create_scratch_reservation(),
         }
@@ -162,7 +165,10 @@ impl<'a> Binder<'a> {
 
     fn finish_plan(&mut self, plan: Plan) -> Result<Plan> {
         let plan = self.close_ctes(0, plan)?;
-        if self.is_describing() || matches!(plan, Plan::Values { .. }) {
+        if self.is_describing()
+            || self.barrier.inspect_plan(&plan)
+            || matches!(plan, Plan::Values { .. })
+        {
             return Ok(plan);
         }
         normalize_plan(check_depth(plan)?, &mut self.factory, &self.not_null, self.context)

@@ -109,6 +109,9 @@ impl Binder<'_> {
         };
         if schema.is_none_or(|schema| schema == "public") {
             self.check_privilege(&name, Privilege::Select)?;
+            self.barrier.is_restricted |= self.is_in_view
+                && !self.is_describing()
+                && self.context.check_privilege(&name, Privilege::Select).is_err();
             self.hide_added_columns(name, &mut relation.scope);
         }
         Ok(relation)

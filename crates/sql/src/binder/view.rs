@@ -1,6 +1,8 @@
 //! Views. They are stored as text, with the state that fixes the text's meaning.
 
-use cutwise_types::{Error, Result, SqlState, TimeZone, ViewEnvironment};
+use cutwise_types::{
+    DataType, Error, Result, SqlState, TimeZone, Value, ViewEnvironment, parse_value,
+};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -22,6 +24,7 @@ impl Binder<'_> {
             (create.temporary, "a temporary view"),
             (create.if_not_exists, "CREATE VIEW IF NOT EXISTS"),
         ])?;
+        self.check_view_options(&create.options)?;
         let mut sql = query_text.to_string();
         if !create.columns.is_empty() {
             let names = create.columns.iter().map(|column| &column.name).join(", ");
@@ -49,6 +52,34 @@ impl Binder<'_> {
             dependencies,
             or_replace: create.or_replace,
         })
+    }
+
+    /// Every view is a security barrier, so no accepted option needs to be stored.
+    fn check_view_options(&mut self, options: &ast::CreateTableOptions) -> Result<()> {
+        let options = match options {
+            ast::CreateTableOptions::None => return Ok(()),
+            ast::CreateTableOptions::With(options) => options,
+            options => return Err(Error::unsupported(format_args!("{options} for a view"))),
+        };
+        for option in options {
+            let (name, text) = self.bind_option(option)?;
+            let parse_flag = || {
+                parse_value(&text, &DataType::Boolean)
+                    .map_err(|error| Error::invalid_parameter(error.message))
+            };
+            let is_supported = match name.as_str() {
+                "security_barrier" => parse_flag().map(|_| true)?,
+                "security_invoker" => parse_flag()? == Value::Boolean(false),
+                "check_option" => false,
+                _ => {
+                    return Err(Error::invalid_parameter(format!(
+                        "unrecognized view option \"{name}\""
+                    )));
+                }
+            };
+            reject_features(&[(!is_supported, &format!("the view option {name}"))])?;
+        }
+        Ok(())
     }
 
     /// Views that read the view `name` rely on its columns, so a replacement may only add some.
