@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::DataType;
 
-use crate::{Combine, ExchangeKind, FrameBound, JoinKind, Plan, Scan, WindowFunction};
+use crate::{Combine, ExchangeKind, FrameBound, JoinKind, Plan, Scan, ScanColumn, WindowFunction};
 
 /// The body of `list_children`, or with `mut` of `list_children_mut`.
 macro_rules! list_children {
@@ -129,6 +129,15 @@ impl crate::AggregateCall {
 impl Scan {
     pub fn get_fields(&self) -> Vec<Field> {
         self.columns.iter().map(|(_, field)| field.clone()).collect()
+    }
+
+    /// Returns the indexes of the table's columns that the scan reads.
+    pub fn list_stored_columns(&self) -> Vec<usize> {
+        let get_index = |(column, _): &(ScanColumn, Field)| match *column {
+            ScanColumn::Stored(index) => Some(index),
+            ScanColumn::HomeName | ScanColumn::RowId => None,
+        };
+        self.columns.iter().filter_map(get_index).collect()
     }
 }
 

@@ -128,6 +128,10 @@ impl Executor {
         self.state.node.cache.get_used_bytes()
     }
 
+    pub fn get_holder_index_bytes(&self) -> usize {
+        self.state.metadata.get_index_bytes()
+    }
+
     pub fn count_fences(&self) -> usize {
         self.state.node.count_fences()
     }

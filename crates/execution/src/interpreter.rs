@@ -22,8 +22,9 @@ use crate::exchange::StartedLookup;
 use crate::executor::ExecutorState;
 use crate::query::{QueryProgram, compute_shape};
 use crate::stage::{
-    BacklogEntry, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler, Stage,
-    StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time, get_operator_profiler,
+    BacklogEntry, CacheMode, MIN_TRACKED_ROW_COUNT, OutputEntry, Overflow, Pipeline, Profiler,
+    Stage, StageGraph, StageId, StageOutput, StageOutputs, Work, add_cpu_time,
+    get_operator_profiler,
 };
 
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
@@ -235,13 +236,13 @@ impl<'a> Interpreter<'a> {
             false => self.rank.local.resources.memory.get_limit_bytes() / HELD_MEMORY_DIVISOR,
         };
         let (pipeline, cache) = (Arc::new(pipeline), self.rank.node.cache.clone());
-        let (mode, snapshot_sequence) = (self.program.cache_mode, self.rank.snapshot_sequence);
+        let mode =
+            if self.rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
         let is_short = pipeline.is_short();
         let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
         // The CPU time is `None` if the output was reused.
         let compute_output = move |context: &LocalContext| {
-            let entry = snapshot_sequence
-                .and_then(|sequence| OutputEntry::open(&cache, mode, &pipeline, context, sequence));
+            let entry = OutputEntry::open(&cache, mode, &pipeline, context);
             if let Some(entry) = &entry
                 && let Some(rows) = entry.find_output()?
             {
@@ -251,7 +252,7 @@ impl<'a> Interpreter<'a> {
                 measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
             let output = output?;
             if let (Some(entry), None, None) = (entry, &output.deferred, output.discarded) {
-                entry.store_output(&output.rows.batch, cpu_time);
+                entry.store_output(&output.rows.batch, cpu_time)?;
             }
             Ok((output, Some(cpu_time)))
         };

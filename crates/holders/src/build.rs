@@ -5,14 +5,16 @@
 //! keys that pass every filter travel with their full codes and holders.
 
 use cutwise_collective::Communicator;
-use cutwise_runtime::run_compute_unless;
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, Result};
 use futures::future::try_join_all;
+use itertools::Itertools;
 
 use crate::census::{Census, Decision, Step};
-use crate::shared_buckets::{MAX_INLINE_KEY_COUNT, find_shared_buckets};
-use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet};
+use crate::shared_buckets::find_shared_buckets;
+use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
+use crate::{HolderMap, IndexMemory, KeyCode, KeySet, Sides};
 
 /// Returns this rank's map, or `None` on every rank if the index is too large to build.
 ///
@@ -69,9 +71,9 @@ impl Level<'_> {
     }
 
     async fn filter_keys(&self, keys: KeySet) -> Result<KeySet> {
-        let (decision, is_short) = (self.decision, keys.len() <= MAX_INLINE_KEY_COUNT);
+        let (decision, key_count) = (self.decision, keys.len());
         let _reservation = self.memory.reserve(keys.len() * size_of::<i64>())?;
-        let (stripes, keys) = run_compute_unless(is_short, move || {
+        let (stripes, keys) = compute_keys(key_count, move || {
             let mut stripes = split_buckets(decision, &keys);
             for buckets in &mut stripes {
                 buckets.sort_unstable();
@@ -91,17 +93,22 @@ impl Level<'_> {
                 shared_buckets[stripe].binary_search(&bucket).is_ok()
             })))
         };
-        run_compute_unless(is_short, select_shared).await?.charge_memory(self.memory)
+        compute_keys(key_count, select_shared).await?.charge_memory(self.memory)
     }
 
     async fn resolve_keys(&self, keys: &KeySet) -> Result<HolderMap> {
         let is_dominant = self.decision.dominant_rank == Some(self.channel.rank());
         let sent_keys = if is_dominant { KeySet::default() } else { keys.clone() };
-        let stripes = split_buckets(self.decision, &sent_keys).into_iter().enumerate();
-        let maps = stripes.map(|(index, codes)| self.resolve_stripe(index, codes, keys));
-        let mut holders = HolderMap::default();
-        try_join_all(maps).await?.into_iter().for_each(|map| holders.overwrite(map));
-        Ok(holders)
+        let decision = self.decision;
+        let stripes =
+            compute_keys(sent_keys.len(), move || Ok(split_buckets(decision, &sent_keys))).await?;
+        let stripes = stripes.into_iter().enumerate();
+        let maps = stripes.map(|(index, codes)| self.resolve_stripe(index, codes, keys.clone()));
+        let maps = try_join_all(maps).await?;
+        compute_keys(maps.iter().map(HolderMap::len).sum(), move || {
+            Ok(maps.into_iter().tree_reduce(|left, right| left.merge(&right)).unwrap_or_default())
+        })
+        .await
     }
 
     /// Merges holder lists up the stripe's tree, and sends down the lists that grew above each
@@ -110,32 +117,47 @@ impl Level<'_> {
         &self,
         index: usize,
         codes: Vec<KeyCode>,
-        keys: &KeySet,
+        keys: KeySet,
     ) -> Result<HolderMap> {
         let (channel, tree) = self.open_stripe(index);
-        let rank = channel.rank();
-        let child_maps = channel.receive_from_children::<HolderMap>(tree).await?;
-        let mut merged = HolderMap::default();
-        child_maps.iter().for_each(|(_, map)| merged.merge(map.clone()));
-        let codes = if rank == tree.root { merged.list_codes() } else { codes };
-        let own_entries = codes.into_iter().filter_map(|code| {
-            let sides = Some(keys.get_sides(code)).filter(|sides| !sides.is_empty())?;
-            Some((code, Holders::single(rank, sides)))
-        });
-        merged.merge(own_entries.collect());
-        let _reservation = self.memory.reserve(2 * merged.estimate_bytes())?;
-        if let Some(parent) = tree.get_parent(rank) {
-            channel.send(parent, &merged);
-            merged.overwrite(channel.receive(parent).await?);
+        let (rank, parent) = (channel.rank(), tree.get_parent(channel.rank()));
+        let (messages, child_key_count) = receive_child_keys(&channel, tree).await?;
+        let key_count = codes.len() + child_key_count;
+        let (own_map, child_maps, merged, message) = compute_keys(key_count, move || {
+            let decode_map =
+                |(child, message): (_, EncodedKeys)| Ok((child, message.decode_value()?));
+            let child_maps: Vec<(NodeId, HolderMap)> =
+                messages.into_iter().map(decode_map).collect::<Result<_>>()?;
+            let merged =
+                child_maps.iter().fold(HolderMap::default(), |total, (_, map)| total.merge(map));
+            let codes = if parent.is_some() { &codes } else { merged.get_codes() };
+            let codes = KeySet::from_sorted(codes.iter().map(|&code| (code, Sides::ALL)));
+            let own_map = HolderMap::from_keys(rank, &codes.intersection(&keys));
+            let merged = merged.merge(&own_map);
+            let message = parent.map(|_| EncodedKeys::new(merged.len(), &merged));
+            Ok((own_map, child_maps, merged, message))
+        })
+        .await?;
+        let _reservation = self.memory.reserve(3 * merged.estimate_bytes())?;
+        let mut grown_lists = None;
+        if let Some((parent, message)) = parent.zip(message) {
+            channel.send(parent, &message);
+            grown_lists = Some(channel.receive_bytes(parent).await);
         }
-        for (child, reported) in child_maps {
-            let has_grown =
-                |code, holders: &Holders| reported.get(code).is_some_and(|old| old != holders);
-            channel.send(child, &merged.select_entries(has_grown));
-        }
-        Ok(merged.select_entries(|code, holders| {
-            holders.is_shared() && !keys.get_sides(code).is_empty()
-        }))
+        let (own_map, messages) = compute_keys(key_count, move || {
+            let grown_lists = grown_lists.map(|bytes| decode_message(&bytes)).transpose()?;
+            let shared = merged.apply_changes(&grown_lists.unwrap_or_default());
+            let select_grown = |reported: &HolderMap| {
+                shared.combine_entries(reported, |new, old| {
+                    new.filter(|new| old.is_some_and(|old| old != *new)).cloned()
+                })
+            };
+            let encode_lists = |(child, map): &(_, _)| (*child, encode_message(&select_grown(map)));
+            Ok((select_grown(&own_map), child_maps.iter().map(encode_lists).collect_vec()))
+        })
+        .await?;
+        messages.into_iter().for_each(|(child, bytes)| channel.send_bytes(child, bytes));
+        Ok(own_map)
     }
 }
 

@@ -1,275 +1,237 @@
 //! Keys with their holders.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use bytes::Bytes;
-use cutwise_encoding::{decode_batch, encode_batch};
-use cutwise_types::{Batch, Column, ColumnData, Error, NodeId, NodeSet, mix_bits};
+use cutwise_types::{Error, NodeId, NodeSet, Result};
+use foldhash::HashMap;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{KeyCode, NULL_CODE, Side, Sides};
+use crate::wire::{decode_columns, encode_columns};
+use crate::{Holders, KeyCode, KeySet, NULL_CODE, Side, Sides};
 
-/// Above this many holders, messages between each pair cost more than a trip through the tree.
-const MAX_LISTED_HOLDERS: usize = 16;
-/// An entry in a half-full B-tree node, and the allocation of a short list.
-const ENTRY_BYTES: usize = 96;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Holders {
-    /// Every holder, in ascending order.
-    Listed(Vec<(NodeId, Sides)>),
-    /// Any rank may hold the key on `sides`. `holder_count` serves only the statistics.
-    Widespread { holder_count: u32, sides: Sides },
-}
-
-impl Holders {
-    pub(crate) fn single(rank: NodeId, sides: Sides) -> Self {
-        Self::Listed(vec![(rank, sides)])
-    }
-
-    pub fn count_holders(&self) -> usize {
-        match self {
-            Self::Listed(holders) => holders.len(),
-            Self::Widespread { holder_count, .. } => *holder_count as usize,
-        }
-    }
-
-    pub fn is_widespread(&self) -> bool {
-        matches!(self, Self::Widespread { .. })
-    }
-
-    pub fn is_widespread_on(&self, side: Side) -> bool {
-        matches!(self, Self::Widespread { sides, .. } if sides.contains(side))
-    }
-
-    /// Returns the sides on which some rank holds the key.
-    pub(crate) fn collect_sides(&self) -> Sides {
-        match self {
-            Self::Listed(holders) => {
-                Sides(holders.iter().fold(0, |bits, (_, sides)| bits | sides.0))
-            }
-            Self::Widespread { sides, .. } => *sides,
-        }
-    }
-
-    pub(crate) fn is_shared(&self) -> bool {
-        self.is_widespread() || self.count_holders() > 1
-    }
-
-    /// Iterates over the listed ranks that hold the key on `side`. A widespread key lists none.
-    pub fn iterate_side(&self, side: Side) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        let holders = match self {
-            Self::Listed(holders) => holders.as_slice(),
-            Self::Widespread { .. } => &[],
-        };
-        holders.iter().filter(move |(_, sides)| sides.contains(side)).map(|(rank, _)| *rank)
-    }
-
-    /// Chooses one listed holder among `ranks`, evenly over codes.
-    pub fn choose_owner(&self, code: KeyCode, side: Side, ranks: &NodeSet) -> Option<NodeId> {
-        let mut candidates = self.iterate_side(side).filter(|&rank| ranks.contains(rank));
-        let index = mix_bits(code as u64).checked_rem(candidates.clone().count() as u64)?;
-        candidates.nth(index as usize)
-    }
-
-    fn merge(&mut self, other: Self) {
-        let sides = Sides(self.collect_sides().0 | other.collect_sides().0);
-        let holder_count = match (&mut *self, other) {
-            (Self::Listed(holders), Self::Listed(others)) => {
-                for (rank, sides) in others {
-                    match holders.binary_search_by_key(&rank, |holder| holder.0) {
-                        Ok(index) => holders[index].1.0 |= sides.0,
-                        Err(index) => holders.insert(index, (rank, sides)),
-                    }
-                }
-                if holders.len() <= MAX_LISTED_HOLDERS {
-                    return;
-                }
-                holders.len()
-            }
-            (holders, other) => holders.count_holders() + other.count_holders(),
-        };
-        *self = Self::Widespread { holder_count: holder_count as u32, sides };
-    }
-}
-
+/// Keys share few distinct holder lists, so a key takes 12 bytes, and most work is done once for
+/// each list.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "Bytes")]
-pub struct HolderMap(BTreeMap<KeyCode, Holders>);
+#[serde(try_from = "[Bytes; 2]")]
+pub struct HolderMap {
+    /// Strictly ascending.
+    codes: Vec<KeyCode>,
+    /// For each code, its index in `lists`.
+    list_indexes: Vec<u32>,
+    /// Distinct, in the order of their first use, each with its number of non-NULL keys.
+    lists: Vec<(Holders, u64)>,
+}
+
+#[derive(Default)]
+struct MapBuilder {
+    map: HolderMap,
+    list_indexes: HashMap<Holders, u32>,
+}
+
+impl MapBuilder {
+    fn intern_list(&mut self, holders: Holders) -> u32 {
+        *self.list_indexes.entry(holders).or_insert_with_key(|holders| {
+            self.map.lists.push((holders.clone(), 0));
+            self.map.lists.len() as u32 - 1
+        })
+    }
+
+    fn push_key(&mut self, code: KeyCode, list_index: u32) {
+        self.map.codes.push(code);
+        self.map.list_indexes.push(list_index);
+        self.map.lists[list_index as usize].1 += u64::from(code != NULL_CODE);
+    }
+
+    fn finish_map(mut self) -> HolderMap {
+        self.map.codes.shrink_to_fit();
+        self.map.list_indexes.shrink_to_fit();
+        self.map
+    }
+}
 
 impl HolderMap {
+    /// Lists `rank` as the holder of each of `keys`, and no holder for a key without sides.
+    pub fn from_keys(rank: NodeId, keys: &KeySet) -> Self {
+        Self::from_classes(keys.iter(), |sides| Some(Holders::single(rank, sides)))
+    }
+
     /// Returns `None` for a private key.
     pub fn get(&self, code: KeyCode) -> Option<&Holders> {
-        self.0.get(&code)
+        let index = self.codes.binary_search(&code).ok()?;
+        Some(self.get_list(self.list_indexes[index]))
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.codes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.codes.is_empty()
     }
 
     pub fn estimate_bytes(&self) -> usize {
-        self.len() * ENTRY_BYTES
+        const LIST_BYTES: usize = 80;
+        self.len() * (size_of::<KeyCode>() + size_of::<u32>()) + self.lists.len() * LIST_BYTES
     }
 
     /// Iterates in ascending order of codes.
     pub fn iter(&self) -> impl Iterator<Item = (KeyCode, &Holders)> {
-        self.0.iter().map(|(code, holders)| (*code, holders))
+        self.iterate_indexes().map(|(code, index)| (code, self.get_list(index)))
+    }
+
+    pub fn get_codes(&self) -> &[KeyCode] {
+        &self.codes
     }
 
     /// Returns the other ranks that hold on `partner_side` a non-NULL key that `rank` holds on
     /// `own_side`. The relation is symmetric, so a rank knows whose messages to wait for.
     pub fn find_partners(&self, rank: NodeId, own_side: Side, partner_side: Side) -> NodeSet {
-        self.iterate_transfers(rank, own_side, partner_side).collect()
+        self.iterate_lists()
+            .filter(|(holders, _)| holders.iterate_side(own_side).contains(&rank))
+            .flat_map(|(holders, _)| holders.iterate_side(partner_side))
+            .filter(|&partner| partner != rank)
+            .collect()
     }
 
-    /// Yields each partner once for each key that it shares.
-    pub(crate) fn iterate_transfers(
-        &self,
-        rank: NodeId,
-        own_side: Side,
-        partner_side: Side,
-    ) -> impl Iterator<Item = NodeId> + '_ {
-        self.iter()
-            .filter(move |(code, holders)| {
-                *code != NULL_CODE && holders.iterate_side(own_side).any(|holder| holder == rank)
-            })
-            .flat_map(move |(_, holders)| holders.iterate_side(partner_side))
-            .filter(move |&partner| partner != rank)
+    /// Returns the entries that differ from those of `base`. A removed key has no holders.
+    pub fn find_changes(&self, base: &Self) -> Self {
+        self.combine_entries(base, |current, base| {
+            (current != base).then(|| current.cloned().unwrap_or_default())
+        })
+    }
+
+    /// Replaces the holders of each key in `changes`, and removes the keys that are then private.
+    pub fn apply_changes(&self, changes: &Self) -> Self {
+        self.combine_entries(changes, |old, new| new.or(old).cloned().filter(Holders::is_shared))
+    }
+
+    /// Returns the changes that have the effect of these and then `later_changes`.
+    pub fn append_changes(&self, later_changes: &Self) -> Self {
+        self.combine_entries(later_changes, |old, new| new.or(old).cloned())
     }
 
     /// Adds the holders in `other` to those of each key.
-    pub(crate) fn merge(&mut self, other: Self) {
-        for (code, holders) in other.0 {
-            self.merge_entry(code, holders);
-        }
+    pub fn merge(&self, other: &Self) -> Self {
+        self.combine_entries(other, |own, other| {
+            own.into_iter().chain(other).cloned().reduce(|own, other| own.merge(&other))
+        })
     }
 
-    /// Replaces the holders of each key in `other`.
-    pub(crate) fn overwrite(&mut self, other: Self) {
-        self.0.extend(other.0);
+    /// Yields each distinct list of the non-NULL keys, with its number of keys.
+    pub(crate) fn iterate_lists(&self) -> impl Iterator<Item = &(Holders, u64)> {
+        self.lists.iter().filter(|(_, key_count)| *key_count > 0)
     }
 
-    pub(crate) fn list_codes(&self) -> Vec<KeyCode> {
-        self.0.keys().copied().collect()
+    pub(crate) fn map_lists(&self, map_list: impl Fn(&Holders) -> Option<Holders>) -> Self {
+        Self::from_classes(self.iterate_indexes(), |index| map_list(self.get_list(index)))
     }
 
-    pub(crate) fn select_entries(&self, select: impl Fn(KeyCode, &Holders) -> bool) -> Self {
-        let selected = self.iter().filter(|(code, holders)| select(*code, holders));
-        selected.map(|(code, holders)| (code, holders.clone())).collect()
+    /// Gives each key of either map the holders that `combine` returns for its two entries.
+    pub(crate) fn combine_entries(
+        &self,
+        other: &Self,
+        combine: impl Fn(Option<&Holders>, Option<&Holders>) -> Option<Holders>,
+    ) -> Self {
+        let pairs = self
+            .iterate_indexes()
+            .merge_join_by(other.iterate_indexes(), |own, other| own.0.cmp(&other.0))
+            .map(|pair| {
+                let code = pair.as_ref().into_left().0;
+                (code, pair.map_any(|own| own.1, |other| other.1).left_and_right())
+            });
+        Self::from_classes(pairs, |(own_index, other_index)| {
+            combine(
+                own_index.map(|index| self.get_list(index)),
+                other_index.map(|index| other.get_list(index)),
+            )
+        })
     }
 
-    pub(crate) fn remove_ranks(&mut self, ranks: &NodeSet) {
-        if ranks.is_empty() {
-            return;
-        }
-        self.0.retain(|_, holders| {
-            if let Holders::Listed(holders) = holders {
-                holders.retain(|(rank, _)| !ranks.contains(*rank));
+    /// Takes strictly ascending codes, and calls `create_list` once for each distinct class.
+    fn from_classes<Class: Copy + Eq + std::hash::Hash>(
+        keys: impl Iterator<Item = (KeyCode, Class)>,
+        create_list: impl Fn(Class) -> Option<Holders>,
+    ) -> Self {
+        let (mut builder, mut indexes, mut previous) =
+            (MapBuilder::default(), HashMap::default(), None);
+        for (code, class) in keys {
+            let index = match previous {
+                Some((previous_class, index)) if previous_class == class => index,
+                _ => *indexes
+                    .entry(class)
+                    .or_insert_with(|| create_list(class).map(|list| builder.intern_list(list))),
+            };
+            previous = Some((class, index));
+            if let Some(index) = index {
+                builder.push_key(code, index);
             }
-            holders.count_holders() > 0
-        });
+        }
+        builder.finish_map()
     }
 
-    fn merge_entry(&mut self, code: KeyCode, holders: Holders) {
-        self.0.entry(code).or_insert(Holders::Listed(Vec::new())).merge(holders);
-    }
-}
-
-/// The difference between two maps.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct HolderChanges {
-    changed_entries: HolderMap,
-    removed_codes: Vec<KeyCode>,
-}
-
-impl HolderChanges {
-    pub fn compute(base: &Arc<HolderMap>, current: &Arc<HolderMap>) -> Self {
-        if Arc::ptr_eq(base, current) {
-            return Self::default();
-        }
-        let codes = base.iter().map(|(code, _)| code);
-        Self {
-            changed_entries: current
-                .select_entries(|code, holders| base.get(code) != Some(holders)),
-            removed_codes: codes.filter(|&code| current.get(code).is_none()).collect(),
-        }
+    fn iterate_indexes(&self) -> impl Iterator<Item = (KeyCode, u32)> {
+        self.codes.iter().copied().zip(self.list_indexes.iter().copied())
     }
 
-    /// Shares `base` if nothing changed.
-    pub fn apply_to(self, base: &Arc<HolderMap>) -> Arc<HolderMap> {
-        let mut map = base.clone();
-        for code in &self.removed_codes {
-            Arc::make_mut(&mut map).0.remove(code);
-        }
-        if !self.changed_entries.is_empty() {
-            Arc::make_mut(&mut map).overwrite(self.changed_entries);
-        }
-        map
+    fn get_list(&self, index: u32) -> &Holders {
+        &self.lists[index as usize].0
     }
 }
 
+/// Merges the holders of entries with equal codes.
 impl FromIterator<(KeyCode, Holders)> for HolderMap {
     fn from_iter<I: IntoIterator<Item = (KeyCode, Holders)>>(entries: I) -> Self {
-        Self(entries.into_iter().collect())
+        let mut builder = MapBuilder::default();
+        let entries = entries.into_iter().sorted_by_key(|entry| entry.0);
+        for (code, entries) in &entries.chunk_by(|entry| entry.0) {
+            let holders = entries.fold(Holders::default(), |total, entry| total.merge(&entry.1));
+            let index = builder.intern_list(holders);
+            builder.push_key(code, index);
+        }
+        builder.finish_map()
     }
 }
 
-/// The wire form is a batch with a row of code, rank and sides for each holder. A widespread key
-/// has one row, with its holder count and its negated sides.
+/// The wire form is a table of codes and list indexes, and a table with a row of list index, rank and
+/// sides for each holder. A widespread list has one row, with its holder count and negated sides, and
+/// an empty list has one without sides.
 impl Serialize for HolderMap {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.is_empty() {
-            return serializer.serialize_bytes(&[]);
-        }
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
         let mut rows: Vec<[i64; 3]> = Vec::new();
-        for (code, holders) in self.iter() {
+        for (index, (holders, _)) in (0..).zip(&self.lists) {
             match holders {
+                Holders::Listed(holders) if holders.is_empty() => rows.push([index, 0, 0]),
                 Holders::Listed(holders) => rows.extend(
-                    holders.iter().map(|(rank, sides)| [code, rank.0.into(), sides.0.into()]),
+                    holders.iter().map(|(rank, sides)| [index, rank.0.into(), sides.0.into()]),
                 ),
                 Holders::Widespread { holder_count, sides } => {
-                    rows.push([code, (*holder_count).into(), -i64::from(sides.0)])
+                    rows.push([index, (*holder_count).into(), -i64::from(sides.0)])
                 }
             }
         }
-        let build_column = |index: usize| {
-            Column::new(ColumnData::Integer(rows.iter().map(|row| row[index]).collect()), None)
-                .into()
-        };
-        let batch = Batch::new((0..3).map(build_column).collect(), rows.len());
-        serializer.serialize_bytes(&encode_batch(&batch))
+        let keys = self.iterate_indexes().map(|(code, index)| [code, index.into()]);
+        [encode_columns(keys), encode_columns(rows.into_iter())].serialize(serializer)
     }
 }
 
-impl TryFrom<Bytes> for HolderMap {
+impl TryFrom<[Bytes; 2]> for HolderMap {
     type Error = Error;
 
-    fn try_from(bytes: Bytes) -> Result<Self, Error> {
-        let mut map = Self::default();
-        if bytes.is_empty() {
-            return Ok(map);
-        }
-        let batch = decode_batch(&bytes)?;
-        for row in 0..batch.row_count {
-            let read_integer = |index: usize| {
-                let integer =
-                    batch.columns.get(index).and_then(|column| column.get_value(row).as_integer());
-                integer
-                    .ok_or_else(|| Error::corrupted(format!("holder column {index} is malformed")))
-            };
-            let holders = match (read_integer(1)?, read_integer(2)?) {
-                (holder_count, sides @ ..=0) => Holders::Widespread {
-                    holder_count: holder_count as u32,
-                    sides: Sides(sides.unsigned_abs() as u8),
-                },
-                (rank, sides) => Holders::single(NodeId(rank as u16), Sides(sides as u8)),
-            };
-            map.merge_entry(read_integer(0)?, holders);
+    fn try_from([keys, holders]: [Bytes; 2]) -> Result<Self> {
+        let decode_holder = |[_, rank, sides]: [i64; 3]| match Sides(sides.unsigned_abs() as u32) {
+            bits if sides < 0 => Holders::Widespread { holder_count: rank as u32, sides: bits },
+            bits => Holders::single(NodeId(rank as u16), bits),
+        };
+        let lists: Vec<Holders> = (decode_columns(&holders)?.chunk_by(|row| row[0]).into_iter())
+            .map(|(_, rows)| {
+                rows.fold(Holders::default(), |total, row| total.merge(&decode_holder(row)))
+            })
+            .collect();
+        let keys = decode_columns(&keys)?.map(|[code, index]| (code, index as usize));
+        let key_count = keys.len();
+        let map = Self::from_classes(keys, |index| lists.get(index).cloned());
+        if map.len() != key_count || !map.codes.is_sorted_by(|left, right| left < right) {
+            return Err(Error::corrupted(format!("a holder map of {key_count} keys is malformed")));
         }
         Ok(map)
     }
@@ -277,19 +239,23 @@ impl TryFrom<Bytes> for HolderMap {
 
 #[cfg(test)]
 mod tests {
+    use cutwise_runtime::{decode_message, encode_message};
+
     use super::*;
 
-    fn build_map(entries: &[(KeyCode, u16)]) -> Arc<HolderMap> {
-        let create_entry = |&(code, rank)| (code, Holders::single(NodeId(rank), Sides(1)));
-        Arc::new(entries.iter().map(create_entry).collect())
+    fn build_map(entries: &[(KeyCode, u16)]) -> HolderMap {
+        let create_entries =
+            |&(code, rank)| [rank, 9].map(|rank| (code, Holders::single(NodeId(rank), Sides(1))));
+        entries.iter().flat_map(create_entries).collect()
     }
 
     #[test]
     fn changes_hold_only_the_difference_and_restore_the_map() {
         let base = build_map(&[(1, 0), (2, 0), (3, 0)]);
         let current = build_map(&[(1, 0), (2, 5), (4, 0)]);
-        let changes = HolderChanges::compute(&base, &current);
-        assert_eq!((changes.changed_entries.len(), &changes.removed_codes[..]), (2, &[3][..]));
-        assert_eq!(changes.apply_to(&base), current);
+        let changes: HolderMap =
+            decode_message(&encode_message(&current.find_changes(&base))).unwrap();
+        assert_eq!(changes.get_codes(), [2, 3, 4]);
+        assert_eq!(base.apply_changes(&changes), current);
     }
 }

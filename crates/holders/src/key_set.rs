@@ -1,20 +1,39 @@
-//! The sets of key codes that a rank holds.
+//! Sorted sets of key codes.
 
 use bytes::Bytes;
 use cutwise_runtime::Reservation;
-use cutwise_types::Result;
+use cutwise_types::{Error, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
+use crate::wire::{decode_columns, encode_columns};
 use crate::{IndexMemory, KeyCode, Side, Sides};
 
-/// A little-endian code and its sides.
-type Entry = [u8; 9];
+/// A code and its sides, both little-endian.
+type Entry = [u8; 12];
 
 /// Distinct codes in ascending order, each with its sides. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedSet", try_from = "EncodedSet")]
 pub struct KeySet(Bytes);
+
+#[derive(Serialize, Deserialize)]
+struct EncodedSet(Bytes);
+
+impl From<KeySet> for EncodedSet {
+    fn from(keys: KeySet) -> Self {
+        Self(encode_columns(keys.iter().map(|(code, sides)| [code, sides.0.into()])))
+    }
+}
+
+impl TryFrom<EncodedSet> for KeySet {
+    type Error = Error;
+
+    fn try_from(encoded: EncodedSet) -> Result<Self> {
+        let rows = decode_columns(&encoded.0)?;
+        Ok(Self::from_sorted(rows.map(|[code, sides]| (code, Sides(sides as u32)))))
+    }
+}
 
 struct ChargedBytes {
     bytes: Bytes,
@@ -27,21 +46,17 @@ impl AsRef<[u8]> for ChargedBytes {
     }
 }
 
-fn decode_entry(&[code @ .., sides]: &Entry) -> (KeyCode, Sides) {
-    (KeyCode::from_le_bytes(code), Sides(sides))
+fn decode_entry(&[code @ .., first, second, third, fourth]: &Entry) -> (KeyCode, Sides) {
+    (KeyCode::from_le_bytes(code), Sides(u32::from_le_bytes([first, second, third, fourth])))
 }
 
 impl KeySet {
-    /// Takes the codes of the first side and, if there is one, of the second.
-    pub fn from_sides(sides: Vec<Vec<KeyCode>>) -> Self {
-        let sets = sides.into_iter().enumerate().map(|(index, mut codes)| {
-            codes.sort_unstable();
-            Self::from_sorted(codes.into_iter().map(|code| (code, Sides(1 << index))))
-        });
-        sets.fold(Self::default(), |total, set| total.union(&set))
+    pub fn from_codes(side: Side, mut codes: Vec<KeyCode>) -> Self {
+        codes.sort_unstable();
+        Self::from_sorted(codes.into_iter().map(|code| (code, side.into())))
     }
 
-    /// Takes the output of [`Self::as_bytes`], which the caller has checked against its hash.
+    /// Takes the output of [`Self::get_bytes`], which the caller has checked against its hash.
     pub fn from_bytes(bytes: Bytes) -> Self {
         Self(bytes)
     }
@@ -49,13 +64,14 @@ impl KeySet {
     /// Takes entries in ascending order of codes, and combines those with equal codes.
     pub(crate) fn from_sorted(keys: impl Iterator<Item = (KeyCode, Sides)>) -> Self {
         let mut entries: Vec<Entry> = Vec::with_capacity(keys.size_hint().0);
-        for (code, sides) in keys {
-            let mut entry = [sides.0; size_of::<Entry>()];
-            entry[..8].copy_from_slice(&code.to_le_bytes());
-            match entries.last_mut() {
-                Some(last) if decode_entry(last).0 == code => last[8] |= sides.0,
-                _ => entries.push(entry),
+        for (code, mut sides) in keys {
+            if let Some(last) = entries.pop_if(|last| decode_entry(last).0 == code) {
+                sides = sides | decode_entry(&last).1;
             }
+            let mut entry = Entry::default();
+            entry[..8].copy_from_slice(&code.to_le_bytes());
+            entry[8..].copy_from_slice(&sides.0.to_le_bytes());
+            entries.push(entry);
         }
         Self(entries.into_flattened().into_boxed_slice().into())
     }
@@ -66,7 +82,7 @@ impl KeySet {
         Ok(Self(Bytes::from_owner(ChargedBytes { bytes: self.0, _reservation })))
     }
 
-    pub fn as_bytes(&self) -> &[u8] {
+    pub fn get_bytes(&self) -> &Bytes {
         &self.0
     }
 
@@ -86,12 +102,6 @@ impl KeySet {
         decode_entry(&self.get_entries()[index]).0
     }
 
-    pub fn get_sides(&self, code: KeyCode) -> Sides {
-        let entries = self.get_entries();
-        let position = entries.binary_search_by_key(&code, |entry| decode_entry(entry).0);
-        position.map_or_else(|_| Sides::default(), |index| decode_entry(&entries[index]).1)
-    }
-
     pub fn union(&self, other: &Self) -> Self {
         match (self.is_empty(), other.is_empty()) {
             (true, _) => other.clone(),
@@ -100,65 +110,34 @@ impl KeySet {
         }
     }
 
+    /// Returns each key with those of its sides on which `other` lacks it.
+    pub fn difference(&self, other: &Self) -> Self {
+        self.combine_sides(other, |own, other| own - other)
+    }
+
+    /// Returns each key with those of its sides on which `other` has it.
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.combine_sides(other, |own, other| own & other)
+    }
+
+    /// Searches `other` exponentially, so the time depends little on its size.
+    fn combine_sides(&self, other: &Self, combine: impl Fn(Sides, Sides) -> Sides) -> Self {
+        let mut entries = other.get_entries();
+        Self::from_sorted(self.iter().filter_map(|(code, sides)| {
+            let is_below = |entry: &Entry| decode_entry(entry).0 < code;
+            let mut end = 0;
+            while entries.get(end).is_some_and(is_below) {
+                end = 2 * end + 1;
+            }
+            entries = &entries[entries[..end.min(entries.len())].partition_point(is_below)..];
+            let found = entries.first().map(decode_entry).filter(|entry| entry.0 == code);
+            let sides = combine(sides, found.unwrap_or_default().1);
+            (!sides.is_empty()).then_some((code, sides))
+        }))
+    }
+
     fn get_entries(&self) -> &[Entry] {
         self.0.as_chunks().0
-    }
-}
-
-/// The exact keys that a rank has published up to an epoch. Successive epochs share layers.
-#[derive(Clone, Debug, Default)]
-pub struct KnownKeys {
-    /// Disjoint on each side. Each is less than half the size of the one before it.
-    layers: Vec<KeyLayer>,
-    side_counts: [u64; 2],
-}
-
-#[derive(Clone, Debug)]
-pub struct KeyLayer {
-    pub keys: KeySet,
-    /// Of the bytes of `keys`.
-    pub hash: u128,
-}
-
-impl KnownKeys {
-    pub fn get_layers(&self) -> &[KeyLayer] {
-        &self.layers
-    }
-
-    pub fn get_sides(&self, code: KeyCode) -> Sides {
-        Sides(self.layers.iter().fold(0, |sides, layer| sides | layer.keys.get_sides(code).0))
-    }
-
-    pub fn count_keys(&self, side: Side) -> u64 {
-        self.side_counts[side as usize]
-    }
-
-    pub fn count_bytes(&self) -> usize {
-        self.layers.iter().map(|layer| layer.keys.as_bytes().len()).sum()
-    }
-
-    /// Returns those of `keys` that are unknown, each with the sides on which it is.
-    pub fn find_unknown(&self, keys: &KeySet) -> KeySet {
-        let remove_known = |(code, sides): (KeyCode, Sides)| {
-            Some((code, Sides(sides.0 & !self.get_sides(code).0))).filter(|key| !key.1.is_empty())
-        };
-        KeySet::from_sorted(keys.iter().filter_map(remove_known))
-    }
-
-    /// Adds keys that [`Self::find_unknown`] returned. Charges `memory` for the layers that it merges.
-    pub fn with_keys(mut self, mut keys: KeySet, memory: &IndexMemory) -> Result<Self> {
-        if keys.is_empty() {
-            return Ok(self);
-        }
-        for side in [Side::First, Side::Second] {
-            let added_count = keys.iter().filter(|(_, sides)| sides.contains(side)).count();
-            self.side_counts[side as usize] += added_count as u64;
-        }
-        while let Some(last) = self.layers.pop_if(|last| last.keys.len() <= 2 * keys.len()) {
-            keys = last.keys.union(&keys).charge_memory(memory)?;
-        }
-        self.layers.push(KeyLayer { hash: xxh3_128(keys.as_bytes()), keys });
-        Ok(self)
     }
 }
 
@@ -169,18 +148,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn known_key_on_a_new_side_is_pending() {
-        let memory = IndexMemory::new(&MemoryBudget::unlimited());
-        let known = KnownKeys::default().with_keys(KeySet::from_sides(vec![vec![1, 3]]), &memory);
-        let unknown = known.unwrap().find_unknown(&KeySet::from_sides(vec![vec![1, 2], vec![3]]));
-        assert_eq!(unknown, KeySet::from_sides(vec![vec![2], vec![3]]));
-    }
-
-    #[test]
     fn set_counts_against_the_limit_until_its_last_clone_is_dropped() {
         let budget = MemoryBudget::new(1000);
         let (memory, keys) =
-            (IndexMemory::new(&budget), KeySet::from_sides(vec![(0..100).collect()]));
+            (IndexMemory::new(&budget), KeySet::from_codes(Side(0), (0..75).collect()));
         let clones = vec![keys.clone().charge_memory(&memory).unwrap(); 2];
         assert!(budget.reserve(101).is_err() && keys.clone().charge_memory(&memory).is_err());
         drop(clones);

@@ -1,7 +1,6 @@
 //! Key codes, and the sides of an index.
 
 use cutwise_types::{Batch, ColumnData, Value, hash_rows, hash_text, hash_value};
-use serde::{Deserialize, Serialize};
 
 /// Stands for a key in the index. Keys that are equal in SQL have equal codes. Unequal keys with
 /// one code are treated as one key, which costs a message and changes no answer.
@@ -46,27 +45,6 @@ pub fn compute_value_code(value: &Value) -> KeyCode {
 /// Returns the code of a key that is a single text.
 pub fn compute_text_code(text: &str) -> KeyCode {
     truncate_hash(hash_text(text))
-}
-
-/// One of the two key sources of an index. An index over a single source uses only `First`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    First = 0,
-    Second = 1,
-}
-
-/// The sides on which a rank holds a key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Sides(pub(crate) u8);
-
-impl Sides {
-    pub fn contains(self, side: Side) -> bool {
-        self.0 >> side as u8 & 1 == 1
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
 }
 
 #[cfg(test)]

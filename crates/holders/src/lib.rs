@@ -1,9 +1,9 @@
 //! The index of which nodes hold each join value.
 //!
-//! An index covers two *sides*, the two columns of a join. Each rank keeps a [`HolderMap`] of those
-//! of its keys that another rank holds too; all other keys are private and never cross a link.
-//! [`build_index`] computes the maps of one *epoch*. [`synchronize_keys`] corrects them for the
-//! *pending* keys that ranks have gained since then.
+//! An index covers several *sides*: the columns that hold one kind of identifier. Each rank keeps a
+//! [`HolderMap`] of those of its keys that another rank holds too; all other keys are private and
+//! never cross a link. [`build_index`] computes the maps of one *epoch*. [`synchronize_keys`]
+//! corrects them for the *pending* keys that ranks have gained since then, and for deleted keys.
 //!
 //! Invariant: all ranks of one epoch that hold a key have the same entry for it. An entry may list
 //! a rank that has since deleted the key, which costs a message and changes no answer.
@@ -11,19 +11,25 @@
 mod build;
 mod census;
 mod holder_map;
+mod holders;
 mod key_set;
 mod keys;
+mod known_keys;
 mod memory;
 mod shared_buckets;
+mod sides;
 mod summary;
 mod synchronize;
+mod wire;
 
 pub use build::build_index;
-pub use holder_map::{HolderChanges, HolderMap, Holders};
-pub use key_set::{KeyLayer, KeySet, KnownKeys};
-pub use keys::{
-    KeyCode, NULL_CODE, Side, Sides, compute_codes, compute_text_code, compute_value_code,
-};
+pub use holder_map::HolderMap;
+pub use holders::Holders;
+pub use key_set::KeySet;
+pub use keys::{KeyCode, NULL_CODE, compute_codes, compute_text_code, compute_value_code};
+pub use known_keys::{KeyLayer, KnownKeys};
 pub use memory::IndexMemory;
-pub use summary::{IndexSummary, WidespreadKeys, summarize_index};
-pub use synchronize::{Patch, RankKeys, Synchronization, synchronize_keys};
+pub use sides::{MAX_SIDE_COUNT, Side, Sides};
+pub use summary::{IndexSummary, WidespreadKeys};
+pub use synchronize::{PendingLimit, RankKeys, Synchronization, synchronize_keys};
+pub use wire::{EncodedKeys, compute_keys};

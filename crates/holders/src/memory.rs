@@ -12,6 +12,10 @@ impl IndexMemory {
         Self(budget.open_account())
     }
 
+    pub fn get_used_bytes(&self) -> usize {
+        self.0.get_used_bytes()
+    }
+
     /// Up to a quarter of the limit, this succeeds even while queries hold all memory: they spill
     /// or end soon, whereas an index that failed stays unavailable for minutes.
     pub fn reserve(&self, byte_count: usize) -> Result<Reservation> {

@@ -2,14 +2,11 @@
 
 use cutwise_collective::Communicator;
 use cutwise_encoding::{decode_integer_set, encode_integer_set};
-use cutwise_runtime::run_compute_unless;
 use cutwise_topology::Tree;
 use cutwise_types::{Error, Result};
 
 use crate::IndexMemory;
-
-/// Work on more keys leaves the thread that serves the links.
-pub(crate) const MAX_INLINE_KEY_COUNT: usize = 20_000;
+use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
 
 /// Returns, in ascending order, a superset of those of `buckets` that another rank holds too, with
 /// no other member of `buckets`, which must be strictly ascending.
@@ -22,39 +19,50 @@ pub(crate) async fn find_shared_buckets(
     mut buckets: Vec<i64>,
     memory: &IndexMemory,
 ) -> Result<Vec<i64>> {
-    let (mut child_sets, mut reservations) = (Vec::new(), Vec::new());
-    for child in tree.list_children(communicator.rank()) {
-        let child_buckets = decode_integer_set(&communicator.receive_bytes(child).await)?;
-        reservations.push(memory.reserve(2 * size_of_val(child_buckets.as_slice()))?);
-        buckets.extend_from_slice(&child_buckets);
-        child_sets.push((child, child_buckets));
-    }
-    let (buckets, mut shared) =
-        run_compute_unless(buckets.len() <= MAX_INLINE_KEY_COUNT, move || {
-            // The stable sort merges the sorted runs in linear time.
-            buckets.sort();
-            let duplicates = buckets.windows(2).filter(|pair| pair[0] == pair[1]);
-            let shared: Vec<i64> = duplicates.map(|pair| pair[0]).collect();
-            buckets.dedup();
-            Ok((buckets, shared))
-        })
-        .await?;
+    let parent = tree.get_parent(communicator.rank());
+    let (messages, child_count) = receive_child_keys(communicator, tree).await?;
+    let _reservation = memory.reserve(2 * child_count * size_of::<i64>())?;
+    let bucket_count = buckets.len() + child_count;
+    let (buckets, mut shared, child_sets, message) = compute_keys(bucket_count, move || {
+        let mut child_sets = Vec::new();
+        for (child, message) in messages {
+            let child_buckets = decode_integer_set(&message.bytes)?;
+            buckets.extend_from_slice(&child_buckets);
+            child_sets.push((child, child_buckets));
+        }
+        // The stable sort merges the sorted runs in linear time.
+        buckets.sort();
+        let duplicates = buckets.windows(2).filter(|pair| pair[0] == pair[1]);
+        let shared: Vec<i64> = duplicates.map(|pair| pair[0]).collect();
+        buckets.dedup();
+        let bytes = parent.map(|_| encode_integer_set(&buckets).into()).unwrap_or_default();
+        let message = EncodedKeys { key_count: buckets.len(), bytes };
+        Ok((buckets, shared, child_sets, message))
+    })
+    .await?;
 
-    if let Some(parent) = tree.get_parent(communicator.rank()) {
-        communicator.send_bytes(parent, encode_integer_set(&buckets).into());
-        for position in decode_integer_set(&communicator.receive_bytes(parent).await)? {
+    let mut positions = None;
+    if let Some(parent) = parent {
+        communicator.send(parent, &message);
+        positions = Some(communicator.receive_bytes(parent).await);
+    }
+    let (shared, messages) = compute_keys(bucket_count, move || {
+        for position in positions.map_or(Ok(Vec::new()), |bytes| decode_integer_set(&bytes))? {
             let bucket = buckets.get(position as usize);
             shared.push(*bucket.ok_or_else(|| {
                 Error::corrupted(format!("position {position} exceeds {} buckets", buckets.len()))
             })?);
         }
-    }
-    shared.sort();
-    shared.dedup();
-    for (child, child_buckets) in child_sets {
-        let positions = shared.iter().filter_map(|bucket| child_buckets.binary_search(bucket).ok());
-        let positions: Vec<i64> = positions.map(|position| position as i64).collect();
-        communicator.send_bytes(child, encode_integer_set(&positions).into());
-    }
+        shared.sort();
+        shared.dedup();
+        let encode_positions = |(child, buckets): (_, Vec<i64>)| {
+            let positions = shared.iter().filter_map(|bucket| buckets.binary_search(bucket).ok());
+            (child, encode_integer_set(&Vec::from_iter(positions.map(|position| position as i64))))
+        };
+        let messages: Vec<_> = child_sets.into_iter().map(encode_positions).collect();
+        Ok((shared, messages))
+    })
+    .await?;
+    messages.into_iter().for_each(|(child, bytes)| communicator.send_bytes(child, bytes.into()));
     Ok(shared)
 }

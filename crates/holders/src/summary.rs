@@ -1,43 +1,49 @@
 //! What every node knows about an epoch.
 
+use std::collections::BTreeSet;
+
 use cutwise_algebra::HolderStatistics;
-use cutwise_collective::Communicator;
-use cutwise_topology::Tree;
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, NodeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{HolderMap, Holders, KnownKeys, NULL_CODE, Side};
+use crate::{HolderMap, Holders, KnownKeys, NULL_CODE, Side, Sides};
 
 /// Which kinds of key are widespread on some rank. Exchanges skip their tree phase if none is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WidespreadKeys {
-    pub has_null: bool,
-    pub has_non_null: bool,
-    /// Whether a non-NULL one is on both sides. A dangling reference is not, and joins nothing.
-    pub has_two_sided: bool,
-}
-
-fn count_widespread_keys(map: &HolderMap, sides: [Side; 2]) -> u64 {
-    let keys = map.iter().filter(|(code, _)| *code != NULL_CODE);
-    keys.filter(|(_, holders)| sides.iter().all(|&side| holders.is_widespread_on(side))).count()
-        as u64
+    null_sides: Sides,
+    /// The sides of each widespread non-NULL key.
+    key_sides: BTreeSet<Sides>,
 }
 
 impl WidespreadKeys {
     pub(crate) fn from_map(map: &HolderMap) -> Self {
+        let key_sides = map.iterate_lists().map(|(holders, _)| holders.get_widespread_sides());
         Self {
-            has_null: map.get(NULL_CODE).is_some_and(Holders::is_widespread),
-            has_non_null: map
-                .iter()
-                .any(|(code, holders)| code != NULL_CODE && holders.is_widespread()),
-            has_two_sided: count_widespread_keys(map, [Side::First, Side::Second]) > 0,
+            null_sides: map.get(NULL_CODE).map(Holders::get_widespread_sides).unwrap_or_default(),
+            key_sides: key_sides.filter(|sides| !sides.is_empty()).collect(),
         }
     }
 
-    pub fn merge(&mut self, other: Self) {
-        self.has_null |= other.has_null;
-        self.has_non_null |= other.has_non_null;
-        self.has_two_sided |= other.has_two_sided;
+    pub fn has_null(&self, side: Side) -> bool {
+        self.null_sides.contains(side)
+    }
+
+    /// Whether a non-NULL key is on both sides. A dangling reference is not, and joins nothing.
+    pub fn has_key(&self, source: Side, target: Side) -> bool {
+        self.key_sides.iter().any(|sides| sides.contains(source) && sides.contains(target))
+    }
+
+    pub fn select_sides(&self, selected_sides: Sides) -> Self {
+        Self {
+            null_sides: self.null_sides & selected_sides,
+            key_sides: self.key_sides.iter().map(|&sides| sides & selected_sides).collect(),
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.null_sides = self.null_sides | other.null_sides;
+        self.key_sides.extend(&other.key_sides);
     }
 }
 
@@ -45,18 +51,62 @@ impl WidespreadKeys {
 pub struct IndexSummary {
     pub widespread_keys: WidespreadKeys,
     /// Indexed by the sending side, then the receiving side.
-    statistics: [[HolderStatistics; 2]; 2],
+    statistics: Vec<Vec<HolderStatistics>>,
 }
 
 impl IndexSummary {
-    pub fn get_statistics(&self, source: Side, target: Side) -> HolderStatistics {
-        self.statistics[source as usize][target as usize]
+    /// Describes the keys of `rank` alone.
+    pub fn new(
+        rank: NodeId,
+        side_count: usize,
+        known: &KnownKeys,
+        map: &HolderMap,
+        count_hops: impl Fn(NodeId) -> u32,
+    ) -> Self {
+        let summarize_source = |source: Side| {
+            let key_count = known.count_keys(source);
+            let mut row = vec![HolderStatistics { key_count, ..Default::default() }; side_count];
+            let mut partners = vec![NodeSet::new(); side_count];
+            for (holders, key_count) in map.iterate_lists() {
+                if holders.is_widespread_on(source) {
+                    for target in holders.get_widespread_sides().iter() {
+                        row[target.0].widespread_key_count += key_count;
+                    }
+                } else if holders.iterate_side(source).any(|holder| holder == rank) {
+                    for &(partner, sides) in holders.get_listed_holders() {
+                        for target in sides.iter().filter(|_| partner != rank) {
+                            row[target.0].transfer_count += key_count;
+                            partners[target.0].insert(partner);
+                        }
+                    }
+                }
+            }
+            for (statistics, partners) in row.iter_mut().zip(partners) {
+                statistics.pair_count = partners.len() as u64;
+                statistics.max_hop_count = partners.iter().map(&count_hops).max().unwrap_or(0);
+            }
+            row
+        };
+        Self {
+            widespread_keys: WidespreadKeys::from_map(map),
+            statistics: (0..side_count).map(Side).map(summarize_source).collect(),
+        }
     }
 
-    fn merge(&mut self, other: Self) {
-        self.widespread_keys.merge(other.widespread_keys);
-        let totals = self.statistics.as_flattened_mut().iter_mut();
-        for (total, other) in totals.zip(other.statistics.as_flattened()) {
+    pub fn get_statistics(&self, source: Side, target: Side) -> HolderStatistics {
+        self.statistics[source.0][target.0]
+    }
+
+    /// Returns the sum over ranks and sides of their distinct keys.
+    pub fn count_keys(&self) -> u64 {
+        self.statistics.iter().map(|row| row[0].key_count).sum()
+    }
+
+    /// Adds the ranks of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.widespread_keys.merge(&other.widespread_keys);
+        let totals = self.statistics.iter_mut().flatten();
+        for (total, other) in totals.zip(other.statistics.iter().flatten()) {
             total.key_count += other.key_count;
             total.transfer_count += other.transfer_count;
             total.pair_count += other.pair_count;
@@ -64,31 +114,4 @@ impl IndexSummary {
             total.widespread_key_count += other.widespread_key_count;
         }
     }
-}
-
-/// Returns the summary of all ranks' maps on every member of `tree`, after all have called it.
-pub async fn summarize_index(
-    communicator: &Communicator,
-    tree: &Tree,
-    known: &KnownKeys,
-    map: &HolderMap,
-    count_hops: impl Fn(NodeId) -> u32,
-) -> Result<IndexSummary> {
-    let rank = communicator.rank();
-
-    let sides = [Side::First, Side::Second];
-    let statistics = sides.map(|source| {
-        sides.map(|target| {
-            let partners = map.find_partners(rank, source, target);
-            HolderStatistics {
-                key_count: known.count_keys(source),
-                transfer_count: map.iterate_transfers(rank, source, target).count() as u64,
-                pair_count: partners.len() as u64,
-                max_hop_count: partners.iter().map(&count_hops).max().unwrap_or(0),
-                widespread_key_count: count_widespread_keys(map, [source, target]),
-            }
-        })
-    });
-    let summary = IndexSummary { widespread_keys: WidespreadKeys::from_map(map), statistics };
-    communicator.all_reduce(tree, summary, IndexSummary::merge).await
 }

@@ -1,173 +1,283 @@
-//! Corrects the maps of an epoch for the keys that ranks have gained since.
+//! Corrects the maps of an epoch for the keys that ranks have gained or lost since.
 //!
-//! Pending keys go up the tree. If there are any, their codes come down, and every rank that
-//! already holds one says so. Usually none does, and the epoch's maps are valid as they are.
-//! Otherwise each corrected entry comes down toward its holders.
+//! The changed keys go up the tree. If there are any, their codes come down, and every rank reports
+//! which of them it held before, with a checksum of its entries for them. If the checksums match the
+//! true holders, the maps are valid as they are. Otherwise each entry comes down toward its holders.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_collective::Communicator;
-use cutwise_encoding::{decode_integer_set, encode_integer_set};
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, Result};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-use crate::{HolderMap, Holders, KeyCode, KeySet, KnownKeys, WidespreadKeys};
+use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
+use crate::{HolderMap, Holders, KeyCode, KeySet, KnownKeys, Sides, WidespreadKeys};
 
 /// A rank's part of an index at one snapshot. The default is that of a rank without fragments.
 #[derive(Clone, Default)]
 pub struct RankKeys {
     pub holders: Arc<HolderMap>,
-    /// Keys that the rank has published up to the epoch.
+    /// The keys that the rank has published up to the epoch, without `deleted`.
     pub known: KnownKeys,
-    /// Includes every key of the snapshot that is not in `known`.
+    /// Includes every key of the snapshot, on the synchronized sides, that is not in `known`.
     pub pending: KeySet,
+    /// Published keys that the rank withdraws.
+    pub deleted: KeySet,
     /// Whether the rank lacks the epoch. Then `holders` and `known` are empty.
     pub is_reset: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Synchronization {
-    /// Every pending key is private.
-    Unchanged {
-        pending_count: usize,
-    },
-    Patched(Patch),
-    TooManyPendingKeys,
+/// The most changed keys of all ranks together, and the most bytes of their encoding.
+#[derive(Clone, Copy)]
+pub struct PendingLimit {
+    pub key_count: usize,
+    pub byte_count: usize,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Patch {
+pub struct Synchronization {
+    /// Valid for the snapshot, on the synchronized sides.
+    pub holders: Arc<HolderMap>,
+    /// Whether the map of any rank had to be corrected.
+    pub is_patched: bool,
+    /// Of the corrected entries of all ranks.
+    pub widespread_keys: WidespreadKeys,
+    /// Over all ranks.
+    pub pending_count: usize,
+}
+
+/// What the ranks of a subtree hold.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Report {
+    entries: HolderMap,
     /// Ranks whose earlier holdings are void.
     reset_ranks: NodeSet,
-    /// A rank receives only the entries of the keys that its subtree holds.
+    /// The sum over ranks and changed keys of the hash of the rank's entry.
+    checksum: u64,
+    has_deleted_keys: bool,
+    is_oversize: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Patch {
+    reset_ranks: NodeSet,
+    /// The shared ones of the changed keys that the receiver's subtree holds.
     entries: HolderMap,
-    /// Of all entries.
-    pub widespread_keys: WidespreadKeys,
-}
-
-impl Synchronization {
-    fn select_codes<'a>(&self, codes: impl Iterator<Item = &'a KeyCode>) -> Self {
-        let Self::Patched(patch) = self else { return self.clone() };
-        let entries = codes.filter_map(|&code| Some((code, patch.entries.get(code)?.clone())));
-        Self::Patched(Patch {
-            reset_ranks: patch.reset_ranks.clone(),
-            entries: entries.collect(),
-            ..*patch
-        })
-    }
-}
-
-impl RankKeys {
-    pub fn apply_patch(&mut self, patch: &Patch) {
-        // A key that is in `holders` only has been deleted here, but other ranks still list it.
-        let own_entries = patch.entries.select_entries(|code, _| {
-            self.holders.get(code).is_some()
-                || !self.known.get_sides(code).is_empty()
-                || !self.pending.get_sides(code).is_empty()
-        });
-        if !own_entries.is_empty() || !patch.reset_ranks.is_empty() {
-            let holders = Arc::make_mut(&mut self.holders);
-            holders.remove_ranks(&patch.reset_ranks);
-            holders.overwrite(own_entries);
-        }
-    }
-
-    fn report_pending_keys(&self, rank: NodeId) -> Patch {
-        let entries = self.pending.iter().map(|(code, sides)| (code, Holders::single(rank, sides)));
-        let reset_ranks = self.is_reset.then_some(rank).into_iter().collect();
-        Patch { reset_ranks, entries: entries.collect(), ..Patch::default() }
-    }
-
-    /// Returns what this rank knew about `code` at the epoch, if it held it.
-    fn report_holders(&self, rank: NodeId, code: KeyCode) -> Option<Holders> {
-        match self.holders.get(code) {
-            Some(&Holders::Widespread { sides, .. }) => {
-                Some(Holders::Widespread { holder_count: 1, sides })
-            }
-            Some(listed) => Some(listed.clone()),
-            None => Some(self.known.get_sides(code))
-                .filter(|sides| !sides.is_empty())
-                .map(|sides| Holders::single(rank, sides)),
-        }
-    }
+    widespread_keys: WidespreadKeys,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Announcement {
-    Finished(Synchronization),
-    PendingCodes(Bytes),
+    Unchanged,
+    Oversize,
+    ChangedCodes(EncodedKeys),
 }
 
-/// Returns the same kind of outcome on every member of `tree`. The root has it after one round trip
-/// if no key is pending, and otherwise after two.
+/// Returns `None` on every member of `tree` if the changes exceed `limit`. The root has the outcome
+/// after one pass over the tree if no key has changed, and otherwise after three.
 pub async fn synchronize_keys(
     communicator: &Communicator,
     tree: &Tree,
     keys: &RankKeys,
-    max_pending_count: usize,
-) -> Result<Synchronization> {
-    let (rank, children) = (communicator.rank(), tree.list_children(communicator.rank()));
-    // The codes that each child's subtree has gained, and then those that it held before.
-    let mut child_codes: Vec<Vec<KeyCode>> = Vec::new();
-    let own_keys =
-        (keys.pending.len() <= max_pending_count).then(|| keys.report_pending_keys(rank));
-    let merge_pending = |total: &mut Option<Patch>, other: Option<Patch>| {
-        child_codes
-            .push(other.as_ref().map(|other| other.entries.list_codes()).unwrap_or_default());
-        *total = total.take().zip(other).and_then(|(mut total, other)| {
-            total.reset_ranks = total.reset_ranks.union(&other.reset_ranks);
-            total.entries.merge(other.entries);
-            (total.entries.len() <= max_pending_count).then_some(total)
-        });
+    sides: Sides,
+    limit: PendingLimit,
+) -> Result<Option<Synchronization>> {
+    let rank = communicator.rank();
+    let mut outcome = Synchronization {
+        holders: keys.holders.clone(),
+        is_patched: false,
+        widespread_keys: WidespreadKeys::default(),
+        pending_count: 0,
     };
-    let pending = communicator.reduce(tree, own_keys, merge_pending).await?;
-    let announcement = pending.as_ref().map(|pending| match pending {
-        None => Announcement::Finished(Synchronization::TooManyPendingKeys),
-        Some(patch) if patch.entries.is_empty() => {
-            Announcement::Finished(finish_patch(patch.clone()))
-        }
-        Some(patch) => {
-            Announcement::PendingCodes(encode_integer_set(&patch.entries.list_codes()).into())
-        }
-    });
-    let codes = match communicator.broadcast(tree, announcement).await? {
-        Announcement::Finished(outcome) => return Ok(outcome),
-        Announcement::PendingCodes(bytes) => decode_integer_set(&bytes)?,
-    };
-
-    let report = |code| Some((code, keys.report_holders(rank, code)?));
-    let reports: HolderMap = codes.into_iter().filter_map(report).collect();
-    let merge_reports = |total: &mut HolderMap, other: HolderMap| {
-        child_codes.push(other.list_codes());
-        total.merge(other);
-    };
-    let reports = communicator.reduce(tree, reports, merge_reports).await?;
-    let outcome = match tree.get_parent(rank) {
-        Some(parent) => communicator.receive(parent).await?,
-        None => {
-            let (mut patch, mut reports) =
-                pending.flatten().zip(reports).expect("the root has both totals");
-            reports.remove_ranks(&patch.reset_ranks);
-            patch.entries.merge(reports);
-            finish_patch(patch)
-        }
-    };
-    let (gained_codes, held_codes) = child_codes.split_at(children.len());
-    for ((child, gained), held) in children.into_iter().zip(gained_codes).zip(held_codes) {
-        communicator.send(child, &outcome.select_codes(gained.iter().chain(held)));
+    let (own_keys, own_count) = (keys.clone(), keys.pending.len() + keys.deleted.len());
+    let changes = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
+    let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
+    let (changes, mut announcement) = (Arc::new(changes), None);
+    if rank == tree.root {
+        let changes = changes.clone();
+        let key_count = changes.entries.len();
+        announcement =
+            Some(compute_keys(key_count, move || Ok(changes.announce_codes(sides))).await?);
     }
-    Ok(outcome)
+    let codes = match communicator.broadcast(tree, announcement).await? {
+        Announcement::Unchanged => return Ok(Some(outcome)),
+        Announcement::Oversize => return Ok(None),
+        Announcement::ChangedCodes(codes) => codes,
+    };
+    outcome.pending_count = codes.key_count;
+
+    let own_keys = keys.clone();
+    let (holdings, codes) = compute_keys(codes.key_count, move || {
+        let codes: KeySet = codes.decode_value()?;
+        Ok((own_keys.report_holdings(rank, &codes, sides), codes))
+    })
+    .await?;
+    let (holdings, child_holdings) = merge_reports(communicator, tree, holdings, None).await?;
+    let parent_patch: Option<Bytes> = match tree.get_parent(rank) {
+        Some(parent) => Some(communicator.receive_bytes(parent).await),
+        None => None,
+    };
+    let (patch, child_patches) = compute_keys(codes.len(), move || {
+        let patch = match parent_patch {
+            Some(patch) => decode_message(&patch)?,
+            None => create_patch(&changes, &holdings),
+        };
+        let encode_patch = |(changes, holdings): (&Report, &Report)| {
+            let reported_keys = || changes.entries.merge(&holdings.entries);
+            encode_message(&patch.as_ref().map(|patch| patch.select_keys(&reported_keys())))
+        };
+        let patches: Vec<_> = child_changes.iter().zip(&child_holdings).map(encode_patch).collect();
+        Ok((patch, patches))
+    })
+    .await?;
+    for (child, patch) in tree.list_children(rank).into_iter().zip(child_patches) {
+        communicator.send_bytes(child, patch);
+    }
+    let Some(patch) = patch else { return Ok(Some(outcome)) };
+    (outcome.is_patched, outcome.widespread_keys) = (true, patch.widespread_keys.clone());
+    let (keys, key_count) = (keys.clone(), keys.holders.len() / 4 + codes.len());
+    outcome.holders =
+        compute_keys(key_count, move || Ok(keys.apply_patch(rank, &codes, &patch))).await?;
+    Ok(Some(outcome))
 }
 
-fn finish_patch(mut patch: Patch) -> Synchronization {
-    let pending_count = patch.entries.len();
-    patch.entries = patch.entries.select_entries(|_, holders| holders.is_shared());
-    patch.widespread_keys = WidespreadKeys::from_map(&patch.entries);
-    if patch == Patch::default() {
-        Synchronization::Unchanged { pending_count }
-    } else {
-        Synchronization::Patched(patch)
+/// Returns the report of this rank's subtree, which it sends to its parent, and those of its children.
+async fn merge_reports(
+    channel: &Communicator,
+    tree: &Tree,
+    mut total: Report,
+    limit: Option<PendingLimit>,
+) -> Result<(Report, Vec<Report>)> {
+    let (messages, key_count) = receive_child_keys(channel, tree).await?;
+    let (total, reports, message) = compute_keys(key_count + total.entries.len(), move || {
+        let reports = messages.iter().map(|(_, message)| message.decode_value());
+        let reports: Vec<Report> = reports.collect::<Result<_>>()?;
+        for report in &reports {
+            total.entries = total.entries.merge(&report.entries);
+            total.reset_ranks = total.reset_ranks.union(&report.reset_ranks);
+            total.checksum = total.checksum.wrapping_add(report.checksum);
+            total.has_deleted_keys |= report.has_deleted_keys;
+            total.is_oversize |= report.is_oversize;
+        }
+        let mut message = EncodedKeys::new(total.entries.len(), &total);
+        let exceeds_limit = |limit: PendingLimit| {
+            message.key_count > limit.key_count || message.bytes.len() > limit.byte_count
+        };
+        if total.is_oversize || limit.is_some_and(exceeds_limit) {
+            total = Report { is_oversize: true, ..Report::default() };
+            message = EncodedKeys::new(0, &total);
+        }
+        Ok((total, reports, message))
+    })
+    .await?;
+    if let Some(parent) = tree.get_parent(channel.rank()) {
+        channel.send(parent, &message);
+    }
+    Ok((total, reports))
+}
+
+impl Report {
+    fn announce_codes(&self, sides: Sides) -> Announcement {
+        if self.is_oversize {
+            return Announcement::Oversize;
+        }
+        if self.entries.is_empty() && self.reset_ranks.is_empty() {
+            return Announcement::Unchanged;
+        }
+        let codes = KeySet::from_sorted(self.entries.get_codes().iter().map(|&code| (code, sides)));
+        Announcement::ChangedCodes(EncodedKeys::new(codes.len(), &codes))
+    }
+}
+
+/// Returns `None` if every holder of each changed key already has its true entry.
+fn create_patch(changes: &Report, holdings: &Report) -> Option<Patch> {
+    let entries = HolderMap::default().apply_changes(&changes.entries.merge(&holdings.entries));
+    let expected_checksum = entries.iter().fold(0u64, |sum, (code, holders)| {
+        sum.wrapping_add(hash_entry(code, holders).wrapping_mul(holders.count_holders() as u64))
+    });
+    let has_void_entries = changes.has_deleted_keys || !changes.reset_ranks.is_empty();
+    (expected_checksum != holdings.checksum || has_void_entries).then(|| Patch {
+        reset_ranks: changes.reset_ranks.clone(),
+        widespread_keys: WidespreadKeys::from_map(&entries),
+        entries,
+    })
+}
+
+fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
+    let entry = (code, holders.get_listed_holders(), holders.get_widespread_sides());
+    Xxh3DefaultBuilder::new().hash_one(entry)
+}
+
+impl Patch {
+    fn select_keys(&self, keys: &HolderMap) -> Self {
+        Self {
+            reset_ranks: self.reset_ranks.clone(),
+            entries: self.entries.combine_entries(keys, |entry, key| key.and(entry).cloned()),
+            widespread_keys: self.widespread_keys.clone(),
+        }
+    }
+}
+
+impl RankKeys {
+    /// Returns those of `keys` that the rank holds, each with the sides on which it does.
+    pub fn find_held(&self, keys: &KeySet) -> KeySet {
+        self.known.find_known(keys).union(&keys.intersection(&self.pending))
+    }
+
+    /// Returns those of `keys` that have an entry in the map, without sides.
+    fn find_mapped(&self, keys: &KeySet) -> KeySet {
+        let codes = keys.iter().filter(|(code, _)| self.holders.get(*code).is_some());
+        KeySet::from_sorted(codes.map(|(code, _)| (code, Sides::default())))
+    }
+
+    /// No other rank knows of a private key, so its deletion is not reported.
+    fn report_changes(&self, rank: NodeId, limit: PendingLimit) -> Report {
+        if self.pending.len() > limit.key_count {
+            return Report { is_oversize: true, ..Report::default() };
+        }
+        let deleted_keys = self.find_mapped(&self.deleted);
+        Report {
+            entries: HolderMap::from_keys(rank, &self.pending.union(&deleted_keys)),
+            has_deleted_keys: !deleted_keys.is_empty(),
+            reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
+            ..Report::default()
+        }
+    }
+
+    fn report_holdings(&self, rank: NodeId, codes: &KeySet, sides: Sides) -> Report {
+        let known_keys = self.known.find_known(codes);
+        let (mut checksum, mut widespread_entries) = (0u64, Vec::new());
+        for (code, _) in known_keys.union(&self.pending).iter() {
+            let entry = self.holders.get(code).map(|holders| holders.select_sides(sides));
+            let Some(holders) = entry.filter(Holders::is_shared) else { continue };
+            checksum = checksum.wrapping_add(hash_entry(code, &holders));
+            // Only a new epoch counts the holders again, so that queries need no patch for that.
+            if let Holders::Widespread { sides: key_sides, .. } = holders
+                && sides != Sides::ALL
+            {
+                widespread_entries
+                    .push((code, Holders::Widespread { holder_count: 0, sides: key_sides }));
+            }
+        }
+        let entries = HolderMap::from_keys(rank, &known_keys)
+            .merge(&HolderMap::from_iter(widespread_entries));
+        Report { entries, checksum, ..Report::default() }
+    }
+
+    fn apply_patch(&self, rank: NodeId, codes: &KeySet, patch: &Patch) -> Arc<HolderMap> {
+        let held_keys = HolderMap::from_keys(rank, &self.find_held(codes));
+        let changes = HolderMap::from_keys(rank, &self.find_mapped(codes))
+            .append_changes(&patch.select_keys(&held_keys).entries);
+        let mut holders = self.holders.clone();
+        if !patch.reset_ranks.is_empty() {
+            holders = Arc::new(holders.map_lists(|list| {
+                Some(list.clone().remove_ranks(&patch.reset_ranks)).filter(Holders::is_shared)
+            }));
+        }
+        if changes.is_empty() { holders } else { Arc::new(holders.apply_changes(&changes)) }
     }
 }

@@ -35,9 +35,9 @@ pub struct Rank {
     pub control_tree: Tree,
     /// Has the pinned tables.
     pub local: LocalContext,
-    /// The sequence number of the pinned log entry, which orders this home's snapshots. `None` on a
-    /// relay, and if the snapshot includes uncommitted writes: nothing derived from it is kept.
-    pub snapshot_sequence: Option<u64>,
+    /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
+    /// derived from it is worth keeping.
+    pub is_snapshot_committed: bool,
     /// Only on the coordinator.
     events: Option<mpsc::UnboundedSender<RootEvent>>,
 }
@@ -217,7 +217,7 @@ impl RankTask {
             catalog,
             control_tree,
             local,
-            snapshot_sequence: None,
+            is_snapshot_committed: false,
             events,
         };
         let (report, fence) = self.pin_fragments(&mut rank, overlay).await?;
@@ -300,7 +300,7 @@ impl RankTask {
             ),
         };
         rank.local.tables = tables;
-        rank.snapshot_sequence = overlay.is_none().then_some(pin.position.sequence);
+        rank.is_snapshot_committed = overlay.is_none();
         Ok((report, Some((pin.fence, node.fence_token.clone()))))
     }
 

@@ -1,45 +1,75 @@
-//! Names, by their content, the rows whose keys a rank has published.
+//! Names rows by their content.
 //!
-//! Row ids cannot do that across a restart: after a restore from backups, an id may belong to
+//! Row ids cannot do that: after a restore from backups or a forced recovery, an id may belong to
 //! another row, and a deleted row may be live again.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cutwise_segment::{Part, PartRows, SegmentId, TableSnapshot};
+use cutwise_types::{Batch, Column};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-/// Segments of one side of an index, each with the rows that are left out.
+type ExcludedRows = Option<Arc<RoaringBitmap>>;
+
+/// Parts of one table, each with the rows that are left out. Cloning is cheap.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Coverage(BTreeMap<SegmentId, Option<Arc<RoaringBitmap>>>);
+pub(crate) struct Coverage(Option<Arc<CoveredParts>>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct CoveredParts {
+    segments: BTreeMap<SegmentId, ExcludedRows>,
+    /// Columns are immutable, and a weak reference keeps their address from being used again.
+    #[serde(skip)]
+    batches: Vec<(Vec<Weak<Column>>, ExcludedRows)>,
+}
 
 impl Coverage {
     pub fn from_snapshot(snapshot: &TableSnapshot) -> Self {
-        let describe_part = |part: &Part| Some((get_segment_id(part)?, part.deleted.clone()));
-        Self(snapshot.parts.iter().filter_map(describe_part).collect())
+        let mut parts = CoveredParts::default();
+        for Part { rows, deleted, .. } in &snapshot.parts {
+            match rows {
+                PartRows::Segment(segment) => {
+                    parts.segments.extend([(segment.id(), deleted.clone())])
+                }
+                PartRows::Memory(batch) => {
+                    let columns = batch.columns.iter().map(Arc::downgrade).collect();
+                    parts.batches.push((columns, deleted.clone()));
+                }
+            }
+        }
+        Self(Some(Arc::new(parts)))
     }
 
-    /// Returns the parts of `snapshot` that have a live row outside this coverage.
+    /// Returns the live rows of `snapshot` that are outside this coverage.
     pub fn select_uncovered(&self, snapshot: &TableSnapshot) -> TableSnapshot {
-        let is_covered = |part: &Part| match get_segment_id(part).and_then(|id| self.0.get(&id)) {
-            Some(Some(excluded)) => {
-                part.deleted.as_ref().is_some_and(|deleted| excluded.is_subset(deleted))
-            }
-            Some(None) => true,
-            None => false,
+        let select_rows = |part: &Part| match self.find_excluded_rows(part) {
+            Some(excluded) => part.select_live_rows(excluded.as_deref()?),
+            None => Some(part.clone()),
         };
-        let parts = snapshot.parts.iter().filter(|part| !is_covered(part));
-        TableSnapshot { parts: parts.cloned().collect() }
+        TableSnapshot { parts: snapshot.parts.iter().filter_map(select_rows).collect() }
     }
 
     pub fn has_segments_of(&self, other: &Self) -> bool {
-        other.0.keys().all(|id| self.0.contains_key(id))
+        let mut ids = other.0.iter().flat_map(|parts| parts.segments.keys());
+        ids.all(|id| self.0.as_ref().is_some_and(|parts| parts.segments.contains_key(id)))
     }
-}
 
-fn get_segment_id(part: &Part) -> Option<SegmentId> {
-    if let PartRows::Segment(segment) = &part.rows { Some(segment.id()) } else { None }
+    fn find_excluded_rows(&self, part: &Part) -> Option<&ExcludedRows> {
+        let parts = self.0.as_ref()?;
+        let has_columns = |columns: &[Weak<Column>], batch: &Batch| {
+            columns.iter().map(Weak::as_ptr).eq(batch.columns.iter().map(Arc::as_ptr))
+        };
+        match &part.rows {
+            PartRows::Segment(segment) => parts.segments.get(&segment.id()),
+            PartRows::Memory(batch) => parts
+                .batches
+                .iter()
+                .find(|entry| has_columns(&entry.0, batch))
+                .map(|entry| &entry.1),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -2,169 +2,241 @@
 
 use std::sync::Arc;
 
-use cutwise_holders::{HolderMap, KeySet, KnownKeys, RankKeys};
+use cutwise_holders::{
+    HolderMap, IndexMemory, KeySet, KnownKeys, MAX_SIDE_COUNT, RankKeys, Side, Sides, compute_keys,
+};
 use cutwise_operators::LocalContext;
-use cutwise_runtime::{Reservation, run_compute};
-use cutwise_segment::TableSnapshot;
+use cutwise_runtime::Reservation;
 use cutwise_types::Result;
 use parking_lot::Mutex;
 
 use crate::coverage::Coverage;
-use crate::files::StoredKeys;
-use crate::index_definition::Watermarks;
+use crate::files::{EncodedHolders, StoredKeys};
 use crate::{IndexDefinition, Metadata, Version};
+
+/// A side is searched for deleted keys once its keys have grown, or its rows have shrunk, by this
+/// share and `MIN_PRUNED_COUNT`. So the search costs a constant time for each changed row.
+const PRUNING_DIVISOR: u64 = 4;
+const MIN_PRUNED_COUNT: u64 = 64;
 
 /// Successive epochs share it while the map is unchanged.
 pub(crate) struct ChargedHolders {
     pub map: Arc<HolderMap>,
-    pub _reservation: Reservation,
+    pub encoded: EncodedHolders,
+    _reservation: Reservation,
+}
+
+impl ChargedHolders {
+    pub fn new(map: Arc<HolderMap>, encoded: EncodedHolders, memory: &IndexMemory) -> Result<Self> {
+        let _reservation = memory.reserve(map.estimate_bytes() + encoded.estimate_bytes())?;
+        Ok(Self { map, encoded, _reservation })
+    }
+
+    /// Takes time linear in the size of `map`, unless it is that of `base`.
+    pub fn from_base(
+        base: Option<&Arc<Self>>,
+        map: Arc<HolderMap>,
+        memory: &IndexMemory,
+    ) -> Result<Arc<Self>> {
+        let encoded = match base {
+            Some(base) if Arc::ptr_eq(&base.map, &map) => return Ok(base.clone()),
+            Some(base) => base.encoded.update_map(&base.map, &map),
+            None => EncodedHolders::new(&map),
+        };
+        Self::new(map, encoded, memory).map(Arc::new)
+    }
 }
 
 pub(crate) struct Epoch {
     pub version: Version,
-    /// The keys of all live rows below these row ids were published. `None` if the epoch was read
-    /// from the disk, which may have another history than the fragment.
-    pub watermarks: Option<Watermarks>,
     pub holders: Arc<ChargedHolders>,
     pub keys: Mutex<EpochKeys>,
-    /// Held while the known keys are read or recomputed, so that concurrent queries share the work.
-    loading_lock: tokio::sync::Mutex<()>,
+    /// Held while keys are read, so that concurrent queries share the work.
+    scan_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 pub(crate) struct EpochKeys {
-    pub latest_scan: Option<Arc<KeyScan>>,
+    pub loaded: Option<Arc<LoadedKeys>>,
     pub stored: Option<Arc<StoredKeys>>,
-    /// Whether `latest_scan` gave way to other memory. Then only a query loads the keys again.
+    /// Whether `loaded` was evicted to free memory. Then only a job loads the keys again.
     pub is_evicted: bool,
 }
 
-/// A subset of the keys that the rank has published, with every key of the rows in `coverage`.
-#[derive(Clone)]
-pub(crate) struct PublishedKeys {
+#[derive(Clone, Default)]
+pub(crate) struct LoadedKeys {
     pub known: KnownKeys,
-    pub coverage: Arc<[Coverage; 2]>,
+    pub scans: [SideScan; MAX_SIDE_COUNT],
 }
 
-/// The keys of one snapshot. A later snapshot has no other keys below `watermarks`, but an earlier
-/// one may: its rows can have been deleted since.
-pub(crate) struct KeyScan {
-    snapshot_sequence: u64,
-    watermarks: Watermarks,
-    pub published: PublishedKeys,
-    pub pending: KeySet,
+/// What is known about the rows of one side. It names them by content, so it holds for any snapshot.
+#[derive(Clone, Default)]
+pub(crate) struct SideScan {
+    /// All keys of these rows are known.
+    pub published_rows: Coverage,
+    /// All keys of these rows are known or in `pending`.
+    scanned_rows: Coverage,
+    pending: KeySet,
+    /// The numbers of known keys and of live rows when the side last had no deleted key.
+    pruned_counts: Option<(u64, u64)>,
+}
+
+impl SideScan {
+    pub fn new(rows: Coverage) -> Self {
+        Self { published_rows: rows.clone(), scanned_rows: rows, ..Self::default() }
+    }
 }
 
 impl Epoch {
-    pub fn new(
-        version: Version,
-        watermarks: Option<Watermarks>,
-        holders: Arc<ChargedHolders>,
-    ) -> Self {
-        let (keys, loading_lock) = Default::default();
-        Self { version, watermarks, holders, keys, loading_lock }
+    pub fn new(version: Version, holders: Arc<ChargedHolders>, keys: EpochKeys) -> Arc<Self> {
+        Arc::new(Self { version, holders, keys: keys.into(), scan_lock: Default::default() })
     }
 
-    /// Returns the keys of the snapshot in `context`, reading only rows that no earlier call has.
-    /// Returns `None` if the epoch is from the disk and its keys are unreadable.
+    /// Returns `None` if the keys are not in memory, and their files are unreadable.
+    pub async fn load_keys(&self, metadata: &Metadata) -> Result<Option<Arc<LoadedKeys>>> {
+        let loaded = self.keys.lock().loaded.clone();
+        if loaded.is_some() {
+            return Ok(loaded);
+        }
+        let _guard = self.scan_lock.lock().await;
+        let stored = match &*self.keys.lock() {
+            EpochKeys { loaded: None, stored: Some(stored), .. } => stored.clone(),
+            keys => return Ok(keys.loaded.clone()),
+        };
+        let loaded = metadata.files.read_keys(stored, metadata.epochs.memory.clone()).await?;
+        let mut keys = self.keys.lock();
+        keys.stored.take_if(|_| loaded.is_none());
+        (keys.loaded, keys.is_evicted) = (loaded.map(Arc::new), false);
+        Ok(keys.loaded.clone())
+    }
+
+    /// As [`Self::load_keys`], and brings `sides` up to the snapshot in `context`. Reads only the
+    /// parts that the latest call which `keeps_scan` did not.
     pub async fn scan_keys(
         &self,
         metadata: &Metadata,
         definition: &IndexDefinition,
+        sides: Sides,
         context: &LocalContext,
-        snapshot_sequence: Option<u64>,
-    ) -> Result<Option<RankKeys>> {
-        let loading_guard = self.loading_lock.lock().await;
-        let latest_scan = self.keys.lock().latest_scan.clone();
-        let _loading_guard = latest_scan.is_none().then_some(loading_guard);
-        let published = match &latest_scan {
-            Some(scan) => Some(scan.published.clone()),
-            None => self.load_published_keys(metadata, definition, context).await?,
-        };
-        let Some(mut published) = published else { return Ok(None) };
-
-        let watermarks = definition.get_watermarks(context);
-        let is_earlier = |scan: &Arc<KeyScan>| Some(scan.snapshot_sequence) <= snapshot_sequence;
-        let pending = match latest_scan.filter(is_earlier) {
-            Some(scan) if scan.watermarks == watermarks => scan.pending.clone(),
-            earlier_scan => {
-                let (definition, context) = (definition.clone(), context.clone());
-                let PublishedKeys { known, coverage } = published.clone();
-                let find_pending = move || {
-                    let select_rows = |side: usize, snapshot: &TableSnapshot| match &earlier_scan {
-                        Some(scan) => snapshot.select_rows_from(scan.watermarks[side]),
-                        None => coverage[side].select_uncovered(snapshot),
-                    };
-                    let keys = definition.read_keys(&context, select_rows, usize::MAX)?;
-                    let pending = earlier_scan.map(|scan| scan.pending.clone());
-                    Ok(known.find_unknown(&keys).union(&pending.unwrap_or_default()))
-                };
-                run_compute(find_pending).await?.charge_memory(&metadata.epochs.memory)?
+        keeps_scan: bool,
+    ) -> Result<Option<Arc<LoadedKeys>>> {
+        let Some(loaded) = self.load_keys(metadata).await? else { return Ok(None) };
+        let _guard = self.scan_lock.lock().await;
+        let mut loaded = self.keys.lock().loaded.clone().unwrap_or(loaded);
+        for (side, snapshot) in definition.list_snapshots(context, sides) {
+            let rows = loaded.scans[side.0].scanned_rows.select_uncovered(&snapshot);
+            if rows.parts.is_empty() {
+                continue;
             }
-        };
-        if let Some(sequence) = snapshot_sequence {
-            if pending.is_empty() {
-                published.coverage = definition.compute_coverage(context);
-            }
-            self.record_scan(sequence, watermarks, published.clone(), pending.clone());
+            let (definition, context) = (definition.clone(), context.clone());
+            let memory = metadata.epochs.memory.clone();
+            // Reading a segment decodes whole dictionaries, however few of its rows are selected.
+            let row_count = rows.parts.iter().map(|part| part.row_count()).sum::<usize>();
+            loaded = compute_keys(row_count + loaded.scans[side.0].pending.len() / 4, move || {
+                let LoadedKeys { known, scans } = Arc::make_mut(&mut loaded);
+                let keys = definition.read_keys(&context, side, &rows, usize::MAX)?;
+                let scan = &mut scans[side.0];
+                let new_keys = known.find_unknown(&keys);
+                if !new_keys.is_empty() {
+                    scan.pending = scan.pending.union(&new_keys).charge_memory(&memory)?;
+                }
+                scan.scanned_rows = Coverage::from_snapshot(&snapshot);
+                if scan.pending.is_empty() {
+                    scan.published_rows = scan.scanned_rows.clone();
+                }
+                Ok(loaded)
+            })
+            .await?;
         }
-        let holders = self.holders.map.clone();
-        Ok(Some(RankKeys { holders, known: published.known, pending, is_reset: false }))
-    }
-
-    pub fn record_scan(
-        &self,
-        snapshot_sequence: u64,
-        watermarks: Watermarks,
-        published: PublishedKeys,
-        pending: KeySet,
-    ) {
-        let mut keys = self.keys.lock();
-        if keys.latest_scan.as_ref().is_none_or(|scan| scan.snapshot_sequence <= snapshot_sequence)
-        {
-            let scan = KeyScan { snapshot_sequence, watermarks, published, pending };
-            (keys.latest_scan, keys.is_evicted) = (Some(Arc::new(scan)), false);
+        if keeps_scan {
+            self.keys.lock().loaded = Some(loaded.clone());
         }
+        Ok(Some(loaded))
     }
 
     /// Whether a restart would have to read segments that the keys in memory already cover.
     pub fn has_unsaved_coverage(&self) -> bool {
         let keys = self.keys.lock();
-        keys.latest_scan.as_ref().is_some_and(|scan| {
+        keys.loaded.as_ref().is_some_and(|loaded| {
             keys.stored.as_ref().is_none_or(|stored| {
-                let mut sides = stored.coverage.iter().zip(scan.published.coverage.iter());
-                !sides.all(|(stored, current)| stored.has_segments_of(current))
+                let mut sides = stored.coverage.iter().zip(&loaded.scans);
+                !sides.all(|(stored, scan)| stored.has_segments_of(&scan.published_rows))
             })
         })
     }
+}
 
-    /// Reads the keys from their files, or else from the rows below the watermarks.
-    async fn load_published_keys(
+impl From<LoadedKeys> for EpochKeys {
+    fn from(loaded: LoadedKeys) -> Self {
+        Self { loaded: Some(Arc::new(loaded)), ..Self::default() }
+    }
+}
+
+impl LoadedKeys {
+    pub fn count_pending_keys(&self, sides: Sides) -> usize {
+        sides.iter().map(|side| self.scans[side.0].pending.len()).sum()
+    }
+
+    pub fn to_rank_keys(&self, holders: Arc<HolderMap>, sides: Sides) -> RankKeys {
+        let pending = sides
+            .iter()
+            .fold(KeySet::default(), |keys, side| keys.union(&self.scans[side.0].pending));
+        RankKeys { holders, known: self.known.clone(), pending, ..RankKeys::default() }
+    }
+
+    /// Whether enough of the known keys of `side` may be deleted to justify reading all its rows.
+    pub fn needs_pruning(&self, side: Side, row_count: u64) -> bool {
+        let key_count = self.known.count_keys(side);
+        let (pruned_key_count, pruned_row_count) = self.get_pruned_counts(side, row_count);
+        let has_grown = |from: u64, to: u64| to > from + from / PRUNING_DIVISOR + MIN_PRUNED_COUNT;
+        has_grown(pruned_key_count, key_count)
+            || has_grown(row_count, pruned_row_count)
+            || (row_count == 0 && key_count > 0)
+    }
+
+    /// Returns the state in which `known` has all keys of `context`, and on `pruned_sides` no others.
+    pub fn publish_snapshot(
         &self,
-        metadata: &Metadata,
+        known: KnownKeys,
         definition: &IndexDefinition,
         context: &LocalContext,
-    ) -> Result<Option<PublishedKeys>> {
-        let (stored, memory) = (self.keys.lock().stored.clone(), metadata.epochs.memory.clone());
-        if let Some(stored) = stored {
-            match metadata.files.read_keys(stored, memory.clone()).await? {
-                Some(published) => return Ok(Some(published)),
-                None => self.keys.lock().stored = None,
+        pruned_sides: Sides,
+    ) -> Self {
+        let mut published = Self { known, ..Self::default() };
+        for (side, snapshot) in definition.list_snapshots(context, Sides::ALL) {
+            let row_count = snapshot.count_live_rows();
+            let pruned_counts = Some(match pruned_sides.contains(side) {
+                true => (published.known.count_keys(side), row_count),
+                false => self.get_pruned_counts(side, row_count),
+            });
+            published.scans[side.0] =
+                SideScan { pruned_counts, ..SideScan::new(Coverage::from_snapshot(&snapshot)) };
+        }
+        published
+    }
+
+    /// Applies changes that another host of the rank has published from its own snapshot.
+    pub fn apply_changes(
+        &self,
+        added: KeySet,
+        deleted: &KeySet,
+        memory: &IndexMemory,
+    ) -> Result<Self> {
+        let mut scans = self.scans.clone();
+        let pruned_sides = deleted.iter().fold(Sides::default(), |sides, key| sides | key.1);
+        pruned_sides.iter().for_each(|side| scans[side.0] = SideScan::default());
+        for scan in scans.iter_mut().filter(|scan| !scan.pending.is_empty()) {
+            scan.pending = scan.pending.difference(&added).charge_memory(memory)?;
+            if scan.pending.is_empty() {
+                scan.published_rows = scan.scanned_rows.clone();
             }
         }
-        let Some(watermarks) = self.watermarks else { return Ok(None) };
-        let (definition, context) = (definition.clone(), context.clone());
-        run_compute(move || {
-            let mut coverage = <[Coverage; 2]>::default();
-            let select_rows = |side: usize, snapshot: &TableSnapshot| {
-                let rows = snapshot.select_row_range(0..watermarks[side]);
-                coverage[side] = Coverage::from_snapshot(&rows);
-                rows
-            };
-            let keys = definition.read_keys(&context, select_rows, usize::MAX)?;
-            let known = KnownKeys::default().with_keys(keys.charge_memory(&memory)?, &memory)?;
-            Ok(Some(PublishedKeys { known, coverage: Arc::new(coverage) }))
-        })
-        .await
+        let known = self.known.clone().without_keys(deleted, memory)?;
+        Ok(Self { known: known.with_keys(added.charge_memory(memory)?, memory)?, scans })
+    }
+
+    fn get_pruned_counts(&self, side: Side, row_count: u64) -> (u64, u64) {
+        let restored_counts = (self.known.count_keys(side).min(row_count), row_count);
+        self.scans[side.0].pruned_counts.unwrap_or(restored_counts)
     }
 }

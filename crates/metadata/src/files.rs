@@ -1,15 +1,15 @@
-//! The files in which a node keeps each subject's latest publication and its own part of that epoch.
+//! The files in which a node keeps each subject's latest publication and its parts of that epoch.
 //!
-//! A subject has one manifest. Large layers of known keys have files of their own, named by their
-//! hash, so a new epoch rewrites only what changed. A file that is missing, damaged or from another
-//! version of the program is discarded. docs/execution.md describes the format.
+//! A subject has one manifest. Large layers of known keys and large holder maps have files of their
+//! own, named by their hash, so a new epoch rewrites only what changed. A file that is missing, damaged
+//! or from another version of the program is discarded. docs/holder-index.md describes the format.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
-use cutwise_holders::{HolderMap, IndexMemory, KeyLayer, KeySet, KnownKeys};
+use cutwise_holders::{HolderMap, IndexMemory, KeySet};
 use cutwise_runtime::{decode_message, encode_message, run_blocking};
 use cutwise_transport::PROTOCOL_VERSION;
 use cutwise_types::{NodeId, Result};
@@ -17,58 +17,131 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::coverage::Coverage;
-use crate::epoch::PublishedKeys;
+use crate::epoch::{ChargedHolders, Epoch, EpochKeys, LoadedKeys, SideScan};
 use crate::{Publication, Subject, SubjectId};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MANIFEST_SUFFIX: &str = ".manifest";
-const LAYER_SUFFIX: &str = ".keys";
-/// A layer with at most this many keys is part of the manifest.
-const MAX_INLINE_KEY_COUNT: usize = 1024;
+const BLOB_SUFFIX: &str = ".keys";
+/// A smaller blob is part of the manifest.
+const MAX_INLINE_BYTES: usize = 12 << 10;
+/// A holder map is written again once one in this many of its keys has changed.
+const REWRITE_DIVISOR: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub subject: Subject,
     pub publication: Publication,
     pub own_row_count: Option<u64>,
-    /// This node's part of the epoch that `publication` names.
-    pub epoch: Option<(Arc<HolderMap>, Arc<StoredKeys>)>,
+    /// The parts of the epoch that `publication` names: this node's, and the copies that it keeps.
+    pub epochs: Vec<StoredEpoch>,
 }
 
-/// The form of [`PublishedKeys`] on the disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredEpoch {
+    pub rank: NodeId,
+    base_holders: StoredBlob,
+    holder_changes: Arc<HolderMap>,
+    keys: Arc<StoredKeys>,
+}
+
+/// The form of [`LoadedKeys`] on the disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredKeys {
     subject: SubjectId,
-    layers: Vec<StoredLayer>,
-    pub coverage: Arc<[Coverage; 2]>,
+    layers: Vec<StoredBlob>,
+    pub coverage: Vec<Coverage>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Blob {
+    bytes: Bytes,
+    hash: u128,
 }
 
 #[derive(Serialize, Deserialize)]
-enum StoredLayer {
-    Inline(KeySet),
+enum StoredBlob {
+    Inline(Bytes),
     File { hash: u128 },
 }
 
-impl StoredKeys {
-    pub fn new(subject: SubjectId, published: &PublishedKeys) -> Self {
-        let describe_layer = |layer: &KeyLayer| match layer.keys.len() {
-            ..=MAX_INLINE_KEY_COUNT => StoredLayer::Inline(layer.keys.clone()),
-            _ => StoredLayer::File { hash: layer.hash },
-        };
-        let layers = published.known.get_layers().iter().map(describe_layer).collect();
-        Self { subject, layers, coverage: published.coverage.clone() }
+impl From<&Blob> for StoredBlob {
+    fn from(blob: &Blob) -> Self {
+        match blob.bytes.len() {
+            ..=MAX_INLINE_BYTES => Self::Inline(blob.bytes.clone()),
+            _ => Self::File { hash: blob.hash },
+        }
+    }
+}
+
+/// A holder map as an encoded earlier map and the changes since.
+#[derive(Clone)]
+pub(crate) struct EncodedHolders {
+    base: Blob,
+    changes: Arc<HolderMap>,
+}
+
+impl EncodedHolders {
+    pub fn new(map: &HolderMap) -> Self {
+        let bytes = encode_message(map);
+        Self { base: Blob { hash: xxh3_128(&bytes), bytes }, changes: Arc::default() }
+    }
+
+    /// Returns the encoding of `map`, given that this is the one of `earlier_map`.
+    pub fn update_map(&self, earlier_map: &HolderMap, map: &HolderMap) -> Self {
+        let changes = Arc::new(self.changes.append_changes(&map.find_changes(earlier_map)));
+        if changes.len() > map.len() / REWRITE_DIVISOR {
+            return Self::new(map);
+        }
+        Self { base: self.base.clone(), changes }
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
+        self.base.bytes.len() + self.changes.estimate_bytes()
+    }
+}
+
+impl StoredEpoch {
+    /// Appends the blobs that are in memory to `blobs`. Records the keys as stored at once, so that a
+    /// failed write is repeated only after the next change.
+    pub fn new(
+        subject: SubjectId,
+        rank: NodeId,
+        epoch: &Epoch,
+        blobs: &mut Vec<Blob>,
+    ) -> Option<Self> {
+        let mut keys = epoch.keys.lock();
+        if let Some(loaded) = keys.loaded.clone() {
+            let layers = loaded.known.get_layers().iter();
+            let layers: Vec<Blob> = layers
+                .map(|layer| Blob { bytes: layer.keys.get_bytes().clone(), hash: layer.hash })
+                .collect();
+            keys.stored = Some(Arc::new(StoredKeys {
+                subject,
+                layers: layers.iter().map(Into::into).collect(),
+                coverage: loaded.scans.iter().map(|scan| scan.published_rows.clone()).collect(),
+            }));
+            blobs.extend(layers);
+        }
+        let EncodedHolders { base, changes: holder_changes } = epoch.holders.encoded.clone();
+        let base_holders = StoredBlob::from(&base);
+        blobs.push(base);
+        Some(Self { rank, base_holders, holder_changes, keys: keys.stored.clone()? })
     }
 }
 
 impl Manifest {
     fn list_file_names(&self) -> BTreeSet<String> {
         let id = self.subject.compute_id();
-        let layers = self.epoch.iter().flat_map(|(_, keys)| &keys.layers);
-        let layer_names = layers.filter_map(|layer| match *layer {
-            StoredLayer::File { hash } => Some(get_layer_name(id, hash)),
-            StoredLayer::Inline(_) => None,
+        let blobs = self
+            .epochs
+            .iter()
+            .flat_map(|epoch| epoch.keys.layers.iter().chain([&epoch.base_holders]));
+        let blob_names = blobs.filter_map(|blob| match *blob {
+            StoredBlob::File { hash } => Some(get_blob_name(id, hash)),
+            StoredBlob::Inline(_) => None,
         });
-        layer_names.chain([get_name_prefix(id) + MANIFEST_SUFFIX]).collect()
+        blob_names.chain([get_name_prefix(id) + MANIFEST_SUFFIX]).collect()
     }
 }
 
@@ -76,12 +149,12 @@ fn get_name_prefix(subject: SubjectId) -> String {
     format!("metadata-{:032x}", u128::from_le_bytes(subject.0))
 }
 
-fn get_layer_name(subject: SubjectId, hash: u128) -> String {
-    format!("{}-{hash:032x}{LAYER_SUFFIX}", get_name_prefix(subject))
+fn get_blob_name(subject: SubjectId, hash: u128) -> String {
+    format!("{}-{hash:032x}{BLOB_SUFFIX}", get_name_prefix(subject))
 }
 
 fn parse_subject_id(name: &str) -> Option<SubjectId> {
-    let stem = name.strip_suffix(MANIFEST_SUFFIX).or(name.strip_suffix(LAYER_SUFFIX))?;
+    let stem = name.strip_suffix(MANIFEST_SUFFIX).or(name.strip_suffix(BLOB_SUFFIX))?;
     let digits = stem.strip_prefix("metadata-")?.get(..32)?;
     Some(SubjectId(u128::from_str_radix(digits, 16).ok()?.to_le_bytes()))
 }
@@ -112,15 +185,15 @@ impl MetadataFiles {
         Ok(manifests)
     }
 
-    /// Replaces the files of the manifest's subject. `layers` has those that may be new. Blocking.
-    pub fn write_manifest(&self, manifest: &Manifest, layers: &[KeyLayer]) -> Result<()> {
+    /// Replaces the files of the manifest's subject. `blobs` has those that may be new. Blocking.
+    pub fn write_manifest(&self, manifest: &Manifest, blobs: &[Blob]) -> Result<()> {
         let id = manifest.subject.compute_id();
         let (old_names, names) =
             (self.list_files(|other| other == id)?, manifest.list_file_names());
-        for layer in layers {
-            let name = get_layer_name(id, layer.hash);
+        for blob in blobs {
+            let name = get_blob_name(id, blob.hash);
             if names.contains(&name) && !old_names.contains(&name) {
-                self.disk.stage_derived_file(&name, layer.keys.as_bytes())?;
+                self.disk.stage_derived_file(&name, &blob.bytes)?;
             }
         }
         let payload = encode_message(manifest);
@@ -139,32 +212,55 @@ impl MetadataFiles {
         &self,
         stored: Arc<StoredKeys>,
         memory: IndexMemory,
-    ) -> Result<Option<PublishedKeys>> {
+    ) -> Result<Option<LoadedKeys>> {
         let files = self.clone();
         run_blocking(move || {
-            let mut known = KnownKeys::default();
+            let mut loaded = LoadedKeys::default();
             for layer in &stored.layers {
-                let keys = match *layer {
-                    StoredLayer::Inline(ref keys) => Some(keys.clone()),
-                    StoredLayer::File { hash } => files.read_layer(stored.subject, hash),
-                };
-                let Some(keys) = keys else { return Ok(None) };
-                known = known.with_keys(keys.charge_memory(&memory)?, &memory)?;
+                let Some(bytes) = files.read_blob(stored.subject, layer) else { return Ok(None) };
+                let keys = KeySet::from_bytes(bytes).charge_memory(&memory)?;
+                loaded.known = loaded.known.with_keys(keys, &memory)?;
             }
-            Ok(Some(PublishedKeys { known, coverage: stored.coverage.clone() }))
+            for (scan, rows) in loaded.scans.iter_mut().zip(&stored.coverage) {
+                *scan = SideScan::new(rows.clone());
+            }
+            Ok(Some(loaded))
         })
         .await
     }
 
-    /// Removes a damaged file, so that an equal layer is written again.
-    fn read_layer(&self, subject: SubjectId, hash: u128) -> Option<KeySet> {
-        let name = get_layer_name(subject, hash);
+    /// Returns the parts of the manifest's epoch whose holder maps are intact and fit the memory,
+    /// without loading their keys. Blocking.
+    pub fn read_epochs(
+        &self,
+        manifest: &Manifest,
+        memory: &IndexMemory,
+    ) -> Vec<(NodeId, Arc<Epoch>)> {
+        let read_epoch = |stored: &StoredEpoch| {
+            let bytes = self.read_blob(stored.keys.subject, &stored.base_holders)?;
+            let changes = stored.holder_changes.clone();
+            let map = decode_message::<HolderMap>(&bytes).ok()?.apply_changes(&changes);
+            let encoded = EncodedHolders { base: Blob { hash: xxh3_128(&bytes), bytes }, changes };
+            let holders = Arc::new(ChargedHolders::new(Arc::new(map), encoded, memory).ok()?);
+            let keys = EpochKeys { stored: Some(stored.keys.clone()), ..EpochKeys::default() };
+            Some((stored.rank, Epoch::new(manifest.publication.version, holders, keys)))
+        };
+        manifest.epochs.iter().filter_map(read_epoch).collect()
+    }
+
+    /// Removes a damaged file, so that an equal blob is written again.
+    fn read_blob(&self, subject: SubjectId, blob: &StoredBlob) -> Option<Bytes> {
+        let hash = match blob {
+            StoredBlob::Inline(bytes) => return Some(bytes.clone()),
+            StoredBlob::File { hash } => *hash,
+        };
+        let name = get_blob_name(subject, hash);
         let content = self.read_file(&name).filter(|content| xxh3_128(content) == hash);
         if content.is_none() {
             let removal = self.disk.remove_file(&name);
             tracing::debug!(name, ?removal, "a file of index keys is missing or damaged");
         }
-        content.map(KeySet::from_bytes)
+        content
     }
 
     fn read_manifest(&self, name: &str) -> Option<Manifest> {

@@ -4,22 +4,19 @@ use std::sync::Arc;
 
 use cutwise_algebra::{ExchangeKind, KeySource, Marginals, Plan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_holders::{KeySet, Side};
+use cutwise_holders::{KeySet, Side, Sides};
 use cutwise_operators::LocalContext;
 use cutwise_runtime::encode_message;
 use cutwise_segment::TableSnapshot;
 use cutwise_types::{DataType, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::coverage::Coverage;
 use crate::key_reader::read_codes;
-
-/// A row id for each side.
-pub(crate) type Watermarks = [u64; 2];
+use crate::{Subject, SubjectId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
-    /// One or two, in a canonical order.
+    /// In a canonical order.
     sources: Vec<KeySource>,
     /// Whether the keys are the elements of the source's only expression, an array.
     has_element_keys: bool,
@@ -71,8 +68,16 @@ impl IndexDefinition {
         definitions
     }
 
-    pub fn get_side(&self, source: &KeySource) -> Side {
-        if self.sources.first() == Some(source) { Side::First } else { Side::Second }
+    pub fn compute_id(&self) -> SubjectId {
+        Subject::Index(self.clone()).compute_id()
+    }
+
+    pub fn find_side(&self, source: &KeySource) -> Option<Side> {
+        self.sources.iter().position(|other| other == source).map(Side)
+    }
+
+    pub(crate) fn iterate_sources(&self, sides: Sides) -> impl Iterator<Item = (Side, &KeySource)> {
+        (0..).map(Side).zip(&self.sources).filter(move |(side, _)| sides.contains(*side))
     }
 
     pub fn list_tables(&self) -> Vec<TableId> {
@@ -81,45 +86,27 @@ impl IndexDefinition {
         tables
     }
 
-    /// Returns row ids above those of all pinned rows.
-    pub(crate) fn get_watermarks(&self, context: &LocalContext) -> Watermarks {
-        self.map_sides(context, TableSnapshot::next_row_id)
+    /// Returns the snapshot of each of `sides` whose table is in `context`.
+    pub(crate) fn list_snapshots(
+        &self,
+        context: &LocalContext,
+        sides: Sides,
+    ) -> Vec<(Side, Arc<TableSnapshot>)> {
+        self.iterate_sources(sides)
+            .filter_map(|(side, source)| Some((side, context.tables.get(&source.table)?.clone())))
+            .collect()
     }
 
-    /// Returns the coverage of all pinned segments.
-    pub(crate) fn compute_coverage(&self, context: &LocalContext) -> Arc<[Coverage; 2]> {
-        Arc::new(self.map_sides(context, Coverage::from_snapshot))
-    }
-
-    pub fn read_all_keys(&self, context: &LocalContext) -> Result<KeySet> {
-        self.read_keys(context, |_, snapshot| snapshot.clone(), usize::MAX)
-    }
-
-    /// Returns the keys of the rows that `select_rows` returns for each side's pinned snapshot. The
-    /// result may be incomplete if it has more than `max_count` keys.
+    /// The result may be incomplete if it has more than `max_count` keys.
     pub(crate) fn read_keys(
         &self,
         context: &LocalContext,
-        mut select_rows: impl FnMut(usize, &TableSnapshot) -> TableSnapshot,
+        side: Side,
+        rows: &TableSnapshot,
         max_count: usize,
     ) -> Result<KeySet> {
-        let sides = self.sources.iter().zip(0..2).map(|(source, side)| {
-            let Some(snapshot) = context.tables.get(&source.table) else { return Ok(Vec::new()) };
-            let rows = select_rows(side, snapshot);
-            read_codes(context, source, self.has_element_keys, &rows, max_count)
-        });
-        Ok(KeySet::from_sides(sides.collect::<Result<_>>()?))
-    }
-
-    fn map_sides<T: Default>(
-        &self,
-        context: &LocalContext,
-        describe: impl Fn(&TableSnapshot) -> T,
-    ) -> [T; 2] {
-        [0, 1].map(|side| {
-            let snapshot =
-                self.sources.get(side).and_then(|source| context.tables.get(&source.table));
-            snapshot.map(|snapshot| describe(snapshot)).unwrap_or_default()
-        })
+        let source = &self.sources[side.0];
+        let codes = read_codes(context, source, self.has_element_keys, rows, max_count)?;
+        Ok(KeySet::from_codes(side, codes))
     }
 }

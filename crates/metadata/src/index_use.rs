@@ -3,22 +3,22 @@
 use std::sync::Arc;
 
 use cutwise_collective::Communicator;
-use cutwise_holders::{HolderMap, RankKeys, Synchronization, WidespreadKeys, synchronize_keys};
+use cutwise_holders::{
+    HolderMap, PendingLimit, RankKeys, Sides, WidespreadKeys, compute_keys, synchronize_keys,
+};
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::{
-    IndexDefinition, Metadata, Subject, SubjectId, Version, load_rank_keys, reset_rank_keys,
-    suggest_refresh,
-};
+use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
+use crate::{IndexDefinition, Metadata, SubjectId, Version, suggest_refresh};
 
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
 
 /// The epoch that a query names for one index.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NamedEpoch {
     pub version: Version,
     pub widespread_keys: WidespreadKeys,
@@ -57,11 +57,11 @@ impl IndexUse<'_> {
         tree: &Tree,
         first_view: oneshot::Sender<HolderView>,
     ) -> JobResult<HolderView> {
-        let subject = Subject::Index(self.definition.clone()).compute_id();
-        let mut keys = self.load_keys(subject).await?;
+        let subject = self.definition.compute_id();
+        let keys = self.load_keys(subject).await?;
         let mut view = HolderView {
             map: keys.holders.clone(),
-            widespread_keys: self.epoch.widespread_keys,
+            widespread_keys: self.epoch.widespread_keys.clone(),
             is_patched: false,
             logical_time: 0,
         };
@@ -72,21 +72,15 @@ impl IndexUse<'_> {
         if self.epoch.is_speculative {
             send_first_view(&view);
         }
-        let needs_refresh = match synchronize_keys(&channel, tree, &keys, self.max_pending_count)
-            .await?
-        {
-            Synchronization::Unchanged { pending_count } => pending_count > REFRESH_PENDING_COUNT,
-            Synchronization::Patched(patch) => {
-                keys.apply_patch(&patch);
-                view.widespread_keys.merge(patch.widespread_keys);
-                (view.map, view.is_patched) = (keys.holders, true);
-                true
-            }
-            Synchronization::TooManyPendingKeys => {
-                let failure = Stale::PendingKeys { index_position: self.index_position }.into();
-                return self.rank.fail_on_coordinator(failure).await;
-            }
+        let limit = PendingLimit { key_count: self.max_pending_count, byte_count: usize::MAX };
+        let Some(outcome) = synchronize_keys(&channel, tree, &keys, Sides::ALL, limit).await?
+        else {
+            let failure = Stale::PendingKeys { index_position: self.index_position }.into();
+            return self.rank.fail_on_coordinator(failure).await;
         };
+        let needs_refresh = outcome.is_patched || outcome.pending_count > REFRESH_PENDING_COUNT;
+        view.widespread_keys.merge(&outcome.widespread_keys);
+        (view.map, view.is_patched) = (outcome.holders, outcome.is_patched);
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
         self.metadata.record_use(subject, view.is_patched);
@@ -98,16 +92,28 @@ impl IndexUse<'_> {
 
     async fn load_keys(&self, subject: SubjectId) -> JobResult<RankKeys> {
         let version = self.epoch.version;
-        if let Some(keys) =
-            load_rank_keys(self.metadata, self.rank, self.definition, Some(version)).await?
+        let sides = Sides::ALL;
+        if !holds_fragment(self.rank, self.definition, sides) {
+            return Ok(RankKeys::default());
+        }
+        if let Some((epoch, keys)) =
+            scan_rank_keys(self.metadata, self.rank, self.definition, sides, version).await?
         {
-            return Ok(keys);
+            let key_count = keys.count_pending_keys(sides);
+            let merge_sides = move || Ok(keys.to_rank_keys(epoch.holders.map.clone(), sides));
+            return Ok(compute_keys(key_count, merge_sides).await?);
         }
         let publication = self.metadata.find_publication(subject);
         if publication.is_some_and(|publication| publication.version > version) {
             return Err(Stale::Epoch { index_position: self.index_position }.into());
         }
-        Ok(reset_rank_keys(self.metadata, self.rank, self.definition, self.max_pending_count)
-            .await?)
+        Ok(reset_rank_keys(
+            self.metadata,
+            self.rank,
+            self.definition,
+            sides,
+            self.max_pending_count,
+        )
+        .await?)
     }
 }

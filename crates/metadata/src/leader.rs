@@ -24,6 +24,10 @@ const MAX_ATTEMPT_COUNT: usize = 20;
 const EXTRA_TREE_COUNT: usize = 7;
 /// A filter's two round trips take as long as sending this many keys for each hop of depth.
 const DIRECT_KEYS_PER_HOP: u64 = 600;
+/// A fold sends each changed key over every link of its tree. It is abandoned for a build if that
+/// sends fewer bytes over its busiest link, and the fold more than `MIN_FOLD_LIMIT_BYTES`.
+const BUILT_KEYS_PER_BYTE: usize = 4;
+const MIN_FOLD_LIMIT_BYTES: usize = 120_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct RefreshRequest {
@@ -205,7 +209,16 @@ async fn run_refresh_job(
         [node.id].into_iter().chain(extra_roots).map(build_tree).collect();
     let trees = trees.ok_or(Failure::DISCONNECTED)?;
     let method = match base {
-        Some(base) => Method::Fold { base },
+        Some(base) => {
+            let key_count = match metadata.get_publication(subject).map(|current| current.content) {
+                Some(Content::Index(summary)) => summary.count_keys() as usize,
+                _ => 0,
+            };
+            Method::Fold {
+                base,
+                max_bytes: MIN_FOLD_LIMIT_BYTES.max(key_count / BUILT_KEYS_PER_BYTE),
+            }
+        }
         None => Method::Build {
             extra_trees: trees[1..]
                 .iter()

@@ -7,6 +7,7 @@
 mod coverage;
 mod declared;
 mod epoch;
+mod epoch_copy;
 mod epochs;
 mod files;
 mod index_definition;
@@ -15,6 +16,7 @@ mod key_reader;
 mod leader;
 mod monitor;
 mod persistence;
+mod rank_keys;
 mod refresh;
 mod requests;
 mod sample;
@@ -34,7 +36,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::declared::prepare_declared_subjects;
-use self::epochs::{EpochCopy, EpochStore, load_rank_keys, reset_rank_keys};
+use self::epochs::EpochStore;
 use self::files::MetadataFiles;
 pub use self::index_definition::IndexDefinition;
 pub use self::index_use::{HolderView, IndexUse, NamedEpoch};
@@ -85,7 +87,7 @@ pub struct Publication {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Content {
     Table(Arc<TableStatistics>),
-    Index(IndexSummary),
+    Index(Arc<IndexSummary>),
     OversizeIndex,
 }
 
@@ -168,6 +170,11 @@ impl Metadata {
 
     pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {
         self.entries.lock().get(&subject).map(|entry| entry.publication.clone())
+    }
+
+    /// Returns the memory of all holder indexes.
+    pub fn get_index_bytes(&self) -> usize {
+        self.epochs.memory.get_used_bytes()
     }
 
     /// Keeps `subject` from being evicted.

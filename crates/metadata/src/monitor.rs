@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_holders::Sides;
 use cutwise_operators::LocalContext;
-use cutwise_types::Result;
+use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::declared::Preparation;
 use crate::leader::adopt_publication;
 use crate::requests::MetadataRequest;
-use crate::{Content, Entry, Metadata, RefreshRequest, Subject, SubjectId};
+use crate::{
+    Content, Entry, IndexDefinition, Metadata, RefreshRequest, Subject, SubjectId, Version,
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A query asks for a refresh at most this often; otherwise a node asks once per check.
@@ -19,6 +22,8 @@ const INDEX_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// After this long, an index that was too large is tried again.
 const OVERSIZE_RETENTION: Duration = Duration::from_secs(600);
 const MAX_INDEX_COUNT: usize = 256;
+/// The keys of a smaller replica are read within milliseconds of a failover.
+const MIN_SCANNED_REPLICA_ROW_COUNT: u64 = 200_000;
 
 /// Asks the leader for a new version of `subject` without waiting for it.
 pub fn suggest_refresh(metadata: &Metadata, subject: SubjectId) {
@@ -102,24 +107,50 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
             Ok(row_count.abs_diff(described_count) > (described_count / 2).max(256))
         }
         (Subject::Index(definition), Content::Index(_)) => {
-            let epoch = metadata.epochs.find_epoch(id, node.id, entry.publication.version);
-            let Some(epoch) = epoch.filter(|epoch| !epoch.keys.lock().is_evicted) else {
-                return Ok(false);
-            };
-            let mut context = LocalContext::new(node.id, "", node.resources.clone());
-            context.tables = pin
-                .snapshots
-                .into_iter()
-                .map(|(table, snapshot)| (table, Arc::new(snapshot)))
-                .collect();
-            let sequence = Some(pin.position.sequence);
-            let keys = epoch.scan_keys(metadata, definition, &context, sequence).await?;
-            if epoch.has_unsaved_coverage() {
-                metadata.persistence.schedule_save(id);
-            }
-            // Only an epoch with watermarks can be copied to a replica candidate.
-            Ok(epoch.watermarks.is_none() || keys.is_none_or(|keys| !keys.pending.is_empty()))
+            scan_index(metadata, id, definition, entry.publication.version).await
         }
         _ => Ok(false),
+    }
+}
+
+/// Reads the keys of new rows, so that no query has to. Returns whether this node's have changed.
+async fn scan_index(
+    metadata: &Metadata,
+    id: SubjectId,
+    definition: &IndexDefinition,
+    version: Version,
+) -> Result<bool> {
+    let mut is_changed = false;
+    for (rank, epoch) in metadata.epochs.list_ranks(id, version) {
+        let context = metadata.open_local_copy(rank, &definition.list_tables());
+        let snapshots = definition.list_snapshots(&context, Sides::ALL).into_iter();
+        let row_counts =
+            Vec::from_iter(snapshots.map(|(side, rows)| (side, rows.count_live_rows())));
+        let is_own_rank = rank == metadata.node.id;
+        let is_large = row_counts.iter().any(|(_, count)| *count >= MIN_SCANNED_REPLICA_ROW_COUNT);
+        if epoch.keys.lock().is_evicted || !(is_own_rank || is_large) {
+            continue;
+        }
+        let keys = epoch.scan_keys(metadata, definition, Sides::ALL, &context, true).await?;
+        if epoch.has_unsaved_coverage() {
+            metadata.persistence.schedule_save(id);
+        }
+        is_changed |= is_own_rank
+            && keys.is_none_or(|keys| {
+                keys.count_pending_keys(Sides::ALL) > 0
+                    || row_counts.iter().any(|&(side, count)| keys.needs_pruning(side, count))
+            });
+    }
+    Ok(is_changed)
+}
+
+impl Metadata {
+    /// Returns a context with those of `tables` that this node has all rows of. They may be stale.
+    pub(crate) fn open_local_copy(&self, home: NodeId, tables: &[TableId]) -> LocalContext {
+        let mut context = LocalContext::new(home, "", self.node.resources.clone());
+        let open_table =
+            |&table| Some((table, Arc::new(self.node.store.get_local_snapshot(home, table)?)));
+        context.tables = tables.iter().filter_map(open_table).collect();
+        context
     }
 }

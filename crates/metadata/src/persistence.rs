@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cutwise_holders::KeyLayer;
 use cutwise_runtime::run_blocking;
 use cutwise_types::{Result, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::epoch::Epoch;
-use crate::files::{Manifest, StoredKeys};
+use crate::files::{Manifest, StoredEpoch};
 use crate::{Content, Entry, Metadata, SubjectId};
 
 #[derive(Default)]
@@ -33,10 +31,14 @@ impl Persistence {
 }
 
 pub(crate) async fn persist_metadata(metadata: Arc<Metadata>) {
-    let (files, persistence) = (metadata.files.clone(), &metadata.persistence);
-    match run_blocking(move || files.read_manifests()).await {
-        Ok(manifests) => manifests.into_iter().for_each(|item| restore_subject(&metadata, item)),
-        Err(error) => tracing::warn!(%error, "cannot restore statistics and holder indexes"),
+    let (restored, persistence) = (metadata.clone(), &metadata.persistence);
+    let restore_subjects = move || -> Result<()> {
+        let manifests = restored.files.read_manifests()?;
+        manifests.into_iter().for_each(|manifest| restore_subject(&restored, manifest));
+        Ok(())
+    };
+    if let Err(error) = run_blocking(restore_subjects).await {
+        tracing::warn!(%error, "cannot restore statistics and holder indexes");
     }
     persistence.is_restored.send_replace(true);
     loop {
@@ -52,14 +54,13 @@ pub(crate) async fn persist_metadata(metadata: Arc<Metadata>) {
     }
 }
 
+/// Blocking.
 fn restore_subject(metadata: &Metadata, manifest: Manifest) {
-    let Manifest { subject, publication, own_row_count, epoch } = manifest;
-    let (id, home, store) = (subject.compute_id(), metadata.node.id, &metadata.epochs);
-    if let Some((holders, stored)) = epoch
-        && let Ok(epoch) = store.insert_epoch(id, home, publication.version, None, holders)
-    {
-        epoch.keys.lock().stored = Some(stored);
+    let (id, store) = (manifest.subject.compute_id(), &metadata.epochs);
+    for (rank, epoch) in metadata.files.read_epochs(&manifest, &store.memory) {
+        store.insert_epoch(id, rank, epoch);
     }
+    let Manifest { subject, publication, own_row_count, .. } = manifest;
     let entry = Entry { is_restored: true, ..Entry::new(subject, publication, own_row_count) };
     metadata.entries.lock().entry(id).or_insert(entry);
 }
@@ -72,18 +73,14 @@ async fn save_subject(metadata: &Metadata, id: SubjectId) -> Result<()> {
     else {
         return run_blocking(move || files.remove_subject(id)).await;
     };
-    let epoch = metadata.epochs.find_epoch(id, metadata.node.id, publication.version);
-    let (stored, layers) = epoch.as_ref().map(|epoch| describe_keys(id, epoch)).unwrap_or_default();
-    let epoch = epoch.map(|epoch| epoch.holders.map.clone()).zip(stored);
-    let manifest = Manifest { subject: (*subject).clone(), publication, own_row_count, epoch };
-    run_blocking(move || files.write_manifest(&manifest, &layers)).await
-}
-
-/// Returns the keys of `epoch` in their stored form, and those layers that are in memory. Records
-/// them as stored at once, so that a failed write is repeated only after the next change.
-fn describe_keys(id: SubjectId, epoch: &Epoch) -> (Option<Arc<StoredKeys>>, Vec<KeyLayer>) {
-    let mut keys = epoch.keys.lock();
-    let Some(scan) = keys.latest_scan.clone() else { return (keys.stored.clone(), Vec::new()) };
-    keys.stored = Some(Arc::new(StoredKeys::new(id, &scan.published)));
-    (keys.stored.clone(), scan.published.known.get_layers().to_vec())
+    let (epochs, mut blobs) = (metadata.epochs.list_ranks(id, publication.version), Vec::new());
+    let epochs =
+        epochs.iter().filter_map(|(rank, epoch)| StoredEpoch::new(id, *rank, epoch, &mut blobs));
+    let manifest = Manifest {
+        subject: (*subject).clone(),
+        publication,
+        own_row_count,
+        epochs: epochs.collect(),
+    };
+    run_blocking(move || files.write_manifest(&manifest, &blobs)).await
 }

@@ -4,25 +4,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cutwise_collective::Communicator;
-use cutwise_holders::{RankKeys, Synchronization, build_index, summarize_index, synchronize_keys};
+use cutwise_holders::{
+    IndexSummary, PendingLimit, RankKeys, Sides, build_index, compute_keys, synchronize_keys,
+};
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
-use cutwise_runtime::{run_compute, run_compute_unless};
+use cutwise_runtime::run_compute;
 use cutwise_topology::Tree;
 use cutwise_types::{Result, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::epochs::install_epoch;
+use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
+use crate::epoch_copy::start_copy;
+use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
 use crate::sample::{SampleDesign, SampledRows};
-use crate::{
-    Content, IndexDefinition, Metadata, Publication, Subject, Version, load_rank_keys,
-    reset_rank_keys,
-};
+use crate::{Content, IndexDefinition, Metadata, Publication, Subject, Version};
 
-/// Every pending key is broadcast, so above this many a new build moves fewer bytes.
-const MAX_FOLDED_KEY_COUNT: usize = 20_000;
-/// Merging this many bytes of keys takes under a millisecond.
-const MAX_INLINE_MERGE_BYTES: usize = 512 << 10;
+/// Every node decodes each folded key, and has it in memory.
+const MAX_FOLDED_KEY_COUNT: usize = 2_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct RefreshProgram {
@@ -34,8 +33,8 @@ pub struct RefreshProgram {
 /// How an index is refreshed.
 #[derive(Serialize, Deserialize)]
 pub enum Method {
-    /// Adds the pending keys to the epoch `base`.
-    Fold { base: Version },
+    /// Applies the changed keys to the epoch `base`, unless they take over `max_bytes`.
+    Fold { base: Version, max_bytes: usize },
     /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
     Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
 }
@@ -43,7 +42,7 @@ pub enum Method {
 impl RefreshProgram {
     pub async fn run(
         &self,
-        metadata: &Metadata,
+        metadata: &Arc<Metadata>,
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
@@ -69,28 +68,24 @@ impl RefreshProgram {
 
     async fn refresh_index(
         &self,
-        metadata: &Metadata,
+        metadata: &Arc<Metadata>,
         rank: &Rank,
         communicator: &Communicator,
         definition: &IndexDefinition,
     ) -> JobResult<Content> {
         let tree = &rank.control_tree;
-        let base = if let Method::Fold { base } = self.method { Some(base) } else { None };
-        let max_count = if base.is_some() { MAX_FOLDED_KEY_COUNT } else { usize::MAX };
         let memory = metadata.epochs.memory.clone();
-        let mut keys = match load_rank_keys(metadata, rank, definition, base).await? {
-            Some(keys) => keys,
-            None => reset_rank_keys(metadata, rank, definition, max_count).await?,
-        };
+        let mut state = self.read_changes(metadata, rank, definition).await?;
+        let keys = &mut state.keys;
         match &self.method {
-            Method::Fold { .. } => {
-                match synchronize_keys(communicator, tree, &keys, MAX_FOLDED_KEY_COUNT).await? {
-                    Synchronization::Unchanged { .. } => {}
-                    Synchronization::Patched(patch) => keys.apply_patch(&patch),
-                    Synchronization::TooManyPendingKeys => {
-                        return rank
-                            .fail_on_coordinator(Stale::PendingKeys { index_position: 0 }.into())
-                            .await;
+            Method::Fold { max_bytes, .. } => {
+                let limit =
+                    PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: *max_bytes };
+                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
+                    Some(outcome) => keys.holders = outcome.holders,
+                    None => {
+                        let failure = Stale::PendingKeys { index_position: 0 }.into();
+                        return rank.fail_on_coordinator(failure).await;
                     }
                 }
             }
@@ -107,19 +102,85 @@ impl RefreshProgram {
                 }
             }
         }
-        let RankKeys { holders, known, pending, .. } = keys;
-        let is_short = known.count_bytes() + pending.as_bytes().len() <= MAX_INLINE_MERGE_BYTES;
-        let known = run_compute_unless(is_short, move || known.with_keys(pending, &memory)).await?;
-        let keys = RankKeys { holders, known, ..RankKeys::default() };
-        install_epoch(metadata, rank, definition, &keys, self.version, base)?;
-        // The summary arrives only after every rank has installed the epoch, so a query that names
-        // the epoch pins after all the pins that the epoch was computed from.
+        let (version, base_version) = (self.version, state.base.as_ref().map(|base| base.version));
+        let (own_definition, context) = (definition.clone(), rank.local.clone());
         let link_state = rank.node.mesh.get_link_state();
-        let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
-        Ok(Content::Index(
-            summarize_index(communicator, tree, &keys.known, &keys.holders, count_hops).await?,
-        ))
+        let key_count = state.keys.known.count_entries() / 4 + state.keys.pending.len();
+        let (epoch, summary) = compute_keys(key_count, move || {
+            let RankState { base, loaded, keys, pruned_sides } = state;
+            let known = keys.known.with_keys(keys.pending, &memory)?;
+            let count_hops = |partner| link_state.get_hop_count(partner).map_or(1, u32::from);
+            let side_count = own_definition.iterate_sources(Sides::ALL).count();
+            let summary =
+                IndexSummary::new(context.rank, side_count, &known, &keys.holders, count_hops);
+            let base_holders = base.as_ref().map(|base| &base.holders);
+            let holders = ChargedHolders::from_base(base_holders, keys.holders, &memory)?;
+            let loaded = loaded.publish_snapshot(known, &own_definition, &context, pruned_sides);
+            Ok((Epoch::new(version, holders, loaded.into()), summary))
+        })
+        .await?;
+        if holds_fragment(rank, definition, Sides::ALL) {
+            let subject = definition.compute_id();
+            metadata.epochs.insert_epoch(subject, rank.id(), epoch.clone());
+            start_copy(metadata, rank, subject, epoch, base_version);
+        }
+        // The summary arrives only after every rank has installed the epoch.
+        Ok(Content::Index(Arc::new(
+            communicator.all_reduce(tree, summary, IndexSummary::merge).await?,
+        )))
     }
+
+    async fn read_changes(
+        &self,
+        metadata: &Metadata,
+        rank: &Rank,
+        definition: &IndexDefinition,
+    ) -> Result<RankState> {
+        if !holds_fragment(rank, definition, Sides::ALL) {
+            return Ok(RankState::default());
+        }
+        let (base, max_count) = match self.method {
+            Method::Fold { base, .. } => (
+                scan_rank_keys(metadata, rank, definition, Sides::ALL, base).await?,
+                MAX_FOLDED_KEY_COUNT,
+            ),
+            Method::Build { .. } => (None, usize::MAX),
+        };
+        let Some((base, loaded)) = base else {
+            let keys = reset_rank_keys(metadata, rank, definition, Sides::ALL, max_count).await?;
+            return Ok(RankState { keys, pruned_sides: Sides::ALL, ..RankState::default() });
+        };
+        let mut snapshots = definition.list_snapshots(&rank.local, Sides::ALL);
+        snapshots
+            .retain(|(side, snapshot)| loaded.needs_pruning(*side, snapshot.count_live_rows()));
+        let key_count =
+            if snapshots.is_empty() { loaded.count_pending_keys(Sides::ALL) } else { usize::MAX };
+        let (definition, context) = (definition.clone(), rank.local.clone());
+        let memory = metadata.epochs.memory.clone();
+        compute_keys(key_count, move || {
+            let mut keys = loaded.to_rank_keys(base.holders.map.clone(), Sides::ALL);
+            let mut pruned_sides = Sides::default();
+            for (side, snapshot) in snapshots {
+                let live_keys = definition.read_keys(&context, side, &snapshot, usize::MAX)?;
+                keys.deleted = keys.deleted.union(&keys.known.find_deleted(side, &live_keys));
+                pruned_sides = pruned_sides | side.into();
+            }
+            keys.known = keys.known.without_keys(&keys.deleted, &memory)?;
+            keys.pending = keys.pending.charge_memory(&memory)?;
+            Ok(RankState { base: Some(base), loaded, keys, pruned_sides })
+        })
+        .await
+    }
+}
+
+/// What a rank starts a refresh from.
+#[derive(Default)]
+struct RankState {
+    base: Option<Arc<Epoch>>,
+    loaded: Arc<LoadedKeys>,
+    keys: RankKeys,
+    /// The sides whose deleted keys are all in `keys.deleted`.
+    pruned_sides: Sides,
 }
 
 async fn gather_statistics(

@@ -6,20 +6,20 @@ use bytes::Bytes;
 use cutwise_job::Request;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, Service};
-use cutwise_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{EpochCopy, Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
+use crate::epoch_copy::{CopyPiece, CopyRequest, serve_copy, store_piece};
+use crate::{Metadata, RefreshRequest, SubjectId, refresh_as_leader};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MetadataRequest {
     /// Sent to the leader. The reply is `Option<Result<Publication>>`: a newer version, or
     /// `None` if the refresh is still running.
     Refresh(RefreshRequest),
-    /// The reply is whether the copy was complete.
-    StoreEpochCopy { subject: SubjectId, rank: NodeId, copy: EpochCopy },
-    /// The reply is `Option<EpochCopy>`.
-    FetchEpochCopy { subject: SubjectId, rank: NodeId, version: Version },
+    /// The reply is `Result<bool>`: whether the receiver has the copy's base and earlier pieces.
+    StoreEpochCopy(CopyPiece),
+    /// The reply is `Option<(CopyName, EncodedKeys)>`.
+    FetchEpochCopy(CopyRequest),
     /// The reply is `Option<Publication>`: the receiver's version, which may be stale.
     FetchPublication(SubjectId),
 }
@@ -28,7 +28,7 @@ impl Request for MetadataRequest {
     const SERVICE: Service = Service::METADATA;
 
     fn get_class(&self) -> Class {
-        if matches!(self, Self::StoreEpochCopy { .. }) { Class::Background } else { Class::Write }
+        if matches!(self, Self::StoreEpochCopy(_)) { Class::Background } else { Class::Write }
     }
 }
 
@@ -38,11 +38,11 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         MetadataRequest::Refresh(request) => {
             encode_message(&refresh_as_leader(&metadata, request).await)
         }
-        MetadataRequest::StoreEpochCopy { subject, rank, copy } => {
-            encode_message(&metadata.epochs.store_copy(subject, rank, copy))
+        MetadataRequest::StoreEpochCopy(piece) => {
+            encode_message(&store_piece(&metadata, piece).await)
         }
-        MetadataRequest::FetchEpochCopy { subject, rank, version } => {
-            encode_message(&metadata.epochs.find_copy(subject, rank, version))
+        MetadataRequest::FetchEpochCopy(request) => {
+            encode_message(&serve_copy(&metadata, request).await)
         }
         MetadataRequest::FetchPublication(subject) => {
             encode_message(&metadata.find_publication(subject))

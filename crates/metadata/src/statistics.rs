@@ -27,7 +27,7 @@ impl Statistics for StatisticsView {
 
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
         let definition = IndexDefinition::for_pair(source, target);
-        let sides = (definition.get_side(source), definition.get_side(target));
+        let sides = (definition.find_side(source)?, definition.find_side(target)?);
         let publication = self.metadata.get_publication(&Subject::Index(definition));
         match publication.map(|publication| publication.content) {
             Some(Content::Index(summary)) => Some(summary.get_statistics(sides.0, sides.1)),

@@ -5,6 +5,7 @@
 mod builder;
 mod column_reader;
 mod column_writer;
+mod digest;
 mod index_set;
 mod key_index;
 mod layout;
@@ -17,6 +18,7 @@ mod zone;
 
 pub use builder::SegmentBuilder;
 pub use column_reader::ColumnReader;
+pub use digest::{DigestCache, PrefixVersion, RowDigest};
 pub use index_set::IndexListener;
 pub use key_index::{KeyHashes, KeyIndex};
 pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};

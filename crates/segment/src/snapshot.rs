@@ -148,6 +148,19 @@ impl Part {
         Some(cutwise_types::find_set_indexes(&is_live))
     }
 
+    /// Returns the view that has only the live rows at `offsets`, or `None` if there are none.
+    pub fn select_live_rows(&self, offsets: &RoaringBitmap) -> Option<Self> {
+        let live_offsets = match self.deleted.as_deref() {
+            Some(deleted) if std::ptr::eq(deleted, offsets) => return None,
+            Some(deleted) => offsets - deleted,
+            None => offsets.clone(),
+        };
+        (!live_offsets.is_empty()).then(|| {
+            let deleted = create_bitmap(0..self.row_count() as u32) - live_offsets;
+            Self { deleted: Some(Arc::new(deleted)), ..self.clone() }
+        })
+    }
+
     /// Reads `rows`, including deleted ones. A column that the part lacks reads as NULL.
     pub fn read(&self, column_indexes: &[usize], rows: Range<usize>) -> Result<Batch> {
         let batch = match &self.rows {

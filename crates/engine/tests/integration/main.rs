@@ -13,6 +13,7 @@ mod harness;
 mod healing;
 mod join_techniques;
 mod membership;
+mod other_histories;
 mod outages;
 mod overload;
 mod privileges;

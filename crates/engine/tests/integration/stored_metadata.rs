@@ -164,3 +164,44 @@ async fn declared_index_of_a_large_fragment_is_built_before_a_query_needs_it() {
     }
     assert!(query_bytes[1] < query_bytes[0] / 4, "{query_bytes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_serves_with_the_saved_index_of_its_home() {
+    let cluster = start_cluster("").await;
+    let build_bytes = check_join(&cluster, 0).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.crash_node(NODES[2]);
+    sleep(Duration::from_secs(60)).await;
+    let running_nodes = [NODES[0], NODES[1], NODES[3]];
+    running_nodes.into_iter().for_each(|node| cluster.crash_node(node));
+    for node in running_nodes {
+        cluster.start_node(node).await.unwrap();
+    }
+    cluster.wait_until_ready().await;
+    let query_bytes = check_join(&cluster, 0).await;
+    assert!(query_bytes < build_bytes / 4, "{query_bytes} bytes, {build_bytes} to build");
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_memory_stays_bounded_while_keys_are_replaced() {
+    let cluster = start_cluster("").await;
+    let count_index_bytes =
+        || cluster.get_node(NODES[1]).unwrap().executor.get_holder_index_bytes();
+    let mut byte_counts = Vec::new();
+    for round in 0..30 {
+        let (first, last) = (-2000 * (round + 1), -2000 * round - 1);
+        for (node, table) in [(NODES[1], "parts"), (NODES[2], "uses")] {
+            let statement = format!(
+                "DELETE FROM {table} WHERE part < 0 AND cutwise_node = current_node();
+                 INSERT INTO {table} SELECT generate_series({first}, {last})"
+            );
+            cluster.run_sql(node, &statement).await.unwrap();
+        }
+        check_join(&cluster, 2000).await;
+        sleep(Duration::from_secs(10)).await;
+        byte_counts.push(count_index_bytes());
+    }
+    let [early_bytes, late_bytes] =
+        [0..15, 15..30].map(|rounds| *byte_counts[rounds].iter().max().unwrap());
+    assert!(late_bytes < early_bytes * 11 / 10, "{byte_counts:?}");
+}

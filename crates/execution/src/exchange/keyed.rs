@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwise_algebra::{Combine, Exchange, ExchangeKind, KeySource, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::Expr;
-use cutwise_holders::{KeyCode, NULL_CODE, WidespreadKeys, compute_codes};
+use cutwise_holders::{KeyCode, NULL_CODE, Side, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
 use cutwise_runtime::run_compute_unless;
@@ -67,6 +67,10 @@ pub(super) fn precedes_other_index(exchange: &Exchange, owned: &KeySource, root:
     count_uses(root) > if may_loop { 0 } else { count_uses(&exchange.input) }
 }
 
+fn find_side(definition: &IndexDefinition, source: &KeySource) -> Result<Side> {
+    definition.find_side(source).ok_or_else(|| Error::internal("an index lacks a key source"))
+}
+
 impl ExchangeRun<'_> {
     pub(super) async fn send_to_holders(
         &self,
@@ -78,7 +82,8 @@ impl ExchangeRun<'_> {
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
         let definition = IndexDefinition::for_pair(source, target);
-        let (source_side, target_side) = (definition.get_side(source), definition.get_side(target));
+        let (source_side, target_side) =
+            (find_side(&definition, source)?, find_side(&definition, target)?);
         let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
         let mut partners = Partners::default();
         if self.senders.contains(rank) {
@@ -124,8 +129,7 @@ impl ExchangeRun<'_> {
         }
         let tree_channel = communicator.fork_clock();
         let spread_rows = async {
-            let WidespreadKeys { has_non_null, has_two_sided, .. } = view.widespread_keys;
-            if !(has_two_sided || has_non_null && source_side == target_side) {
+            if !view.widespread_keys.has_key(source_side, target_side) {
                 return Ok(widespread_rows);
             }
             let gathered = self
@@ -156,7 +160,7 @@ impl ExchangeRun<'_> {
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
         let definition = IndexDefinition::for_pair(source, source);
-        let side = definition.get_side(source);
+        let side = find_side(&definition, source)?;
         let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
         let mut others = NodeSet::new();
         if self.senders.contains(rank) {
@@ -170,17 +174,19 @@ impl ExchangeRun<'_> {
         let (map, senders) = (view.map.clone(), self.senders.clone());
         let mut partitions = self
             .partition_rows(&rows, keys, move |code, destinations| {
-                let owner = map
-                    .get(code)
-                    .map_or(Some(rank), |holders| holders.choose_owner(code, side, &senders));
-                destinations.push(owner.map_or(Destination::Tree, Destination::Rank));
+                let holders = map.get(code);
+                let owner = holders.and_then(|holders| holders.choose_owner(code, side, &senders));
+                destinations.push(match holders {
+                    Some(holders) if holders.is_widespread_on(side) => Destination::Tree,
+                    _ => Destination::Rank(owner.unwrap_or(rank)),
+                });
             })
             .await?;
 
         let widespread_rows = partitions.take_rows(Destination::Tree);
         let tree_channel = communicator.fork_clock();
         let owned_rows = async {
-            if view.widespread_keys.has_null || view.widespread_keys.has_non_null {
+            if view.widespread_keys.has_null(side) || view.widespread_keys.has_key(side, side) {
                 self.return_to_holders(
                     widespread_rows,
                     keys,

@@ -75,13 +75,13 @@ impl Interpreter<'_> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
         let server = (self.rank.id() == home).then(|| {
-            let history = open_history(&self.rank.node, home, lookup.scan.table);
+            let history = open_history(&self.rank.node, home, &lookup.scan);
             Arc::new(SliceServer {
                 scan: lookup.scan.clone(),
                 scan_keys: lookup.scan_keys.clone(),
                 layout: SliceLayout::new(lookup),
                 context: self.rank.local.clone(),
-                history: self.rank.snapshot_sequence.map(|_| history),
+                history: self.rank.is_snapshot_committed.then_some(history),
             })
         });
         let (announcement_sender, announcement) = oneshot::channel();

@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_algebra::Scan;
 use cutwise_job::{JobNode, compute_digest};
 use cutwise_runtime::encode_message;
-use cutwise_segment::{PartRows, SegmentId, TableSnapshot};
-use cutwise_types::{NodeId, TableId};
+use cutwise_segment::{DigestCache, PartRows, SegmentId, TableSnapshot};
+use cutwise_types::NodeId;
 use parking_lot::Mutex;
 
 use super::slice_server::Stamp;
@@ -18,11 +19,18 @@ const HISTORY_BYTES: usize = 256 << 10;
 /// A version keeps a deleted segment on the disk for at most this long.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Newest first.
-pub(super) type History = Arc<Mutex<VecDeque<(Stamp, Arc<TableSnapshot>)>>>;
+#[derive(Default)]
+pub(super) struct TableVersions {
+    /// Newest first.
+    pub versions: VecDeque<(Stamp, Arc<TableSnapshot>)>,
+    pub digests: DigestCache,
+}
 
-pub(super) fn open_history(node: &JobNode, home: NodeId, table: TableId) -> History {
-    let name = compute_digest(&encode_message(&(home, table)));
+pub(super) type History = Arc<Mutex<TableVersions>>;
+
+pub(super) fn open_history(node: &JobNode, home: NodeId, scan: &Scan) -> History {
+    let table = scan.table;
+    let name = compute_digest(&encode_message(&(home, table, scan.list_stored_columns())));
     if let Some(history) = node.cache.find_value(name) {
         return history;
     }
@@ -34,7 +42,10 @@ pub(super) fn open_history(node: &JobNode, home: NodeId, table: TableId) -> Hist
             tokio::time::sleep(PRUNING_INTERVAL).await;
             let Some(history) = weak_history.upgrade() else { return };
             let current = list_segments(&store.get_local_snapshot(home, table).unwrap_or_default());
-            history.lock().retain(|(_, version)| list_segments(version).is_subset(&current));
+            history
+                .lock()
+                .versions
+                .retain(|(_, version)| list_segments(version).is_subset(&current));
         }
     });
     history

@@ -9,7 +9,7 @@ use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_operators::{LocalContext, Relation, execute_local};
 use cutwise_runtime::run_compute;
-use cutwise_segment::TableSnapshot;
+use cutwise_segment::{RowDigest, TableSnapshot};
 use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -24,19 +24,12 @@ const HISTORY_LENGTH: usize = 64;
 /// Changes up to this size travel with the announcement, which saves each requester a round trip.
 const MAX_ANNOUNCED_BYTES: usize = 2000;
 
-/// Identifies the contents of a fragment. Rows are immutable and their ids only grow, so no two
-/// committed states have the same greatest live row id and live row count.
+/// Identifies the values of a fragment's live rows in the columns of a lookup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Stamp {
     last_row_id: u64,
     row_count: u64,
-}
-
-impl Stamp {
-    fn new(snapshot: &TableSnapshot) -> Self {
-        let row_ids = snapshot.list_live_row_ids();
-        Self { last_row_id: row_ids.max().unwrap_or(0), row_count: row_ids.len() }
-    }
+    digest: RowDigest,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,9 +71,9 @@ impl SliceServer {
             return Ok(Announcement { stamp: None, changes: None });
         };
         let snapshot = self.get_snapshot()?;
-        let stamp = Stamp::new(snapshot);
+        let stamp = self.compute_stamp(history, snapshot)?;
         let previous_stamp = {
-            let mut history = history.lock();
+            let history = &mut history.lock().versions;
             history.retain(|(other, _)| *other != stamp);
             history.truncate(HISTORY_LENGTH);
             history.push_front((stamp, snapshot.clone()));
@@ -194,23 +187,33 @@ impl SliceServer {
         ))
     }
 
-    /// Returns the version `stamp` of the table. After a failover or a restart the history is empty,
-    /// but a version that has only gained rows since is a prefix of the pinned one.
-    fn find_version(&self, stamp: Stamp) -> Option<Arc<TableSnapshot>> {
-        let recorded = self.history.as_ref()?.lock().iter().find(|entry| entry.0 == stamp).cloned();
-        recorded.map(|(_, snapshot)| snapshot).or_else(|| {
-            let row_ids = 0..stamp.last_row_id.saturating_add(1);
-            let prefix = self.get_snapshot().ok()?.select_row_range(row_ids);
-            (Stamp::new(&prefix) == stamp).then(|| Arc::new(prefix))
-        })
+    fn compute_stamp(&self, history: &History, snapshot: &TableSnapshot) -> Result<Stamp> {
+        let (row_ids, mut digests) = (snapshot.list_live_row_ids(), history.lock().digests.clone());
+        let digest = digests.compute_digest(snapshot, &self.scan.list_stored_columns())?;
+        history.lock().digests = digests;
+        Ok(Stamp { last_row_id: row_ids.max().unwrap_or(0), row_count: row_ids.len(), digest })
     }
 
-    /// Returns the keys of the rows that only one of the pinned version and `stamp` has, or `None`
+    /// Returns the version `stamp` of the table. After a failover or a restart the history is empty,
+    /// but a version that has only gained rows since is a prefix of the pinned one.
+    fn find_version(&self, stamp: Option<Stamp>) -> Result<Option<Arc<TableSnapshot>>> {
+        let Some((history, stamp)) = self.history.as_ref().zip(stamp) else { return Ok(None) };
+        if let Some((_, snapshot)) = history.lock().versions.iter().find(|entry| entry.0 == stamp) {
+            return Ok(Some(snapshot.clone()));
+        }
+        let prefix = self.get_snapshot()?.select_row_range(0..stamp.last_row_id.saturating_add(1));
+        let is_equal = prefix.count_live_rows() == stamp.row_count
+            && self.compute_stamp(history, &prefix)? == stamp;
+        Ok(is_equal.then(|| Arc::new(prefix)))
+    }
+
+    /// Returns the keys of the rows in which the pinned version and `stamp` differ, or `None`
     /// if that version is unknown.
     fn find_changed_keys(&self, stamp: Option<Stamp>) -> Result<Option<Bytes>> {
-        let Some(other) = stamp.and_then(|stamp| self.find_version(stamp)) else { return Ok(None) };
+        let Some(other) = self.find_version(stamp)? else { return Ok(None) };
         let snapshots = [self.get_snapshot()?, &other];
-        let changed_rows = snapshots[0].list_live_row_ids() ^ snapshots[1].list_live_row_ids();
+        let changed_rows =
+            snapshots[0].find_changed_rows(&other, &self.scan.list_stored_columns())?;
         let mut keys = Vec::new();
         for snapshot in snapshots.into_iter().filter(|_| !changed_rows.is_empty()) {
             let mut context = self.context.clone();

@@ -129,7 +129,7 @@ impl QueryRun<'_> {
         {
             Some((version, Content::Index(summary))) => Ok(NamedEpoch {
                 version,
-                widespread_keys: summary.widespread_keys,
+                widespread_keys: summary.widespread_keys.clone(),
                 is_speculative: !self.metadata.expects_patch(index),
             }),
             _ => Err(Error::new(

@@ -112,7 +112,7 @@ impl QueryProgram {
             let views = definitions.iter().zip(views).collect();
             Interpreter::run_plan(&context, &graph, views, channel, validation)
         };
-        let start_synchronization = |(index_position, (definition, &epoch))| {
+        let start_synchronization = |(index_position, (definition, epoch))| {
             let (sender, first_view) = oneshot::channel();
             let max_pending_count = self.max_pending_count;
             let channel =
@@ -122,8 +122,12 @@ impl QueryProgram {
                 IndexUse { metadata, rank, definition, index_position, epoch, max_pending_count };
             (index.synchronize_view(channel, central_tree, sender), first_view.shared())
         };
-        let (synchronizations, first_views): (Vec<_>, _) =
-            definitions.iter().zip(&self.epochs).enumerate().map(start_synchronization).unzip();
+        let (synchronizations, first_views): (Vec<_>, _) = definitions
+            .iter()
+            .zip(self.epochs.clone())
+            .enumerate()
+            .map(start_synchronization)
+            .unzip();
 
         let views = {
             let channel = communicator.detach_clock().open_channel(FIRST_RUN_CHANNEL);

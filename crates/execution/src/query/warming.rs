@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_job::{JobNode, Rank};
-use cutwise_metadata::IndexDefinition;
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_types::NodeId;
@@ -47,7 +46,6 @@ pub(super) fn warm_replicas(shapes: &WarmedShapes, rank: &Rank, root: &Plan) {
         return;
     }
     shapes.put(shape, Instant::now());
-    let indexes = IndexDefinition::list_for_plan(root);
     let mut aggregates = Vec::new();
     root.visit_operators(&mut |operator| {
         if matches!(operator, Plan::Aggregate(aggregate) if is_scan_pipeline(&aggregate.input)) {
@@ -57,7 +55,6 @@ pub(super) fn warm_replicas(shapes: &WarmedShapes, rank: &Rank, root: &Plan) {
     let fill_cache = move || {
         let _lock = shapes;
         contexts.iter().try_for_each(|context| {
-            indexes.iter().try_for_each(|index| index.read_all_keys(context).map(drop))?;
             aggregates.iter().try_for_each(|plan| execute_local(plan, context).map(drop))
         })
     };

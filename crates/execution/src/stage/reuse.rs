@@ -14,7 +14,7 @@ use cutwise_encoding::{encode_batch, encode_unordered_batch};
 use cutwise_job::{ContentCache, Digest, compute_digest};
 use cutwise_operators::{LocalContext, Relation, combine_batches, execute_local};
 use cutwise_runtime::encode_message;
-use cutwise_segment::TableSnapshot;
+use cutwise_segment::{PrefixVersion, TableSnapshot};
 use cutwise_types::{Batch, Result, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -38,17 +38,8 @@ pub enum CacheMode {
     All,
 }
 
-/// The rows of a fragment with ids below `row_id_limit`. Rows are immutable and ids only grow, so a
-/// later snapshot with `row_count` such rows has the same ones.
-#[derive(Clone, Copy)]
-struct FragmentVersion {
-    row_id_limit: u64,
-    row_count: u64,
-}
-
 struct CachedOutput {
-    snapshot_sequence: u64,
-    fragments: BTreeMap<TableId, FragmentVersion>,
+    fragments: BTreeMap<TableId, PrefixVersion>,
     /// The row count and the digest of each input.
     inputs: Vec<(usize, Digest)>,
     rows: Batch,
@@ -63,7 +54,6 @@ pub(crate) struct OutputEntry<'a> {
     /// In the order of their first use.
     inputs: Vec<PipelineInput<'a>>,
     context: &'a LocalContext,
-    snapshot_sequence: u64,
 }
 
 impl<'a> OutputEntry<'a> {
@@ -73,7 +63,6 @@ impl<'a> OutputEntry<'a> {
         mode: CacheMode,
         pipeline: &'a Pipeline,
         context: &'a LocalContext,
-        snapshot_sequence: u64,
     ) -> Option<Self> {
         if mode == CacheMode::Off
             || (mode == CacheMode::On && pipeline.count_input_rows(context) < MIN_ROW_COUNT)
@@ -98,17 +87,15 @@ impl<'a> OutputEntry<'a> {
             is_ordered: observes_order(&pipeline.plan, *id, true),
         };
         let inputs = ids.iter().map(create_input).collect();
-        Some(Self { cache, mode, name, pipeline, inputs, context, snapshot_sequence })
+        Some(Self { cache, mode, name, pipeline, inputs, context })
     }
 
     /// Returns the pipeline's output, if an earlier one is valid or can be patched.
     pub fn find_output(&self) -> Result<Option<Relation>> {
-        let cached = self.cache.find_value::<CachedOutput>(self.name);
-        let Some((new_rows, cached)) =
-            cached.and_then(|cached| Some((self.list_new_rows(&cached)?, cached)))
-        else {
+        let Some(cached) = self.cache.find_value::<CachedOutput>(self.name) else {
             return Ok(None);
         };
+        let Some(new_rows) = self.list_new_rows(&cached)? else { return Ok(None) };
         let (plan, mut rows) = (&self.pipeline.plan, cached.rows.clone());
         if let Some((table, snapshot)) = new_rows.first() {
             let Some(combine) = find_patch_rule(plan, *table).filter(|_| new_rows.len() == 1)
@@ -116,16 +103,16 @@ impl<'a> OutputEntry<'a> {
                 return Ok(None);
             };
             let mut context = self.pipeline.create_context(self.context);
-            context.tables.insert(*table, snapshot.clone());
+            context.tables.insert(*table, Arc::new(snapshot.clone()));
             let patch = execute_local(plan, &context)?;
             rows = combine_batches(&combine, &patch.fields, &[rows, patch.batch], &context)?;
-            self.insert_rows(&rows, cached.inputs.clone());
+            self.insert_rows(&rows, cached.inputs.clone())?;
         }
         Relation::reserve(plan.get_fields(), rows, &self.context.resources.memory).map(Some)
     }
 
     /// Keeps `rows`, the whole output, if `cpu_time` justifies that.
-    pub fn store_output(&self, rows: &Batch, cpu_time: Duration) {
+    pub fn store_output(&self, rows: &Batch, cpu_time: Duration) -> Result<()> {
         let input_row_count: usize = self.inputs.iter().map(|input| input.rows.row_count).sum();
         if self.mode == CacheMode::All
             || cpu_time >= MIN_CPU_TIME + INPUT_ROW_TIME.mul_f64(input_row_count as f64)
@@ -136,45 +123,44 @@ impl<'a> OutputEntry<'a> {
                     .iter()
                     .map(|input| (input.rows.row_count, input.compute_digest()))
                     .collect(),
-            );
+            )?;
         }
+        Ok(())
     }
 
-    fn insert_rows(&self, rows: &Batch, inputs: Vec<(usize, Digest)>) {
+    fn insert_rows(&self, rows: &Batch, inputs: Vec<(usize, Digest)>) -> Result<()> {
+        let scans = self.pipeline.plan.list_scans();
         let fragments = self.pipeline.list_fragments(self.context).map(|(table, snapshot)| {
-            let (row_id_limit, row_count) = (snapshot.next_row_id(), snapshot.count_live_rows());
-            (table, FragmentVersion { row_id_limit, row_count })
+            let scans = scans.iter().filter(|scan| scan.table == table);
+            let columns = scans.flat_map(|scan| scan.list_stored_columns()).collect();
+            Ok((table, PrefixVersion::new(snapshot, columns)?))
         });
         let output = CachedOutput {
-            snapshot_sequence: self.snapshot_sequence,
-            fragments: fragments.collect(),
+            fragments: fragments.collect::<Result<_>>()?,
             inputs,
             rows: rows.clone(),
         };
         self.cache.insert_value(self.name, Arc::new(output), rows.estimate_bytes(), RETENTION);
+        Ok(())
     }
 
     /// Returns the rows that fragments have gained since `cached`, or `None` if anything else differs.
-    fn list_new_rows(&self, cached: &CachedOutput) -> Option<Vec<(TableId, Arc<TableSnapshot>)>> {
-        if self.snapshot_sequence < cached.snapshot_sequence {
-            return None;
-        }
+    fn list_new_rows(
+        &self,
+        cached: &CachedOutput,
+    ) -> Result<Option<Vec<(TableId, TableSnapshot)>>> {
         let mut new_rows = Vec::new();
         for (&table, version) in &cached.fragments {
-            let snapshot = self.context.tables.get(&table)?;
-            let appended = snapshot.select_rows_from(version.row_id_limit);
-            let appended_count = appended.count_live_rows();
-            if snapshot.count_live_rows() != version.row_count + appended_count {
-                return None;
-            }
-            new_rows.extend((appended_count > 0).then(|| (table, Arc::new(appended))));
+            let Some(snapshot) = self.context.tables.get(&table) else { return Ok(None) };
+            let Some(appended) = version.find_appended_rows(snapshot)? else { return Ok(None) };
+            new_rows.extend((appended.count_live_rows() > 0).then_some((table, appended)));
         }
         let mut inputs = self.inputs.iter().zip(&cached.inputs);
-        inputs
+        Ok(inputs
             .all(|(input, &(row_count, name))| {
                 input.rows.row_count == row_count && input.compute_digest() == name
             })
-            .then_some(new_rows)
+            .then_some(new_rows))
     }
 }
 

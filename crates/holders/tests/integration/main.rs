@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use cutwise_collective::LocalNetwork;
 use cutwise_holders::{
-    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, RankKeys, Sides, Synchronization,
-    build_index, synchronize_keys,
+    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, PendingLimit, RankKeys, Side,
+    Sides, Synchronization, build_index, synchronize_keys,
 };
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
@@ -40,7 +40,10 @@ fn generate_keys(
         own_keys.chain(foreign_keys).chain([-own_count]).map(shape).collect()
     };
     (0..i64::from(RANK_COUNT))
-        .map(|rank| KeySet::from_sides(vec![generate_side(rank), generate_side(rank)]))
+        .map(|rank| {
+            let sets = [0, 1, 31].map(|side| KeySet::from_codes(Side(side), generate_side(rank)));
+            sets.iter().fold(KeySet::default(), |total, set| total.union(set))
+        })
         .collect()
 }
 
@@ -52,6 +55,7 @@ fn assert_maps_are_exact(key_sets: &[KeySet], maps: &[&HolderMap]) {
         });
     }
     for (keys, map) in key_sets.iter().zip(maps) {
+        assert_eq!(map.len(), keys.iter().filter(|key| expected[&key.0].len() > 1).count());
         for (code, _) in keys.iter() {
             match map.get(code) {
                 None => assert_eq!(expected[&code].len(), 1, "code {code} is shared"),
@@ -88,12 +92,14 @@ async fn build_epoch(
 async fn synchronize_ranks(
     tree: &Tree,
     states: &[RankKeys],
-    max_pending_count: usize,
-) -> Vec<Synchronization> {
+    sides: Sides,
+    key_count: usize,
+) -> Vec<Option<Synchronization>> {
+    let limit = PendingLimit { key_count, byte_count: usize::MAX };
     let network = &LocalNetwork::new(states.len());
     let runs = (0..).zip(states).map(|(rank, state)| async move {
         let communicator = network.create_communicator(NodeId(rank));
-        synchronize_keys(&communicator, tree, state, max_pending_count).await
+        synchronize_keys(&communicator, tree, state, sides, limit).await
     });
     try_join_all(runs).await.unwrap()
 }
@@ -117,7 +123,7 @@ async fn filters_save_bytes_and_change_no_entry() {
 }
 
 #[tokio::test]
-async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
+async fn patch_makes_maps_exact_for_pending_keys_deleted_keys_and_reset_ranks() {
     for seed in 0..30 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let shape = KEY_SHAPES[seed as usize % 3];
@@ -130,20 +136,22 @@ async fn patch_makes_maps_exact_for_pending_keys_and_reset_ranks() {
                 *state = RankKeys { is_reset: true, ..RankKeys::default() };
                 *keys = KeySet::default();
             }
+            let codes = keys.iter().map(|key| key.0).filter(|_| random.random_bool(0.3));
+            state.deleted = KeySet::from_codes(Side(1), codes.collect());
+            let memory = IndexMemory::new(&MemoryBudget::unlimited());
+            state.known = state.known.clone().without_keys(&state.deleted, &memory).unwrap();
+            *keys = keys.difference(&state.deleted);
+            let added = added.difference(&state.deleted);
             state.pending = state.known.find_unknown(&added);
             *keys = keys.union(&added);
         }
-        let outcomes = synchronize_ranks(&generate_tree(&mut random), &states, usize::MAX).await;
-        let mut widespread_keys = None;
-        for (state, outcome) in states.iter_mut().zip(outcomes) {
-            let Synchronization::Patched(patch) = outcome else {
-                panic!("seed {seed}: {outcome:?}")
-            };
-            assert_eq!(
-                *widespread_keys.get_or_insert(patch.widespread_keys),
-                patch.widespread_keys
-            );
-            state.apply_patch(&patch);
+        let tree = generate_tree(&mut random);
+        let outcomes = synchronize_ranks(&tree, &states, Sides::ALL, usize::MAX).await;
+        let outcomes: Vec<_> = outcomes.into_iter().map(Option::unwrap).collect();
+        for (state, outcome) in states.iter_mut().zip(&outcomes) {
+            assert!(outcome.is_patched, "seed {seed}");
+            assert_eq!(outcome.widespread_keys, outcomes[0].widespread_keys);
+            state.holders = outcome.holders.clone();
         }
         assert_maps_are_exact(&key_sets, &list_maps(&states));
     }
@@ -155,16 +163,13 @@ async fn private_pending_keys_need_no_patch_up_to_the_limit() {
     let trees = [generate_tree(&mut random)];
     let (mut states, _) = build_epoch(&trees, &generate_keys(&mut random, |key| key, 10), 0).await;
     for (index, state) in (0..).zip(&mut states) {
-        state.pending = KeySet::from_sides(vec![vec![1_000_000 + index]]);
+        state.pending = KeySet::from_codes(Side(0), vec![1_000_000 + index]);
     }
-    assert_eq!(
-        synchronize_ranks(&trees[0], &states, 24).await,
-        vec![Synchronization::Unchanged { pending_count: 24 }; states.len()]
-    );
-    assert_eq!(
-        synchronize_ranks(&trees[0], &states, 23).await,
-        vec![Synchronization::TooManyPendingKeys; states.len()]
-    );
+    for outcome in synchronize_ranks(&trees[0], &states, Side(0).into(), 24).await {
+        assert!(outcome.is_some_and(|outcome| !outcome.is_patched && outcome.pending_count == 24));
+    }
+    let outcomes = synchronize_ranks(&trees[0], &states, Side(0).into(), 23).await;
+    assert!(outcomes.iter().all(Option::is_none));
 }
 
 #[tokio::test]
@@ -174,7 +179,7 @@ async fn rank_with_most_keys_sends_none_of_them() {
         let (mut random, shape) = (ChaCha8Rng::seed_from_u64(seed), KEY_SHAPES[seed as usize % 3]);
         let trees = [generate_tree(&mut random), generate_tree(&mut random)];
         let mut key_sets = generate_keys(&mut random, shape, 100);
-        let keys = KeySet::from_sides(vec![(20_000..20_000 + KEY_COUNT).map(shape).collect()]);
+        let keys = KeySet::from_codes(Side(0), (20_000..20_000 + KEY_COUNT).map(shape).collect());
         key_sets[23] = key_sets[23].union(&keys);
         let (states, byte_count) = build_epoch(&trees, &key_sets, direct_key_count).await;
         assert_maps_are_exact(&key_sets, &list_maps(&states));
