@@ -3,7 +3,8 @@
 
     configure    once: writes the topology with addresses, the credentials and cluster.json
     list-homes   prints the nodes whose data one machine needs
-    serve        on each machine: seeds its nodes if they are new, and runs them until SIGTERM
+    seed         on each machine: writes the data directories of its nodes that have none
+    serve        does the same, and then runs the nodes until SIGTERM
 
 docs/generated-workloads.md has the procedure.
 """
@@ -79,8 +80,14 @@ def list_homes(binary: Path, config: Path, host: str) -> set[str]:
     }
 
 
-def seed_nodes(binary: Path, bundle: Path, config: Path, nodes: list[Record]) -> None:
-    """Skips a node whose data_dir exists."""
+def seed_nodes(
+    binary: Path, bundle: Path, config: Path, host: str, data_directory: Path
+) -> list[Record]:
+    """Returns the nodes of `host` with their data_dir. Skips a node whose data_dir exists."""
+    nodes = [
+        node | {"data_dir": str(data_directory.resolve() / node["id"])}
+        for node in list_host_nodes(config, host)
+    ]
     (config / "data").unlink(missing_ok=True)
     (config / "data").symlink_to((bundle / "data").resolve())
     commands = [
@@ -99,6 +106,7 @@ def seed_nodes(binary: Path, bundle: Path, config: Path, nodes: list[Record]) ->
     ]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         list(threads.map(subprocess.check_output, commands))
+    return nodes
 
 
 @contextlib.contextmanager
@@ -106,12 +114,8 @@ def start_nodes(
     binary: Path, bundle: Path, config: Path, host: str, data_directory: Path
 ) -> Iterator[Path]:
     """Yields the path of a cluster.json with the nodes of `host` and their process ids."""
-    nodes: list[Record] = [
-        node | {"data_dir": str(data_directory.resolve() / node["id"])}
-        for node in list_host_nodes(config, host)
-    ]
     (data_directory / "cluster-logs").mkdir(parents=True, exist_ok=True)
-    seed_nodes(binary, bundle, config, nodes)
+    nodes = seed_nodes(binary, bundle, config, host, data_directory)
     interface = LOOPBACK if host == LOOPBACK else "0.0.0.0"
     processes = []
     try:
@@ -158,21 +162,23 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     commands = parser.add_subparsers(dest="command", required=True)
-    configure, homes, serve = (
-        commands.add_parser(name) for name in ("configure", "list-homes", "serve")
+    configure, homes, seed, serve = (
+        commands.add_parser(name)
+        for name in ("configure", "list-homes", "seed", "serve")
     )
-    for command in (configure, homes, serve):
+    for command in (configure, homes, seed, serve):
         command.add_argument("--binary", type=Path, default="target/release/cutwise")
         command.add_argument("--config", type=Path, required=True)
-    for command in (configure, serve):
+    for command in (configure, seed, serve):
         command.add_argument("--bundle", type=Path, required=True)
-    for command in (homes, serve):
+    for command in (homes, seed, serve):
         command.add_argument(
             "--host", required=True, help="this machine, as named in --hosts"
         )
     configure.add_argument("--hosts", nargs="+", required=True)
     configure.add_argument("--base-port", type=int, default=10000)
-    serve.add_argument("--data-dir", type=Path, required=True)
+    for command in (seed, serve):
+        command.add_argument("--data-dir", type=Path, required=True)
     serve.add_argument(
         "--no-bind", action="store_true", help="let large nodes use every core"
     )
@@ -192,6 +198,8 @@ def main() -> None:
         )
     elif arguments.command == "list-homes":
         print(*sorted(list_homes(binary, config, arguments.host)), sep="\n")
+    elif arguments.command == "seed":
+        seed_nodes(binary, arguments.bundle, config, arguments.host, arguments.data_dir)
     else:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         with (
