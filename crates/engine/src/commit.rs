@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_storage::WriteGuard;
 use cutwise_types::{Error, Result, SqlState, TableSchema, truncate_text};
+use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::Session;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
@@ -61,9 +62,11 @@ impl Session {
         let keyed_schemas = schemas.filter(|schema| !schema.primary_key.is_empty());
         let keyed_tables: Vec<_> = keyed_schemas.map(|schema| schema.id).collect();
         self.wait_for_own_tables(&keyed_tables).await;
-        let guard = self.prepare_log_entry().await?;
+        let (guard, table_guards) = self.prepare_log_entry().await?;
         progress.is_in_flight = true;
-        guard.append().await?.wait_for_acknowledgement().await?;
+        let pending_write = guard.append().await?;
+        drop((table_guards, self.transaction.retry_locks.take()));
+        pending_write.wait_for_acknowledgement().await?;
         self.check_fragments_exist()
     }
 
@@ -80,8 +83,8 @@ impl Session {
         Ok(())
     }
 
-    /// Replicates the large insertions, and only then takes the write lock.
-    async fn prepare_log_entry(&mut self) -> Result<WriteGuard> {
+    /// Replicates the large insertions and deletions, and only then takes the locks.
+    async fn prepare_log_entry(&mut self) -> Result<(WriteGuard, Vec<OwnedRwLockReadGuard<()>>)> {
         let catalog = self.node.catalog.get_snapshot();
         for mut writes in std::mem::take(&mut self.transaction.writes.tables).into_values() {
             let table = find_committed_table(&catalog, &writes.schema)?;
@@ -98,20 +101,34 @@ impl Session {
                 staged_rows.push(load.finish().await?);
             }
         }
-        let mut guard = match self.transaction.write_guard.take() {
-            Some(guard) => guard,
-            None => self.node.begin_write().await?,
-        };
+        let (mut changes, transaction) = (Vec::new(), &mut self.transaction);
+        for writes in transaction.writes.tables.values_mut() {
+            let writes = Arc::make_mut(writes);
+            let rows = writes.take_inserted_rows()?;
+            let deletion =
+                self.node.store.stage_deletion(writes.get_deleted_rows().clone()).await?;
+            changes.push((writes.schema.clone(), deletion, rows));
+        }
+        let retry_locks = transaction.retry_locks.as_ref();
+        let table_guards =
+            self.node.table_locks.lock_for_commit(&transaction.writes, retry_locks).await;
+        let mut guard = self.node.begin_write().await?;
+        guard.add_read_tables(retry_locks.into_iter().flat_map(|locks| locks.read_tables.clone()));
         staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
         // The catalog may have advanced during the wait for the lock, as after a restart or a seal.
         let catalog = self.node.catalog.get_snapshot();
-        for writes in self.transaction.writes.tables.values_mut().map(Arc::make_mut) {
-            find_committed_table(&catalog, &writes.schema)?;
-            guard.delete_rows(&writes.schema, writes.list_deleted_rows());
-            let rows = writes.take_inserted_rows()?;
-            guard.insert_rows(&writes.schema, rows);
+        if let Some(table) = &transaction.expected_definition
+            && catalog.get_table(&table.name) != Some(table)
+        {
+            let message = format!("the definition of table \"{}\" has changed", table.name);
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
-        Ok(guard)
+        for (schema, deletion, rows) in changes {
+            find_committed_table(&catalog, &schema)?;
+            guard.delete_staged_rows(&schema, deletion);
+            guard.insert_rows(&schema, rows);
+        }
+        Ok((guard, table_guards))
     }
 
     /// Moves the buffered rows of `table` to its bulk load.

@@ -181,7 +181,7 @@ impl Session {
         let committed =
             self.read_committed_fragments(&[table.id]).await?.remove(&table.id).unwrap_or_default();
         self.transaction.has_upsert |=
-            on_conflict.is_some() && self.transaction.write_guard.is_none();
+            on_conflict.is_some() && self.transaction.retry_locks.is_none();
         self.modify_writes(table, move |writes| {
             upsert_rows(writes, &committed, rows, on_conflict.as_ref())
         })

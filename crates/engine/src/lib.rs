@@ -33,6 +33,7 @@ mod routing;
 mod session;
 mod settings;
 mod system_tables;
+mod table_locks;
 mod test_cluster;
 mod transaction;
 mod upsert;

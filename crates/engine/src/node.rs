@@ -24,6 +24,7 @@ use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
 use crate::retention::expire_rows_periodically;
 use crate::routing::serve_routed_writes;
+use crate::table_locks::TableLocks;
 
 /// Returns the microseconds since 1970-01-01 UTC. No protocol depends on it: it serves `now()`, row
 /// expiry and the order in which queries are served.
@@ -86,6 +87,7 @@ pub struct Node {
     /// Cancelling it stops every task of the node at once, as a crash does.
     pub shutdown: CancellationToken,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) table_locks: Arc<TableLocks>,
     pub(crate) sessions: Arc<SessionRegistry>,
 }
 
@@ -162,6 +164,7 @@ impl Node {
             resources,
             shutdown,
             admission,
+            table_locks: Arc::default(),
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));

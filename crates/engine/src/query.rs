@@ -80,7 +80,7 @@ impl Session {
             return Box::pin(self.forward_query(home, plan)).await;
         }
         // A query that waits for other nodes must not block this node's writers.
-        self.transaction.write_guard = None;
+        self.transaction.retry_locks = None;
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
@@ -112,7 +112,9 @@ impl Session {
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
         let mut snapshots = BTreeMap::new();
-        if let Some(guard) = &mut self.transaction.write_guard {
+        if let Some(locks) = &mut self.transaction.retry_locks {
+            locks.read_tables.extend(&tables);
+            let mut guard = self.node.begin_write().await?;
             for table in tables {
                 snapshots.insert(table, guard.get_snapshot(table).await?);
             }

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_types::{
-    DataType, Error, Result, Retention, SqlState, TableSchema, Value, format_value,
-    quote_identifier,
+    DataType, Error, Result, Retention, TableSchema, Value, format_value, quote_identifier,
 };
 
 use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
@@ -71,11 +70,6 @@ async fn expire_rows(
         return Ok(());
     }
     node.catalog.refresh().await?;
-    session.transaction.write_guard = Some(node.begin_write().await?);
-    if node.catalog.get_snapshot().get_table(&table.name).is_none_or(|current| **current != *table)
-    {
-        let message = "the definition of the table has changed";
-        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
-    }
+    session.transaction.expected_definition = Some(table.clone().into());
     session.run_sql("COMMIT").await.map(drop)
 }

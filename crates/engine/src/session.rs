@@ -203,7 +203,7 @@ impl Session {
         self.entry.get_termination_error().map_or(Ok(()), Err)
     }
 
-    /// The first attempt of a write is optimistic. A retry holds the fragment's write lock.
+    /// The first attempt of a write is optimistic. A retry locks the tables that it changes.
     async fn run_attempt(
         &mut self,
         command: &Command,
@@ -356,7 +356,10 @@ impl Session {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }
         if is_retry {
-            self.transaction.write_guard = Some(self.node.begin_write().await?);
+            // A statement that is bound again releases its earlier locks first.
+            self.transaction.retry_locks = None;
+            self.transaction.retry_locks =
+                Some(self.node.table_locks.lock_for_retry(&statement).await);
         }
         Ok(Outcome::Complete(match statement {
             Statement::CopyIn(copy) => return Ok(Outcome::CopyIn(copy)),

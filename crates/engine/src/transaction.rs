@@ -3,10 +3,11 @@
 //! A transaction buffers all of its changes, so rolling back only discards memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cutwise_sql::{IsolationLevel, TransactionModes};
-use cutwise_storage::{BulkLoad, WriteGuard};
-use cutwise_types::{Error, Result, SqlState, TableId};
+use cutwise_storage::BulkLoad;
+use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::SharedReservation;
@@ -15,6 +16,7 @@ use crate::settings::{
     DEFAULT_READ_ONLY, MAX_QUERY_TIME, READ_ONLY, Settings, find_definition, format_boolean,
     list_definitions,
 };
+use crate::table_locks::RetryLocks;
 use crate::write_set::WriteSet;
 use crate::{ResultSet, Session, StatementResult};
 
@@ -40,8 +42,9 @@ pub struct Transaction {
     pub reservation: Option<SharedReservation>,
     pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
-    /// Held by a single-statement transaction that is retried after a conflict.
-    pub write_guard: Option<WriteGuard>,
+    pub retry_locks: Option<RetryLocks>,
+    /// The commit fails with 40001 unless the table still has this definition.
+    pub expected_definition: Option<Arc<TableSchema>>,
     /// Whether `ON CONFLICT` relied on the absence of keys that another writer may insert.
     pub has_upsert: bool,
     pub settings: SettingChanges,

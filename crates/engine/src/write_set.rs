@@ -1,6 +1,7 @@
 //! The uncommitted changes of a transaction.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
@@ -9,6 +10,7 @@ use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
     Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_row,
 };
+use roaring::RoaringTreemap;
 
 #[derive(Clone, Default)]
 pub struct WriteSet {
@@ -51,7 +53,7 @@ pub struct TableWrites {
     pub is_spilled: bool,
     pub inserted_bytes: usize,
     inserted: TableSnapshot,
-    deleted_row_ids: BTreeSet<u64>,
+    deleted_row_ids: Arc<RoaringTreemap>,
     /// The ids of the rows in the first `indexed_part_count` parts, by the hash of their key.
     key_index: HashMap<u64, Vec<u64>>,
     indexed_part_count: usize,
@@ -64,7 +66,7 @@ impl TableWrites {
             is_spilled: false,
             inserted_bytes: 0,
             inserted: TableSnapshot::default(),
-            deleted_row_ids: BTreeSet::new(),
+            deleted_row_ids: Arc::default(),
             key_index: HashMap::new(),
             indexed_part_count: 0,
         }
@@ -83,21 +85,20 @@ impl TableWrites {
     }
 
     pub fn delete_rows(&mut self, row_ids: impl IntoIterator<Item = u64>) {
-        self.deleted_row_ids.extend(row_ids);
+        Arc::make_mut(&mut self.deleted_row_ids).extend(row_ids);
     }
 
-    /// Returns the ids of the committed rows to delete.
-    pub fn list_deleted_rows(&self) -> impl Iterator<Item = u64> {
-        self.deleted_row_ids.range(..FIRST_PROVISIONAL_ROW_ID).copied()
+    /// After [`Self::take_inserted_rows`], these are all committed rows.
+    pub fn get_deleted_rows(&self) -> &Arc<RoaringTreemap> {
+        &self.deleted_row_ids
     }
 
     /// Removes and returns the inserted rows that were not deleted again.
     pub fn take_inserted_rows(&mut self) -> Result<Batch> {
         let mut inserted = std::mem::take(&mut self.inserted);
-        mark_deleted_rows(
-            &mut inserted,
-            &self.deleted_row_ids.split_off(&FIRST_PROVISIONAL_ROW_ID),
-        );
+        if mark_deleted_rows(&mut inserted, &self.deleted_row_ids) > 0 {
+            Arc::make_mut(&mut self.deleted_row_ids).remove_range(FIRST_PROVISIONAL_ROW_ID..);
+        }
         (self.inserted_bytes, self.key_index, self.indexed_part_count) = Default::default();
         let columns: Vec<usize> = (0..self.schema.columns.len()).collect();
         let batches =
@@ -129,7 +130,7 @@ impl TableWrites {
         self.index_inserted_keys()?;
         let key_columns = &self.schema.primary_key;
         let keys = rows.select_columns(key_columns);
-        let is_live = |row_id: &u64| !self.deleted_row_ids.contains(row_id);
+        let is_live = |row_id: &u64| !self.deleted_row_ids.contains(*row_id);
         let mut row_ids = find_rows_by_key(committed, key_columns, &keys)?;
         for (row, row_id) in row_ids.iter_mut().enumerate() {
             *row_id = row_id.filter(is_live);
@@ -181,18 +182,20 @@ impl TableWrites {
         const KEY_ENTRY_BYTES: usize = 80;
         self.inserted_bytes
             + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
-            + 2 * size_of::<u64>() * self.deleted_row_ids.len()
+            + size_of::<Range<u64>>() * self.deleted_row_ids.len() as usize
             + KEY_ENTRY_BYTES * self.key_index.len()
     }
 }
 
 /// Returns how many of `row_ids` were live.
-fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &BTreeSet<u64>) -> usize {
+fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &RoaringTreemap) -> u64 {
     let mut marked_count = 0;
     for part in &mut snapshot.parts {
-        for row_id in row_ids.range(part.first_row_id..part.next_row_id()) {
+        let (mut later_ids, end) = (row_ids.iter(), part.next_row_id());
+        later_ids.advance_to(part.first_row_id);
+        for row_id in later_ids.take_while(|&row_id| row_id < end) {
             let deleted = Arc::make_mut(part.deleted.get_or_insert_default());
-            marked_count += usize::from(deleted.insert((row_id - part.first_row_id) as u32));
+            marked_count += u64::from(deleted.insert((row_id - part.first_row_id) as u32));
         }
     }
     marked_count

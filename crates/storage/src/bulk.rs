@@ -1,23 +1,27 @@
-//! Bulk loads: segments replicate at background priority, and one small entry commits them.
+//! Bulk writes: segments and the ids of deleted rows replicate at background priority, and one small
+//! entry commits them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{run_compute, run_compute_unless};
 use cutwise_segment::{Part, PartRows, Segment, SegmentBuilder, SegmentId};
 use cutwise_transport::Class;
 use cutwise_types::{Batch, NodeId, Result, TableSchema};
 use futures::FutureExt;
 use futures::future::select_ok;
+use roaring::RoaringTreemap;
 
 use crate::context::{CALL_TIMEOUT, Context};
 use crate::fragment::keys::{KeySet, check_primary_key, create_duplicate_key_error};
+use crate::fragment::packed_ids::{PackedIds, SetReference};
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::{Table, get_span};
 use crate::home::reader::read_latest_fragment;
 use crate::home::wait_until_writable;
 use crate::local::LocalCopy;
+use crate::local::id_sets::{SetKey, request_set_download};
 use crate::local::segment_files::HeldSegment;
 use crate::pin::create_snapshot;
 use crate::protocol::Request;
@@ -25,6 +29,8 @@ use crate::replica::handlers::STAGE_REPLY_INTERVAL;
 
 /// Rows that take more memory than this do not travel in the log.
 pub(crate) const MAX_INLINE_BYTES: usize = 128 << 10;
+/// Converting fewer row ids takes less time than a switch to another thread.
+const MAX_INLINE_ID_COUNT: u64 = 4096;
 const MAX_UPLOAD_ATTEMPTS: u32 = 8;
 const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -137,23 +143,63 @@ impl BulkLoad {
         Ok(())
     }
 
-    /// Uploads to all candidates at once, each over its own link, until one has everything. The
-    /// others fetch the remainder after the commit.
     async fn upload_segments(&self) -> Result<()> {
         let ids: Vec<_> = self.rows.segments.iter().map(|segment| segment.id()).collect();
-        let mut result = Ok(());
-        for _ in 0..MAX_UPLOAD_ATTEMPTS {
-            wait_until_writable(&self.context, &self.rows.copy).await?;
-            let candidates = self.rows.copy.read_state().fragment.candidates.clone();
-            let upload = |candidate| stage_segments(&self.context, candidate, &ids).boxed();
-            result = select_ok(candidates.into_iter().map(upload)).await.map(drop);
-            if result.is_ok() {
-                break;
-            }
-            tokio::time::sleep(UPLOAD_RETRY_INTERVAL).await;
-        }
-        result
+        let upload = |candidate| stage_segments(&self.context, candidate, &ids);
+        upload_to_any_candidate(&self.context, &self.rows.copy, upload).await
     }
+}
+
+/// The ids of rows to delete. If they are too many for an entry, a candidate has downloaded them.
+#[derive(Default)]
+pub struct StagedDeletion {
+    pub(crate) row_ids: RowIdSet,
+    pub(crate) reference: Option<SetReference>,
+}
+
+impl StagedDeletion {
+    pub(crate) async fn create(
+        context: &Context,
+        copy: &LocalCopy,
+        row_ids: Arc<RoaringTreemap>,
+    ) -> Result<Self> {
+        let deletion = run_compute_unless(row_ids.len() <= MAX_INLINE_ID_COUNT, move || {
+            let row_ids: RowIdSet = row_ids.iter().map(|row_id| row_id..row_id + 1).collect();
+            let pack_ids = || SetReference::new(Arc::new(PackedIds::from_set(&row_ids)));
+            Ok(Self { reference: row_ids.is_large().then(pack_ids), row_ids })
+        })
+        .await?;
+        if let Some(set) = &deletion.reference {
+            let upload = |candidate| async move {
+                copy.id_sets.offer_set(set)?;
+                let key = SetKey { hash: set.hash, table: None };
+                while !request_set_download(context, candidate, key).await? {}
+                Ok(())
+            };
+            upload_to_any_candidate(context, copy, upload).await?;
+        }
+        Ok(deletion)
+    }
+}
+
+/// Uploads to all candidates at once, each over its own link, until one has everything. The others
+/// fetch the remainder after the commit.
+async fn upload_to_any_candidate<F: Future<Output = Result<()>> + Send>(
+    context: &Context,
+    copy: &LocalCopy,
+    upload: impl Fn(NodeId) -> F,
+) -> Result<()> {
+    let mut result = Ok(());
+    for _ in 0..MAX_UPLOAD_ATTEMPTS {
+        wait_until_writable(context, copy).await?;
+        let candidates = copy.read_state().fragment.candidates.clone();
+        result = select_ok(candidates.into_iter().map(|node| upload(node).boxed())).await.map(drop);
+        if result.is_ok() {
+            break;
+        }
+        tokio::time::sleep(UPLOAD_RETRY_INTERVAL).await;
+    }
+    result
 }
 
 /// Returns when `candidate` has downloaded the segments from this node.
@@ -195,9 +241,9 @@ impl StagedRows {
         }
         let snapshot = table.create_snapshot();
         for part in &snapshot.parts {
-            let offsets = self.conflicting_row_ids.find_offsets(get_span(part));
-            let mut rows = offsets.iter().map(|offset| offset as usize..offset as usize + 1);
-            if let Some(row) = rows.find(|row| part.count_deleted_rows(row.clone()) == 0) {
+            let mut offsets = self.conflicting_row_ids.find_offsets(get_span(part));
+            part.deleted.iter().for_each(|deleted| offsets -= &**deleted);
+            if let Some(row) = offsets.min().map(|row| row as usize..row as usize + 1) {
                 return Err(create_duplicate_key_error(
                     &self.schema,
                     &part.read(&self.schema.primary_key, row)?,

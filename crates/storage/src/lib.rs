@@ -27,7 +27,7 @@ mod survey;
 mod survivors;
 mod write;
 
-pub use bulk::{BulkLoad, StagedRows};
+pub use bulk::{BulkLoad, StagedDeletion, StagedRows};
 pub use configuration::{HandoverState, QuorumRead, SealState, StoreConfiguration};
 pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
 pub use cutwise_types::Position;

@@ -6,8 +6,10 @@ use cutwise_segment::SegmentId;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::fragment::packed_ids::SetHash;
 use crate::local::fences::FenceId;
 use crate::local::fetcher::RowRequest;
+use crate::local::id_sets::SetKey;
 use crate::local::log_format::Condition;
 use crate::local::state::Transfer;
 
@@ -46,6 +48,12 @@ pub(crate) enum Request {
     ReadRows(RowRequest),
     /// Returns a segment chunk.
     ReadSegment { id: SegmentId, offset: usize },
+    /// From the home: download a set of row ids that a transfer will name. Returns whether it is complete.
+    StageIdSet(SetKey),
+    /// Returns the hashes of the chunks of a set of row ids.
+    ListIdChunks(SetHash),
+    /// Returns the chunks at `indexes`.
+    ReadIdChunks { hash: SetHash, indexes: Vec<usize> },
     /// From a candidate that is not reconciled: asks the home for a session. Has no reply.
     SolicitSession,
     /// Returns a [`CopyReport`](crate::survey::CopyReport), also if the receiver has no copy.

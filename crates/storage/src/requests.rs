@@ -13,6 +13,7 @@ use crate::Store;
 use crate::context::create_refusal;
 use crate::divergence::describe_lineage;
 use crate::local::fetcher::{read_rows, read_segment_chunk};
+use crate::local::id_sets::poll_set_download;
 use crate::protocol::Request;
 use crate::read_lease::grant_read_lease;
 use crate::replica::handlers;
@@ -64,13 +65,21 @@ impl Store {
                 }
                 encode_reply(handlers::open_session(context, copy, session, is_first).await?)
             }
-            Request::Append(request) if is_from_home => {
+            Request::Append(mut request) if is_from_home => {
+                request.transfer = request.transfer.unpack_sets(&copy.id_sets).await?;
                 encode_reply(handlers::append_entries(context, copy, request).await?)
             }
             Request::DescribeLineage { minimum } => encode_reply(describe_lineage(copy, minimum)?),
             Request::Ping => encode_reply(()),
             Request::Stage { id } if is_from_home => {
                 encode_reply(handlers::stage_segment(context, copy, id).await?)
+            }
+            Request::StageIdSet(key) if is_from_home => {
+                encode_reply(poll_set_download(context, copy, source, key).await?)
+            }
+            Request::ListIdChunks(hash) => encode_reply(copy.id_sets.list_chunk_hashes(hash)?),
+            Request::ReadIdChunks { hash, indexes } => {
+                encode_reply(copy.id_sets.read_chunks(hash, &indexes)?)
             }
             Request::Inspect { fence } if !is_to_home => {
                 encode_reply(handlers::inspect_copy(context, copy, source, fence))
@@ -80,7 +89,8 @@ impl Store {
                 encode_reply(())
             }
             Request::Pull { position, minimum } if !is_to_home => {
-                encode_reply(handlers::create_transfer(copy, position, minimum)?)
+                let transfer = handlers::create_transfer(copy, position, minimum)?;
+                encode_reply(transfer.pack_sets(&copy.id_sets).await?)
             }
             Request::CatchUp(position) if !is_to_home => {
                 encode_reply(handlers::catch_up(context, copy, source, position).await?)

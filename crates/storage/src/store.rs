@@ -11,15 +11,18 @@ use cutwise_segment::TableSnapshot;
 use cutwise_transport::{Mesh, MeshEvent};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
 use parking_lot::Mutex;
+use roaring::RoaringTreemap;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::StagedDeletion;
 use crate::context::{Backoff, Context, create_refusal};
 use crate::local::LocalCopy;
 use crate::local::compactor::run_compactor;
 use crate::local::fences::Fences;
 use crate::local::fetcher::run_fetcher;
+use crate::local::id_sets::expire_id_sets;
 use crate::local::indexer::run_indexer;
 use crate::local::loader::load_copy;
 use crate::local::log_format::{Integrity, get_log_name, parse_log_name};
@@ -118,6 +121,12 @@ impl Store {
         home::wait_until_writable(context, &copy).await?;
         home::check_space(context, &copy.read_state())?;
         Ok(BulkLoad::new(context.clone(), copy, schema))
+    }
+
+    /// Prepares the deletion of `row_ids`, without the write lock.
+    pub async fn stage_deletion(&self, row_ids: Arc<RoaringTreemap>) -> Result<StagedDeletion> {
+        let context = &self.shared.context;
+        StagedDeletion::create(context, &self.open_copy(context.node), row_ids).await
     }
 
     /// Pins `tables` in the fragment of `home`, which is this node or has it as a candidate. The
@@ -380,6 +389,7 @@ impl Store {
         let SharedStore { context, write_lock, is_readable, .. } = &*self.shared;
         let fences = Fences::new(context.start_time + context.get_max_lease());
         let copy = Arc::new(LocalCopy::new(home, state, fences));
+        context.spawn_task(expire_id_sets(copy.clone()));
         context.spawn_task(run_log_writer(context.clone(), copy.clone()));
         context.spawn_task(record_seals(context.clone(), copy.clone()));
         context.spawn_task(run_compactor(context.clone(), copy.clone()));

@@ -1,7 +1,6 @@
 //! Atomic writes to a node's own fragment.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,9 +24,9 @@ use crate::local::fences::Fences;
 use crate::local::state::CopyState;
 use crate::monitor::Readiness;
 use crate::pin::create_snapshot;
-use crate::{BulkLoad, Position, StagedRows};
+use crate::{BulkLoad, Position, StagedDeletion, StagedRows};
 
-/// Only a deletion of millions of scattered rows reaches this size.
+/// Only a write to thousands of tables reaches this size.
 const MAX_ENTRY_BYTES: usize = 32 << 20;
 /// How long a write waits for a replica, besides the fences and the transfer time.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
@@ -45,7 +44,7 @@ pub struct WriteGuard {
 
 struct TableWrite {
     schema: Arc<TableSchema>,
-    deleted: Vec<Range<u64>>,
+    deleted: StagedDeletion,
     staged: Vec<StagedRows>,
     batches: Vec<Batch>,
 }
@@ -90,18 +89,27 @@ impl WriteGuard {
         }
     }
 
+    /// The ids travel in the log. Use [`Self::delete_staged_rows`] for more than a few.
     pub fn delete_rows(
         &mut self,
         schema: &Arc<TableSchema>,
         row_ids: impl IntoIterator<Item = u64>,
     ) {
+        let ranges = row_ids.into_iter().map(|row_id| row_id..row_id + 1);
+        let row_ids = RowIdSet::from_ranges(ranges.collect());
+        self.delete_staged_rows(schema, StagedDeletion { row_ids, reference: None });
+    }
+
+    /// If a table has several deletions, they all travel in the log.
+    pub fn delete_staged_rows(&mut self, schema: &Arc<TableSchema>, deletion: StagedDeletion) {
         let deleted = &mut self.get_table_write(schema).deleted;
-        for row_id in row_ids {
-            match deleted.last_mut() {
-                Some(last) if last.end == row_id => last.end += 1,
-                _ => deleted.push(row_id..row_id + 1),
-            }
-        }
+        deleted.reference = deletion.reference.filter(|_| deleted.row_ids.is_empty());
+        deleted.row_ids.insert_set(deletion.row_ids);
+    }
+
+    /// Declares that the write depends on snapshots of `tables` from an earlier guard.
+    pub fn add_read_tables(&mut self, tables: impl IntoIterator<Item = TableId>) {
+        self.read_tables.extend(tables);
     }
 
     /// Appends one log entry and releases the lock. Deletions apply before insertions.
@@ -190,7 +198,15 @@ async fn lock_when_writable(
 
 fn create_entry(writes: &BTreeMap<TableId, TableWrite>, fragment: &Fragment) -> Result<Entry> {
     let changes = writes.iter().map(|(&id, write)| write.create_change(&fragment.get_table(id)));
-    let entry = Entry::from(Change::Write(changes.collect::<Result<_>>()?));
+    let changes = changes.collect::<Result<_>>()?;
+    let deletions: Vec<_> = writes
+        .iter()
+        .filter_map(|(&id, write)| Some((id, write.deleted.reference.clone()?)))
+        .collect();
+    let entry = Entry::from(match deletions.is_empty() {
+        true => Change::Write(changes),
+        false => Change::BulkWrite { deletions, changes },
+    });
     if entry.encoded_bytes > MAX_ENTRY_BYTES {
         let message = format!(
             "the write needs a log entry of {} bytes, above the limit of {MAX_ENTRY_BYTES}; \
@@ -204,7 +220,7 @@ fn create_entry(writes: &BTreeMap<TableId, TableWrite>, fragment: &Fragment) -> 
 
 impl TableWrite {
     fn is_empty(&self) -> bool {
-        self.deleted.is_empty() && self.staged.is_empty() && self.batches.is_empty()
+        self.deleted.row_ids.is_empty() && self.staged.is_empty() && self.batches.is_empty()
     }
 
     fn is_large(&self) -> bool {
@@ -212,18 +228,19 @@ impl TableWrite {
     }
 
     fn needs_check(&self) -> bool {
-        !self.deleted.is_empty() || !self.schema.primary_key.is_empty()
+        !self.deleted.row_ids.is_empty() || !self.schema.primary_key.is_empty()
     }
 
     fn create_change(&self, table: &Table) -> Result<TableChange> {
-        let deleted = RowIdSet::from_ranges(self.deleted.clone());
+        let StagedDeletion { row_ids, reference } = &self.deleted;
+        let deleted = if reference.is_some() { RowIdSet::default() } else { row_ids.clone() };
         // A column may have been added between two statements of a transaction.
         let runs = self.batches.chunk_by(|left, right| left.columns.len() == right.columns.len());
         let inline_rows: Vec<_> = runs
             .map(|run| PartRows::Memory(Batch::concatenate(run[0].columns.len(), run)))
             .collect();
         if self.needs_check() {
-            self.check_change(table.clone(), &deleted, &inline_rows)?;
+            self.check_change(table.clone(), row_ids, &inline_rows)?;
         }
         let rows = self.staged.iter().flat_map(StagedRows::list_segment_rows).chain(inline_rows);
         let inserted = rows.map(|rows| RowsReference::from_rows(&rows)).collect();

@@ -12,6 +12,7 @@ mod full_disks;
 mod harness;
 mod healing;
 mod join_techniques;
+mod large_writes;
 mod membership;
 mod other_histories;
 mod outages;

@@ -8,6 +8,7 @@ use cutwise_types::{NodeId, Position, Result, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::packed_ids::SetReference;
 use super::row_ids::RowIdSet;
 
 /// Serialized as its change alone.
@@ -35,6 +36,11 @@ pub(crate) enum Change {
         incarnation: u64,
         candidates: Vec<NodeId>,
         nonce: u64,
+    },
+    /// A write that first deletes large sets of rows, whose ids replicate outside the log.
+    BulkWrite {
+        deletions: Vec<(TableId, SetReference)>,
+        changes: Vec<TableChange>,
     },
 }
 
@@ -72,7 +78,7 @@ impl Entry {
                 Change::Configure { incarnation, .. } | Change::Start { incarnation, .. } => {
                     incarnation
                 }
-                Change::Write(_) => previous.incarnation,
+                Change::Write(_) | Change::BulkWrite { .. } => previous.incarnation,
             },
             sequence: previous.sequence.saturating_add(1),
             checksum: xxh3_64_with_seed(&self.checksum.to_le_bytes(), previous.checksum),
@@ -96,10 +102,18 @@ impl Entry {
         inserted.filter_map(RowsReference::get_segment_id)
     }
 
+    pub fn get_staged_deletions(&self) -> &[(TableId, SetReference)] {
+        if let Change::BulkWrite { deletions, .. } = &self.change { deletions } else { &[] }
+    }
+
+    pub fn list_set_references(&self) -> impl Iterator<Item = &SetReference> {
+        self.get_staged_deletions().iter().map(|(_, set)| set)
+    }
+
     fn get_table_changes(&self) -> &[TableChange] {
         match &self.change {
             Change::Configure { .. } | Change::Start { .. } => &[],
-            Change::Write(changes) => changes,
+            Change::Write(changes) | Change::BulkWrite { changes, .. } => changes,
         }
     }
 }

@@ -61,6 +61,10 @@ impl FragmentImage {
         parts.filter_map(|part| part.rows.get_segment_id())
     }
 
+    pub fn list_missing_rows(&mut self) -> impl Iterator<Item = (TableId, &mut RowIdSet)> {
+        self.tables.iter_mut().map(|(id, table)| (*id, &mut table.missing))
+    }
+
     /// The rows of an absent segment become missing rows.
     pub fn restore_fragment(self, find_segment: FindSegment) -> Result<Fragment> {
         let Self { position, seed_checksum, candidates, tables } = self;

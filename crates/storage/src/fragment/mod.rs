@@ -9,6 +9,7 @@ pub(crate) mod entry;
 pub(crate) mod image;
 pub(crate) mod keys;
 pub(crate) mod lineage;
+pub(crate) mod packed_ids;
 pub(crate) mod row_ids;
 pub(crate) mod table;
 
@@ -54,7 +55,10 @@ impl Fragment {
                     next.lineage = Arc::new(self.extend_lineage(next.position));
                 }
             }
-            Change::Write(changes) => {
+            Change::Write(changes) | Change::BulkWrite { changes, .. } => {
+                for (table, set) in entry.get_staged_deletions() {
+                    next.get_table_mut(*table).delete_rows(&set.get_content()?.unpack_ids()?);
+                }
                 let incarnation = next.position.incarnation;
                 for change in changes {
                     let table = next.get_table_mut(change.table);
@@ -88,7 +92,8 @@ impl Fragment {
             return;
         }
         for (id, table) in &mut self.tables {
-            for part in &donor.get_table(*id).parts {
+            // Missing rows are cheapest to remove from the end.
+            for part in donor.get_table(*id).parts.iter().rev() {
                 let row_id = part.part.first_row_id;
                 if !self.lineage.has_conflict(row_id, donor.lineage.find_incarnation_id(row_id)) {
                     Arc::make_mut(table).install_part(part.clone());

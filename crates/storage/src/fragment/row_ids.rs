@@ -1,38 +1,95 @@
 //! Sets of row ids.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-/// Serialized as pairs of a gap and a run length.
+/// A set of more ranges takes over 4 KiB, and does not travel at write priority.
+const MAX_INLINE_RANGE_COUNT: usize = 2048;
+/// A bitmap is built from a bit array if it has a range for this many offsets, or more ranges.
+const OFFSETS_PER_INSERTED_RANGE: u64 = 512;
+
+/// Serialized as pairs of a gap and a run length. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub(crate) struct RowIdSet {
     /// Invariant: ascending, nonempty, and neither overlapping nor adjacent.
-    ranges: Vec<Range<u64>>,
+    ranges: Arc<Vec<Range<u64>>>,
+    id_count: u64,
+}
+
+/// `range` does not start before the last of `ranges`.
+fn push_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
+    match ranges.last_mut() {
+        _ if range.is_empty() => {}
+        Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
+        _ => ranges.push(range),
+    }
+}
+
+fn count_ids(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
+}
+
+/// The starts of the ranges ascend.
+impl FromIterator<Range<u64>> for RowIdSet {
+    fn from_iter<T: IntoIterator<Item = Range<u64>>>(input: T) -> Self {
+        let mut ranges = Vec::new();
+        input.into_iter().for_each(|range| push_range(&mut ranges, range));
+        Self { id_count: count_ids(&ranges), ranges: Arc::new(ranges) }
+    }
+}
+
+/// Returns the ranges of ids in `span` whose offset from its start is not in `excluded`. Some are empty.
+pub(crate) fn split_span(
+    span: Range<u64>,
+    excluded: Option<&RoaringBitmap>,
+) -> impl Iterator<Item = Range<u64>> {
+    let to_id = move |offset: u64| span.start.saturating_add(offset).min(span.end);
+    let (mut start, mut offsets) = (Some(span.start), excluded.map(RoaringBitmap::iter));
+    std::iter::from_fn(move || {
+        let run = offsets.as_mut().and_then(|offsets| offsets.next_range());
+        let end = run.as_ref().map_or(span.end, |run| to_id(u64::from(*run.start())));
+        Some(std::mem::replace(&mut start, run.map(|run| to_id(u64::from(*run.end()) + 1)))?..end)
+    })
+}
+
+/// Converts ascending `ranges` to pairs of a gap and a length. The first gap starts at `end`.
+pub(super) fn encode_runs(
+    mut end: u64,
+    ranges: impl Iterator<Item = Range<u64>>,
+) -> impl Iterator<Item = (u64, u64)> {
+    ranges.map(move |range| {
+        (range.start - std::mem::replace(&mut end, range.end), range.end - range.start)
+    })
+}
+
+pub(super) fn decode_runs(
+    mut end: u64,
+    runs: impl Iterator<Item = (u64, u64)>,
+) -> impl Iterator<Item = Range<u64>> {
+    runs.map(move |(gap, length)| {
+        let start = end.saturating_add(gap);
+        end = start.saturating_add(length);
+        start..end
+    })
 }
 
 impl RowIdSet {
     pub fn from_ranges(mut ranges: Vec<Range<u64>>) -> Self {
         ranges.sort_by_key(|range| range.start);
-        let mut set = Self::default();
-        ranges.into_iter().for_each(|range| set.push_range(range));
-        set
+        ranges.into_iter().collect()
     }
 
     /// Returns the ids in `span` whose offset from its start is not in `excluded`.
     pub fn from_span(span: Range<u64>, excluded: Option<&RoaringBitmap>) -> Self {
-        let mut set = Self::default();
-        let mut start = span.start;
-        let to_id = |offset: u64| span.start.saturating_add(offset).min(span.end);
-        let mut offsets = excluded.map(RoaringBitmap::iter);
-        while let Some(run) = offsets.as_mut().and_then(|offsets| offsets.next_range()) {
-            set.push_range(start..to_id(u64::from(*run.start())));
-            start = to_id(u64::from(*run.end()) + 1);
-        }
-        set.push_range(start..span.end);
-        set
+        split_span(span, excluded).collect()
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.ranges.len() > MAX_INLINE_RANGE_COUNT
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,33 +101,36 @@ impl RowIdSet {
     }
 
     pub fn count_ids(&self) -> u64 {
-        self.ranges.iter().map(|range| range.end - range.start).sum()
+        self.id_count
     }
 
     pub fn insert_set(&mut self, other: Self) {
-        let end = self.ranges.last().map_or(0, |range| range.end);
-        if other.get_first_id().is_none_or(|first_id| first_id >= end) {
-            other.ranges.into_iter().for_each(|range| self.push_range(range));
-        } else {
-            self.ranges.extend(other.ranges);
-            *self = Self::from_ranges(std::mem::take(&mut self.ranges));
+        if self.is_empty() {
+            *self = other;
+        } else if let Some(indexes) = self.find_affected_indexes(&other) {
+            let union = Self::from_ranges([&self.ranges[indexes.clone()], &other.ranges].concat());
+            self.replace_ranges(indexes, &union.ranges);
         }
     }
 
     pub fn remove_set(&mut self, other: &Self) {
-        let mut remainder = Self::default();
-        for range in &self.ranges {
+        let indexes = self.find_affected_indexes(other).unwrap_or_default();
+        let (mut remainder, mut removed) = (Vec::new(), other.ranges.iter().peekable());
+        for range in &self.ranges[indexes.clone()] {
             let mut start = range.start;
-            for removed in other.intersect_span(range.clone()) {
-                remainder.push_range(start..removed.start);
-                start = removed.end;
+            while let Some(next) = removed.peek().filter(|next| next.start < range.end) {
+                push_range(&mut remainder, start..next.start);
+                start = start.max(next.end);
+                if removed.next_if(|next| next.end <= range.end).is_none() {
+                    break;
+                }
             }
-            remainder.push_range(start..range.end);
+            push_range(&mut remainder, start..range.end);
         }
-        *self = remainder;
+        self.replace_ranges(indexes, &remainder);
     }
 
-    pub fn intersect_span(&self, span: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn intersect_span(&self, span: Range<u64>) -> impl Iterator<Item = Range<u64>> + Clone {
         let first_index = self.ranges.partition_point(|range| range.end <= span.start);
         self.ranges[first_index..]
             .iter()
@@ -80,44 +140,53 @@ impl RowIdSet {
 
     /// Returns the offsets from `span.start` of the members in `span`, which has under 2^32 ids.
     pub fn find_offsets(&self, span: Range<u64>) -> RoaringBitmap {
-        let mut offsets = RoaringBitmap::new();
-        for range in self.intersect_span(span.clone()) {
-            offsets
-                .insert_range((range.start - span.start) as u32..(range.end - span.start) as u32);
+        let ranges = self
+            .intersect_span(span.clone())
+            .map(|range| (range.start - span.start) as u32..(range.end - span.start) as u32);
+        let offset_count = span.end.saturating_sub(span.start);
+        if ranges.clone().count() as u64 <= 1 + offset_count / OFFSETS_PER_INSERTED_RANGE {
+            let mut offsets = RoaringBitmap::new();
+            for range in ranges {
+                offsets.insert_range(range);
+            }
+            return offsets;
         }
-        offsets
+        let mut bits = vec![0u8; offset_count.div_ceil(8) as usize];
+        for Range { mut start, end } in ranges {
+            while start < end {
+                let bit_count = (end - start).min(8 - start % 8);
+                bits[start as usize / 8] |= u8::MAX >> (8 - bit_count) << (start % 8);
+                start += bit_count;
+            }
+        }
+        RoaringBitmap::from_lsb0_bytes(0, &bits)
     }
 
-    /// `range` does not start before the last range.
-    fn push_range(&mut self, range: Range<u64>) {
-        match self.ranges.last_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
-            _ => self.ranges.push(range),
+    /// Returns the indexes of the ranges that overlap or adjoin the extent of a nonempty `other`.
+    fn find_affected_indexes(&self, other: &Self) -> Option<Range<usize>> {
+        let (start, end) = (other.ranges.first()?.start, other.ranges.last()?.end);
+        let first_index = self.ranges.partition_point(|range| range.end < start);
+        Some(first_index..self.ranges.partition_point(|range| range.start <= end))
+    }
+
+    fn replace_ranges(&mut self, indexes: Range<usize>, replacement: &[Range<u64>]) {
+        let replaced = &self.ranges[indexes.clone()];
+        if replaced != replacement {
+            self.id_count = self.id_count - count_ids(replaced) + count_ids(replacement);
+            Arc::make_mut(&mut self.ranges).splice(indexes, replacement.iter().cloned());
         }
     }
 }
 
 impl From<RowIdSet> for Vec<(u64, u64)> {
     fn from(set: RowIdSet) -> Self {
-        let mut end = 0;
-        let encode_range = |range: Range<u64>| {
-            (range.start - std::mem::replace(&mut end, range.end), range.end - range.start)
-        };
-        set.ranges.into_iter().map(encode_range).collect()
+        encode_runs(0, set.ranges.iter().cloned()).collect()
     }
 }
 
 impl From<Vec<(u64, u64)>> for RowIdSet {
     fn from(runs: Vec<(u64, u64)>) -> Self {
-        let mut set = Self::default();
-        let mut end = 0u64;
-        for (gap, length) in runs {
-            let start = end.saturating_add(gap);
-            end = start.saturating_add(length);
-            set.push_range(start..end);
-        }
-        set
+        decode_runs(0, runs.into_iter()).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use cutwise_segment::{Part, PartRows, Segment, SegmentId, TableSnapshot};
 use roaring::RoaringBitmap;
 
 use super::entry::ResolvedRows;
-use super::row_ids::RowIdSet;
+use super::row_ids::{RowIdSet, split_span};
 
 /// The low bits of a row id count the rows of one incarnation.
 pub(super) const ROW_COUNTER_BITS: u32 = 40;
@@ -159,8 +159,9 @@ impl Table {
 
     /// Returns the same live rows, all of them missing.
     pub fn strip_rows(&self) -> Self {
-        let mut missing = RowIdSet::default();
-        self.parts.iter().for_each(|stored| missing.insert_set(list_live_ids(&stored.part)));
+        let parts = self.parts.iter().map(|stored| &stored.part);
+        let mut missing: RowIdSet =
+            parts.flat_map(|part| split_span(get_span(part), part.deleted.as_deref())).collect();
         missing.insert_set(self.missing.clone());
         Self { parts: Vec::new(), missing, ..*self }
     }

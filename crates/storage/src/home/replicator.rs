@@ -19,8 +19,9 @@ use tokio::time::Instant;
 use super::inspect_candidates;
 use crate::Position;
 use crate::bulk::stage_segments;
-use crate::context::{Backoff, CALL_TIMEOUT, Context};
+use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
 use crate::local::LocalCopy;
+use crate::local::id_sets::{SetKey, request_set_download};
 use crate::local::state::CopyState;
 use crate::monitor::Readiness;
 use crate::protocol::{AppendReply, AppendRequest, CandidateReport, Request, SessionId};
@@ -193,6 +194,20 @@ impl Replicator<'_> {
         Ok(())
     }
 
+    /// Succeeds if the candidate soon has the sets. Otherwise it cannot confirm writes for a while, so
+    /// the session ends at once, and the error is returned when the downloads have finished.
+    async fn stage_id_sets(&self, keys: Vec<SetKey>) -> Result<()> {
+        let mut result = Ok(());
+        for key in keys {
+            while !request_set_download(self.context, self.node, key).await? {
+                let error = create_refusal("the candidate is downloading row ids");
+                self.copy.update_state(|state| state.handle_session_end(self.node, error.clone()));
+                result = Err(error);
+            }
+        }
+        result
+    }
+
     async fn append_entries(&mut self, session: &mut Session) -> Result<()> {
         let start = self.copy.update_state(|state| {
             // A bulk load may have been appended since the step was planned.
@@ -203,12 +218,15 @@ impl Replicator<'_> {
         self.has_sent_entries = true;
         let is_synced =
             self.copy.read_state().list_sendable_entries().all(|pending| pending.is_synced);
+        let durable_position = self.copy.read_state().find_durable_position();
+        let transfer = transfer.pack_sets(&self.copy.id_sets).await?;
+        self.stage_id_sets(transfer.list_set_keys()).await?;
         let request = Request::Append(AppendRequest {
             session: session.id,
             previous: session.position,
             transfer,
             is_synced,
-            durable_position: self.copy.read_state().find_durable_position(),
+            durable_position,
         });
         let timeout = self.context.get_max_lease() + CALL_TIMEOUT;
         let reply: AppendReply = self

@@ -3,7 +3,7 @@
 //! Damage is not an error. A torn or corrupted log is an older log, and the rows of a corrupted
 //! segment are missing rows; reconciliation repairs both.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cutwise_disk::Disk;
@@ -101,7 +101,7 @@ fn load_segments(
 
 fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
     let is_home = matches!(state.role, Role::Home(_));
-    let mut lineage = Arc::default();
+    let (mut lineage, mut id_sets) = (Arc::default(), BTreeMap::new());
     for record in records {
         match record {
             Record::Version(_) => {}
@@ -111,7 +111,11 @@ fn replay_records(state: &mut CopyState, records: Vec<Record>) -> Result<()> {
                 state.fragment = image.restore_fragment(&|id| state.segments.find_segment(id))?;
                 state.fragment.lineage = Arc::clone(&lineage);
             }
+            Record::IdSet(set) => drop(id_sets.insert(set.compute_hash(), set)),
             Record::Entry(entry) => {
+                for set in entry.list_set_references() {
+                    id_sets.get(&set.hash).inspect(|&content| set.attach_content(content.clone()));
+                }
                 let is_confirmed = !is_home || entry.is_configuration();
                 let position = state.append_pending(entry);
                 if is_confirmed {

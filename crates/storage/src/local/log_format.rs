@@ -12,6 +12,7 @@ use crate::fragment::Fragment;
 use crate::fragment::entry::Entry;
 use crate::fragment::image::FragmentImage;
 use crate::fragment::lineage::Lineage;
+use crate::fragment::packed_ids::PackedIds;
 
 const FORMAT_VERSION: u32 = 2;
 /// The length, the checksum, the tag and a variable-length integer.
@@ -28,6 +29,8 @@ pub(crate) enum Record {
     /// Precedes the checkpoint that it belongs to.
     Lineage(Arc<Lineage>),
     Condition(Condition),
+    /// Precedes the entry that names it.
+    IdSet(Arc<PackedIds>),
 }
 
 /// What a copy knows about the loss of entries. The last record counts.

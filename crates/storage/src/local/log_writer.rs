@@ -187,6 +187,9 @@ fn take_batch(state: &mut CopyState) -> LogBatch {
 fn write_batch(disk: &dyn Disk, name: &str, batch: &LogBatch) -> Result<usize> {
     let mut output = batch.checkpoint.as_ref().map(encode_checkpoint).unwrap_or_default();
     for entry in &batch.entries {
+        for set in entry.list_set_references() {
+            append_record(&mut output, &Record::IdSet(set.get_content()?.clone()));
+        }
         append_record(&mut output, &Record::Entry(entry.clone()));
     }
     if let Some(condition) = batch.condition {

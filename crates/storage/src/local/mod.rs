@@ -3,6 +3,7 @@
 pub(crate) mod compactor;
 pub(crate) mod fences;
 pub(crate) mod fetcher;
+pub(crate) mod id_sets;
 pub(crate) mod index_files;
 pub(crate) mod indexer;
 pub(crate) mod loader;
@@ -19,12 +20,14 @@ use cutwise_types::{NodeId, Result};
 
 use crate::monitor::{Monitor, Readiness};
 use fences::Fences;
+use id_sets::IdSets;
 use segment_files::SegmentFiles;
 use state::CopyState;
 
 pub(crate) struct LocalCopy {
     pub home: NodeId,
     pub segments: SegmentFiles,
+    pub id_sets: IdSets,
     /// Separate from `state`, so that a query wakes only the writes that wait for it. A fence is
     /// added while the state is locked, so that no entry falls between the pin and the fence.
     pub fences: Monitor<Fences>,
@@ -34,7 +37,13 @@ pub(crate) struct LocalCopy {
 impl LocalCopy {
     pub fn new(home: NodeId, state: CopyState, fences: Fences) -> Self {
         let segments = state.segments.clone();
-        Self { home, segments, fences: Monitor::new(fences), state: Monitor::new(state) }
+        Self {
+            home,
+            segments,
+            id_sets: IdSets::default(),
+            fences: Monitor::new(fences),
+            state: Monitor::new(state),
+        }
     }
 
     pub fn read_state(&self) -> impl Deref<Target = CopyState> {

@@ -10,6 +10,7 @@ use cutwise_types::{Error, Position, Result, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::id_sets::LiveRows;
 use super::log_writer::LogState;
 use super::segment_files::SegmentFiles;
 use crate::fragment::Fragment;
@@ -22,6 +23,8 @@ use crate::replica::state::ReplicaState;
 /// A copy that lags by more catches up from a manifest.
 const MAX_HISTORY_BYTES: usize = 128 << 10;
 const MAX_HISTORY_LENGTH: usize = 1024;
+/// The history keeps about this many bytes of the row id sets that its entries name.
+const MAX_HISTORY_SET_BYTES: usize = 16 << 20;
 
 pub(crate) struct CopyState {
     /// On the home, the confirmed entries. On a candidate, every entry that it has.
@@ -62,8 +65,10 @@ pub(crate) struct PendingEntry {
 pub(crate) struct Transfer {
     /// The live row ids without their values, if the sender no longer has the entries that follow
     /// the receiver's position, or never had that position.
-    manifest: Option<(FragmentImage, Arc<Lineage>)>,
-    entries: Vec<Arc<Entry>>,
+    pub(super) manifest: Option<(FragmentImage, Arc<Lineage>)>,
+    /// The large sets of `manifest`, while the transfer is packed.
+    pub(super) live_rows: Vec<LiveRows>,
+    pub(super) entries: Vec<Arc<Entry>>,
 }
 
 impl Transfer {
@@ -216,7 +221,11 @@ impl CopyState {
 
     pub fn create_transfer(&self, receiver_position: Position) -> Transfer {
         match self.list_entries_after(receiver_position) {
-            Some(entries) => Transfer { manifest: None, entries: entries.cloned().collect() },
+            Some(entries) => Transfer {
+                manifest: None,
+                live_rows: Vec::new(),
+                entries: entries.cloned().collect(),
+            },
             // Pending entries travel with their values, because the reply confirms them.
             None => Transfer {
                 entries: self
@@ -232,7 +241,7 @@ impl CopyState {
     pub fn create_manifest(&self) -> Transfer {
         let manifest = FragmentImage::from_fragment(&self.fragment.strip_rows());
         let lineage = Arc::new(self.fragment.describe_lineage());
-        Transfer { manifest: Some((manifest, lineage)), entries: Vec::new() }
+        Transfer { manifest: Some((manifest, lineage)), live_rows: Vec::new(), entries: Vec::new() }
     }
 
     /// Applies all of `transfer` or nothing. It was created for this copy's position.
@@ -240,7 +249,7 @@ impl CopyState {
         if !self.pending.is_empty() {
             return Err(Error::internal("a copy with pending entries received a transfer"));
         }
-        let Transfer { manifest, entries } = transfer;
+        let Transfer { manifest, entries, .. } = transfer;
         let has_manifest = manifest.is_some();
         let mut fragment = match manifest {
             Some(manifest) => self.restore_manifest(manifest, &entries)?,
@@ -309,9 +318,14 @@ impl CopyState {
         while (self.history_bytes > MAX_HISTORY_BYTES || self.history.len() >= MAX_HISTORY_LENGTH)
             && let Some((_, oldest)) = self.history.pop_front()
         {
-            self.history_bytes -= oldest.encoded_bytes;
+            self.history_bytes -= count_history_bytes(&oldest);
         }
-        self.history_bytes += entry.encoded_bytes;
+        self.history_bytes += count_history_bytes(&entry);
         self.history.push_back((previous_position, entry));
     }
+}
+
+fn count_history_bytes(entry: &Entry) -> usize {
+    let set_bytes: usize = entry.list_set_references().map(|set| set.count_bytes()).sum();
+    entry.encoded_bytes + set_bytes / (MAX_HISTORY_SET_BYTES / MAX_HISTORY_BYTES)
 }

@@ -16,6 +16,7 @@ use crate::Position;
 use crate::context::{Backoff, Context};
 use crate::divergence::{compare_with_successor, save_diverged_rows};
 use crate::local::LocalCopy;
+use crate::local::id_sets::download_set;
 use crate::local::sources::SourceSearch;
 use crate::local::state::{CopyState, Transfer};
 use crate::monitor::Readiness;
@@ -56,6 +57,10 @@ pub(crate) async fn pull_entries(
         let timeout = context.get_download_timeout(source, EXPECTED_TRANSFER_BYTES);
         let transfer: Transfer =
             context.call_peer(source, copy.home, request, Class::Write, timeout).await?;
+        for key in transfer.list_set_keys() {
+            download_set(context, copy, source, key).await?;
+        }
+        let transfer = transfer.unpack_sets(&copy.id_sets).await?;
         if let Some(lineage) = transfer.get_lineage()
             && copy.read_state().get_last_position() == position
         {

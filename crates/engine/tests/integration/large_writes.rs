@@ -1,0 +1,126 @@
+//! Large deletions and updates delay no statement on another table. All times are simulated.
+
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::DiskImage;
+use cutwise_types::NodeId;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{build_ring, check_script};
+
+const HOME: NodeId = NodeId(0);
+const ROW_COUNT: i64 = 400_000;
+
+/// A pseudo-random number below 100.
+const BUCKET: &str = "id * id % 1000003 * id % 1000003 % 100";
+
+/// Equals [`BUCKET`].
+fn compute_bucket(id: i64) -> i64 {
+    id * id % 1_000_003 * id % 1_000_003 % 100
+}
+
+/// Starts a ring whose links carry 32 kB/s.
+async fn start_loaded_cluster() -> TestCluster {
+    let mut file = build_ring().to_file();
+    file.links.iter_mut().for_each(|link| link.bandwidth_bps = 256_000.into());
+    let schema =
+        "CREATE TABLE readings (id BIGINT) WITH (nodes = 's000'); CREATE TABLE events (id INTEGER)";
+    let cluster = TestCluster::start(file.build_topology().unwrap(), schema, 1).await.unwrap();
+    let load = format!("INSERT INTO readings SELECT generate_series(1, {ROW_COUNT})");
+    cluster.run_sql(HOME, &load).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    cluster
+}
+
+/// Runs `task` while the home inserts into another table, and a distant node counts its rows.
+async fn check_latency_during(cluster: &TestCluster, task: impl Future<Output = ()>) {
+    let statements = [
+        (HOME, "INSERT INTO events VALUES (1)"),
+        (NodeId(2), "SELECT count(*) FROM events WHERE cutwise_node = 's000'"),
+    ];
+    let run_statements = async {
+        for (node, text) in statements.into_iter().cycle() {
+            let start_time = Instant::now();
+            cluster.run_sql(node, text).await.unwrap();
+            let latency = start_time.elapsed();
+            assert!(latency < Duration::from_secs(1), "{text} took {latency:?}");
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! { biased; () = run_statements => {}, () = task => {} }
+}
+
+/// Checks the rows on the home after a restart, and then on its replicas.
+async fn check_all_copies(cluster: &TestCluster, ids: impl Iterator<Item = i64> + Clone) {
+    let script = format!(
+        "2: SELECT count(*), sum(id) FROM readings => [{}|{}]",
+        ids.clone().count(),
+        ids.sum::<i64>()
+    );
+    for node in [HOME, NodeId(1), NodeId(3)] {
+        cluster.start_node(node).await.unwrap();
+        cluster.wait_until_ready().await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    check_script(cluster, &script).await;
+    cluster.crash_node(HOME);
+    check_script(cluster, &script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_deletion_and_the_return_of_a_replica_delay_no_other_statement() {
+    let cluster = start_loaded_cluster().await;
+    let replica = cluster.genesis.get_candidates(HOME)[0];
+    let old_image = cluster.get_disk(replica).take_image();
+    check_latency_during(&cluster, async {
+        cluster.run_sql(HOME, &format!("DELETE FROM readings WHERE {BUCKET} < 40")).await.unwrap();
+        for (round, image) in [old_image, DiskImage::default()].into_iter().enumerate() {
+            cluster.crash_node(replica);
+            cluster.get_disk(replica).restore_image(image);
+            cluster.start_node(replica).await.unwrap();
+            // The live rows change while the replica downloads their ids.
+            for id in 20 * round + 1..=20 * (round + 1) {
+                cluster
+                    .run_sql(HOME, &format!("UPDATE readings SET id = -id WHERE id = {id}"))
+                    .await
+                    .unwrap();
+                sleep(Duration::from_millis(800)).await;
+            }
+            let status = cluster.get_node(HOME).unwrap().store.get_own_status();
+            let complete = status
+                .replicas
+                .iter()
+                .filter(|replica| replica.is_connected && replica.missing_row_count == 0);
+            assert_eq!(complete.count(), 2);
+        }
+    })
+    .await;
+    let ids = (1..=ROW_COUNT).filter(|&id| compute_bucket(id) >= 40);
+    check_all_copies(&cluster, ids.map(|id| if id <= 40 { -id } else { id })).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicting_large_update_delays_no_other_table_and_loses_no_update() {
+    let cluster = start_loaded_cluster().await;
+    let mut decrement_count = 0;
+    check_latency_during(&cluster, async {
+        let text =
+            format!("UPDATE readings SET id = id - 1 WHERE id <= 1 OR (id > 2 AND {BUCKET} < 40)");
+        let mut session = cluster.open_session(HOME);
+        let update = tokio::spawn(async move { session.run_sql(&text).await.map(drop) });
+        while !update.is_finished() {
+            check_script(&cluster, "0: UPDATE readings SET id = id - 1 WHERE id <= 1 => UPDATE 1")
+                .await;
+            decrement_count += 1;
+            sleep(Duration::from_millis(500)).await;
+        }
+        update.await.unwrap().unwrap();
+    })
+    .await;
+    let update_id = |id| match id {
+        1 => -decrement_count,
+        _ => id - i64::from(id > 2 && compute_bucket(id) < 40),
+    };
+    check_all_copies(&cluster, (1..=ROW_COUNT).map(update_id)).await;
+}
