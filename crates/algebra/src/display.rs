@@ -7,8 +7,8 @@ use cutwise_types::NodeSet;
 use itertools::Itertools;
 
 use crate::{
-    AggregateCall, Combine, ExchangeKind, JoinKey, Plan, Scan, ScanColumn, SortKey, WindowCall,
-    WindowFunction,
+    AggregateCall, Combine, ExchangeKind, Join, JoinKey, Plan, Scan, ScanColumn, SortKey,
+    WindowCall, WindowFunction,
 };
 
 impl Display for Plan {
@@ -32,12 +32,7 @@ impl Plan {
             }
             Self::Filter { predicate, .. } => format!("Filter {predicate}"),
             Self::Project { columns, .. } => format!("Project {}", format_columns(columns)),
-            Self::Join(join) => format!(
-                "Join {:?} {}{}",
-                join.kind,
-                format_list(&join.keys),
-                format_option("residual", &join.residual)
-            ),
+            Self::Join(join) => join.to_string(),
             Self::Aggregate(aggregate) => format!(
                 "Aggregate by={} {}",
                 format_columns(&aggregate.group_by),
@@ -118,6 +113,13 @@ impl Display for Scan {
             _ => format!("#{}={column:?}", field.id.0),
         }));
         write!(formatter, "t{} {columns} homes={}", self.table.0, format_nodes(&self.homes))
+    }
+}
+
+impl Display for Join {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let residual = format_option("residual", &self.residual);
+        write!(formatter, "Join {:?} {}{residual}", self.kind, format_list(&self.keys))
     }
 }
 

@@ -29,9 +29,8 @@ pub struct Exchange {
     pub input: Plan,
     pub senders: NodeSet,
     pub kind: ExchangeKind,
-    /// The predicted bytes that reach or leave the root of the route, over all its trees, rounded
-    /// up to a power of two. It sets the number of pipelined stripes.
-    pub estimated_bytes: u64,
+    /// A rank that would send more aborts the attempt, and the query is planned again.
+    pub byte_limit: u64,
     /// Identifies the rows of `input` across plans of one query, for reporting their true size.
     pub fingerprint: u32,
 }

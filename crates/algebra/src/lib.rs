@@ -23,6 +23,6 @@ pub use plan::{
 };
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{
-    ColumnSample, ColumnStatistics, HolderStatistics, Statistics, TableStatistics,
+    ColumnSize, ColumnStatistics, HolderStatistics, ScanSize, Statistics, TableStatistics,
 };
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

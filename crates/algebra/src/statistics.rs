@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{Column, NodeId, TableId, Value, mix_bits};
+use cutwise_types::{NodeId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::KeySource;
@@ -30,39 +30,34 @@ pub struct ColumnStatistics {
     /// The sum over fragments of the estimated number of distinct values in each.
     pub fragment_distinct_sum: u64,
     pub null_count: u64,
+    /// Only of numbers and times, so that no stored text is copied to other nodes.
     pub range: Option<(Value, Value)>,
     /// The mean size of an encoded value.
     pub encoded_bytes: f32,
-    /// All sampled columns of a table have the same rows.
-    pub sample: Option<Arc<ColumnSample>>,
-}
-
-/// One column of a uniform sample of a table's rows.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ColumnSample {
-    pub values: Arc<Column>,
-    /// The indexes of `values` in ascending order, with ties in random order.
-    pub sorted_rows: Vec<u16>,
     /// A low estimate of the probability that two rows have the same non-NULL value.
-    pub collision_probability: f64,
+    pub collision_probability: f32,
 }
 
-impl ColumnSample {
-    pub fn new(column: Arc<Column>) -> Self {
-        let values = column.to_values();
-        let get_value = |row: &u16| &values[usize::from(*row)];
-        let mut sorted_rows: Vec<u16> = (0..=u16::MAX).take(values.len()).collect();
-        sorted_rows.sort_by_key(|&row| mix_bits(row.into()));
-        sorted_rows.sort_by(|left, right| get_value(left).compare(get_value(right)));
-        let pair_count = (sorted_rows.chunk_by(|left, right| get_value(left) == get_value(right)))
-            .filter(|run| !get_value(&run[0]).is_null())
-            .map(|run| run.len() * (run.len() - 1) / 2)
-            .sum::<usize>() as f64;
-        let all_pair_count = (values.len().pow(2) / 2).max(1) as f64;
-        let collision_probability =
-            (pair_count - 2.0 * pair_count.sqrt()).max(0.0) / all_pair_count;
-        Self { values: column, sorted_rows, collision_probability }
-    }
+/// What the sizing pass measured of one filtered scan, on all its homes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScanSize {
+    pub row_count: f64,
+    /// The most stored rows that one sampled row stands for. At 1, `row_count` is exact.
+    pub max_row_weight: f64,
+    /// The homes that have rows.
+    pub node_count: u32,
+    /// The rows of the few largest homes, largest first.
+    pub largest_homes: Vec<(NodeId, f32)>,
+    /// One for each requested column. `None` if a home could not afford to read it.
+    pub columns: Vec<Option<ColumnSize>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ColumnSize {
+    pub distinct_count: f64,
+    /// As in [`ColumnStatistics`], as is `collision_probability`.
+    pub fragment_distinct_sum: f64,
+    pub collision_probability: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -118,6 +118,8 @@ const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
     ("cutwise.holder_index", "on", |options| &mut options.holder_index),
     ("cutwise.in_network_merging", "on", |options| &mut options.in_network_merging),
     ("cutwise.semijoin_reduction", "on", |options| &mut options.semijoin_reduction),
+    ("cutwise.sizing_pass", "on", |options| &mut options.sizing_pass),
+    ("cutwise.shape_feedback", "on", |options| &mut options.shape_feedback),
     ("cutwise.filter_passes", "on", |options| &mut options.filter_passes),
     ("cutwise.hashed_key_filters", "on", |options| &mut options.hashed_key_filters),
     ("cutwise.early_stopping", "on", |options| &mut options.early_stopping),

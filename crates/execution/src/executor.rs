@@ -11,7 +11,9 @@ use cutwise_types::{Error, Result};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use crate::query::{Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, WarmedShapes};
+use crate::query::{
+    Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, ShapeFeedback, SizingProgram, WarmedShapes,
+};
 use crate::stage::Backlog;
 use crate::{ExecutorConfig, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord, QueryRequest};
 
@@ -29,6 +31,7 @@ pub(crate) struct ExecutorState {
     pub inference_cache: Arc<InferenceCache>,
     pub query_log: QueryLog,
     pub shape_costs: ShapeCosts,
+    pub shape_feedback: ShapeFeedback,
     pub warmed_shapes: WarmedShapes,
 }
 
@@ -42,6 +45,9 @@ impl ProgramRunner for ExecutorState {
         match program.kind {
             ProgramKind::Query => Box::pin(async move {
                 decode_message::<QueryProgram>(&program.bytes)?.run(self, rank, channel).await
+            }),
+            ProgramKind::Sizing => Box::pin(async move {
+                decode_message::<SizingProgram>(&program.bytes)?.run(rank, channel).await
             }),
             ProgramKind::Refresh => Box::pin(async move {
                 let program: RefreshProgram = decode_message(&program.bytes)?;
@@ -64,6 +70,7 @@ impl Executor {
             inference_cache,
             query_log: QueryLog::default(),
             shape_costs: ShapeCosts::default(),
+            shape_feedback: ShapeFeedback::default(),
             warmed_shapes: WarmedShapes::default(),
             node,
         });

@@ -294,7 +294,11 @@ impl<'a> Interpreter<'a> {
         is_short: bool,
         work: impl FnOnce(&LocalContext) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let context = LocalContext { profiler: get_operator_profiler(), ..self.rank.local.clone() };
+        let context = LocalContext {
+            profiler: get_operator_profiler(),
+            max_pair_count: self.program.max_pair_count,
+            ..self.rank.local.clone()
+        };
         if !self.program.is_profiled {
             return run_compute_unless(is_short, move || work(&context)).await;
         }

@@ -93,7 +93,8 @@ impl Rank {
         self.emit_event(RootEvent::Answered { rows, logical_time });
     }
 
-    /// Passes the program's measurements to a coordinator that waits for the job's completion.
+    /// Passes the program's measurements to the coordinator, which waits for them after the answer
+    /// only if it waits for the job's completion.
     pub fn deliver_profile(&self, profile: Bytes) {
         self.emit_event(RootEvent::Profiled(profile));
     }

@@ -60,6 +60,11 @@ impl Retrier {
         run_job(&self.node, job, self.priority, self.state.has_lease_expired).await
     }
 
+    /// Runs a `job` that precedes the attempt's own, and so does not count as its start.
+    pub async fn run_preparatory_job(&self, job: Job<'_>) -> JobResult<JobOutput> {
+        run_job(&self.node, job, self.priority, false).await
+    }
+
     /// Waits until the next attempt may start, or returns the final error. Returns the statistics
     /// or the index that the caller must refresh first.
     pub async fn prepare_retry(&mut self, mut failure: Failure) -> Result<Option<Stale>> {

@@ -30,6 +30,8 @@ pub struct RetryLimits {
 pub struct PlanFeedback {
     pub allows_speculative_arithmetic: bool,
     pub allows_eager_aggregation: bool,
+    /// False once a plan has exceeded the limit of a join or of memory.
+    pub allows_optimistic_plan: bool,
     /// By `Exchange::fingerprint`.
     pub observed_sizes: BTreeMap<u32, ExchangeSize>,
     pub replan_count: usize,
@@ -45,6 +47,7 @@ impl Default for PlanFeedback {
         Self {
             allows_speculative_arithmetic: false,
             allows_eager_aggregation: false,
+            allows_optimistic_plan: false,
             observed_sizes: BTreeMap::new(),
             replan_count: 0,
             failed_prefix_count: 0,
@@ -58,6 +61,11 @@ impl PlanFeedback {
     /// Whether an exchange that is far larger than predicted may fail the next attempt.
     pub fn allows_replanning(&self) -> bool {
         self.replan_count < MAX_REPLAN_COUNT
+    }
+
+    /// Whether an attempt has failed because of a wrong estimate.
+    pub fn has_misestimate(&self) -> bool {
+        self.replan_count > 0 || self.failed_prefix_count > 0 || !self.allows_optimistic_plan
     }
 }
 
@@ -112,6 +120,10 @@ pub(crate) fn decide_retry(
     let (mut refresh, mut is_delayed) = (None, false);
     match attempt.failure {
         Failure::Error(error) if state.work_around_error(error.state) => {}
+        Failure::Error(error) if error.state == SqlState::TOO_MANY_PAIRS => {
+            let message = format!("{}; see cutwise.max_query_time", error.message);
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
         Failure::Error(error) => return Err(error),
         Failure::Fault(Fault::Unavailable(error)) => {
             if attempt.end_time - unavailable_since >= limits.unavailable_timeout {
@@ -164,6 +176,9 @@ impl RetryState {
             // A product does not distribute over a sum with an infinite operand.
             SqlState::FLOATING_POINT_EXCEPTION => {
                 std::mem::take(&mut feedback.allows_eager_aggregation)
+            }
+            SqlState::TOO_MANY_PAIRS | SqlState::OUT_OF_MEMORY => {
+                std::mem::take(&mut feedback.allows_optimistic_plan)
             }
             SqlState::PREFIX_EXHAUSTED => {
                 feedback.failed_prefix_count += 1;

@@ -79,4 +79,5 @@ pub struct Program {
 pub enum ProgramKind {
     Query,
     Refresh,
+    Sizing,
 }

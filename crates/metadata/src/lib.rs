@@ -19,7 +19,7 @@ mod persistence;
 mod rank_keys;
 mod refresh;
 mod requests;
-mod sample;
+
 mod statistics;
 
 use std::collections::BTreeMap;

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::epoch_copy::start_copy;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::sample::{SampleDesign, SampledRows};
 use crate::{Content, IndexDefinition, Metadata, Publication, Subject, Version};
 
 /// Every node decodes each folded key, and has it in memory.
@@ -189,23 +188,13 @@ async fn gather_statistics(
     table: TableId,
 ) -> Result<Content> {
     let schema = rank.catalog.get_table_by_id(table);
-    let columns = schema.iter().flat_map(|schema| &schema.columns);
-    let types: Vec<_> = columns.map(|column| column.data_type.clone()).collect();
+    let column_count = schema.map_or(0, |schema| schema.columns.len());
     let (home, tree) = (rank.id(), &rank.control_tree);
     let snapshot = rank.local.tables.get(&table).cloned().unwrap_or_default();
-    let summary = run_compute({
-        let (snapshot, column_count) = (snapshot.clone(), types.len());
-        move || Ok(summarize_fragment(home, column_count, &snapshot))
-    });
+    let summary = run_compute(move || Ok(summarize_fragment(home, column_count, &snapshot)));
     let total =
         communicator.reduce(tree, summary.await?, |total, other| total.merge(&other)).await?;
-    let mut statistics =
+    let statistics =
         communicator.broadcast(tree, total.as_ref().map(FragmentSummary::finish)).await?;
-    if let Some(design) = SampleDesign::new(&statistics, &types, home) {
-        let own_design = design.clone();
-        let own_rows = run_compute(move || Ok(own_design.sample_fragment(&snapshot))).await?;
-        let rows = communicator.all_reduce(tree, own_rows, SampledRows::merge).await?;
-        design.attach_sample(rows, &mut statistics);
-    }
     Ok(Content::Table(Arc::new(statistics)))
 }

@@ -61,6 +61,8 @@ pub struct LocalContext {
     pub resources: NodeResources,
     /// Setting this fails the running operator with SQLSTATE 57014 at its next chunk.
     pub is_cancelled: Arc<AtomicBool>,
+    /// A join with repeated keys that has more candidate pairs fails before it enumerates them.
+    pub max_pair_count: Option<u64>,
     pub profiler: Option<Arc<OperatorProfiler>>,
 }
 
@@ -75,6 +77,7 @@ impl LocalContext {
             relations: BTreeMap::new(),
             resources,
             is_cancelled: Arc::default(),
+            max_pair_count: None,
             profiler: None,
         }
     }

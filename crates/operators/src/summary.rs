@@ -5,11 +5,18 @@ use std::cmp::Reverse;
 use cutwise_algebra::{ColumnStatistics, TableStatistics};
 use cutwise_encoding::encode_batch;
 use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
-use cutwise_types::{Batch, NodeId};
+use cutwise_types::{Batch, NodeId, Value};
 use serde::{Deserialize, Serialize};
+
+use crate::frequencies::{
+    EqualPairs, MIN_BLOCK_COUNT, count_stored_rows, estimate_frequencies, list_blocks,
+    sample_blocks,
+};
 
 /// The rows of an in-memory part that are encoded to estimate the size of its values.
 const SAMPLE_ROW_COUNT: usize = 256;
+/// The entries of text dictionaries that may be decoded to estimate the skew of one column.
+const MAX_TEXT_COUNT: u64 = 500_000;
 
 /// The statistics of one table on a set of homes. The default describes no home.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,15 +33,21 @@ struct ColumnSummary {
     sketch: DistinctSketch,
     fragment_distinct_sum: u64,
     encoded_bytes: u64,
+    equal_pairs: EqualPairs,
 }
 
-/// Reads only the footers of segments and the rows that are in memory.
+/// Reads only the footers of segments, a few blocks, and the rows that are in memory.
 pub fn summarize_fragment(
     home: NodeId,
     column_count: usize,
     snapshot: &TableSnapshot,
 ) -> FragmentSummary {
     let row_count = snapshot.count_live_rows();
+    let all_blocks: Vec<_> = snapshot.parts.iter().flat_map(list_blocks).collect();
+    let mut blocks = sample_blocks(&all_blocks, MIN_BLOCK_COUNT);
+    for block in &mut blocks {
+        block.selection = block.part.find_live_rows(block.get_stored_rows());
+    }
     let summarize_column = |column_index: usize| {
         let mut summary = ColumnSummary::default();
         for part in snapshot.parts.iter().filter(|part| part.count_live_rows() > 0) {
@@ -44,6 +57,13 @@ pub fn summarize_fragment(
             }));
         }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
+        summary.equal_pairs = estimate_frequencies(
+            &blocks,
+            column_index,
+            count_stored_rows(&all_blocks),
+            MAX_TEXT_COUNT,
+        )
+        .map_or_else(EqualPairs::default, |frequencies| frequencies.equal_pairs);
         summary
     };
     FragmentSummary {
@@ -87,13 +107,22 @@ impl FragmentSummary {
         let finish_column = |column: &ColumnSummary| {
             let stored_row_count = column.zone.row_count.max(1) as f64;
             let null_share = column.zone.null_count as f64 / stored_row_count;
+            let distinct_count = column.estimate_distinct_count(column.fragment_distinct_sum);
+            let holder_count = column.fragment_distinct_sum as f64 / distinct_count.max(1) as f64;
+            let is_number = |value: &Value| {
+                matches!(value, Value::Integer(_) | Value::Float(_) | Value::Numeric(_))
+            };
             ColumnStatistics {
-                distinct_count: column.estimate_distinct_count(column.fragment_distinct_sum),
+                distinct_count,
                 fragment_distinct_sum: column.fragment_distinct_sum,
                 null_count: (null_share * self.row_count as f64).round() as u64,
-                range: column.zone.range.clone(),
-                encoded_bytes: (column.encoded_bytes as f64 / stored_row_count) as f32,
-                sample: None,
+                range: column.zone.range.clone().filter(|(low, _)| is_number(low)),
+                encoded_bytes: ((column.encoded_bytes as f64 / stored_row_count) as f32)
+                    .max(column.estimate_text_bytes()),
+                collision_probability: column
+                    .equal_pairs
+                    .estimate_collision_probability(self.row_count as f64, holder_count)
+                    as f32,
             }
         };
         TableStatistics {
@@ -111,6 +140,15 @@ impl ColumnSummary {
         self.fragment_distinct_sum =
             self.fragment_distinct_sum.saturating_add(other.fragment_distinct_sum);
         self.encoded_bytes = self.encoded_bytes.saturating_add(other.encoded_bytes);
+        self.equal_pairs.merge(other.equal_pairs);
+    }
+
+    /// Estimates the size of a text outside a dictionary from the least and the greatest one.
+    fn estimate_text_bytes(&self) -> f32 {
+        let Some((Value::Text(low), Value::Text(high))) = &self.zone.range else { return 0.0 };
+        let prefix_length =
+            low.bytes().zip(high.bytes()).take_while(|(low, high)| low == high).count();
+        (low.len() + high.len() - 2 * prefix_length) as f32 / 4.0
     }
 
     /// An estimate within two standard errors of `upper_bound` becomes that bound, because unique

@@ -14,6 +14,7 @@ use crate::cost::cpu::estimate_output_seconds;
 use crate::cost::network::Transfer;
 use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 use crate::estimation::scan_profile::profile_scan;
+use crate::estimation::unary_operators::derive_profile;
 use crate::output::explain::BlockTrace;
 use crate::planner::Planner;
 use crate::sharing::{SharedCosts, join_input_costs};
@@ -132,6 +133,14 @@ impl Planner<'_> {
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
         candidate.cost.add_compute(estimate_output_seconds(&candidate.profile));
         candidate.lineage = compute_hash((scan.table, &scan.columns));
+        self.estimator.apply_feedback(candidate)
+    }
+
+    pub fn create_filtered_scan(&self, scan: &Scan, predicate: &Expr) -> Rc<Candidate> {
+        let input = self.create_scan(scan);
+        let mut candidate =
+            self.derive_candidate(Plan::default().filter(predicate.clone()), &input);
+        self.estimator.apply_scan_size(scan, predicate, &input.profile, &mut candidate.profile);
         self.estimator.apply_feedback(candidate)
     }
 
@@ -274,43 +283,4 @@ impl Planner<'_> {
         let candidate = self.create_candidate(operator, inputs, body.nodes.clone(), profile);
         Rc::new(Candidate { lineage: body.lineage, combine: body.combine.clone(), ..candidate })
     }
-}
-
-fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
-    const ARRAY_LENGTH: f64 = 5.0;
-    let mut profile = match operator {
-        Plan::Project { columns, .. } => return input.project(columns),
-        Plan::Aggregate(aggregate) => return input.aggregate(aggregate),
-        _ => input.clone(),
-    };
-    match operator {
-        Plan::Filter { predicate, .. } => profile.apply_filter(predicate),
-        Plan::Sort { limit: Some(limit), .. } => {
-            profile.row_count = profile.row_count.min(*limit as f64 * profile.node_count);
-            profile.known_row_count = profile.known_row_count.min(*limit as f64);
-        }
-        Plan::Unnest { .. } => {
-            profile.row_count *= ARRAY_LENGTH;
-            profile.known_row_count = 0.0;
-            profile.columns.iter_mut().for_each(|column| column.estimate.is_nearly_unique = false);
-        }
-        _ => {}
-    }
-    // The placeholder input has no columns, so these are the columns that the operator appends.
-    let row_count = profile.row_count;
-    profile.columns.extend(
-        operator.get_fields().into_iter().map(|field| ColumnProfile::guess(field, row_count)),
-    );
-    if let Plan::Window(window) = operator {
-        for (column, (_, call)) in
-            profile.columns[input.columns.len()..].iter_mut().zip(&window.calls)
-        {
-            // Every function with arguments but `ntile` returns values of the first.
-            if let Some(value) = call.arguments.first().filter(|value| !value.is_constant()) {
-                column.estimate = input.estimate_expr(value);
-            }
-        }
-    }
-    profile.limit_distinct_counts();
-    profile
 }

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{DistributedPlan, Statistics};
+use cutwise_algebra::{DistributedPlan, ScanSize, Statistics};
 use cutwise_topology::{Cut, Graph, Topology};
-use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
+use cutwise_types::{Error, NodeId, NodeSet, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
+
+use crate::{ColumnNames, FilteredScan};
 
 pub struct PlanningContext<'a> {
     pub coordinator: NodeId,
@@ -20,12 +22,16 @@ pub struct PlanningContext<'a> {
     pub get_schema: &'a dyn Fn(TableId) -> Option<Arc<TableSchema>>,
     /// A plan whose known sizes need more time than this is refused with SQLSTATE 54000.
     pub time_budget: Duration,
+    /// A slower plan will be discarded, so the search spends no more time than on a plan this slow.
+    pub max_useful_seconds: f64,
     /// The query memory of a node.
     pub memory_bytes: usize,
     /// Breaks ties between routes, so that concurrent coordinators choose different links.
     pub seed: u64,
     /// What the aborted attempts of this query measured, by `Exchange::fingerprint`.
     pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
+    /// What the sizing pass measured.
+    pub measured_scans: &'a [(FilteredScan, ScanSize)],
     pub options: PlannerOptions,
     /// Whether to compute [`PlannedQuery::explanation`].
     pub needs_explanation: bool,
@@ -82,6 +88,9 @@ pub struct PlannerOptions {
     pub early_stopping: bool,
     /// The attempts of this query in which those rows did not suffice.
     pub failed_prefix_count: u32,
+    /// Relies less on estimates: aggregates below every join that may repeat rows, and assumes that
+    /// key filters remove most rows. Set after an optimistic plan has failed.
+    pub is_conservative: bool,
     /// Allows `Lookup`, whose slices are cached between queries.
     pub lookup: bool,
     /// Divides a join of two inputs with one home each between both homes.
@@ -90,6 +99,10 @@ pub struct PlannerOptions {
     pub threshold_top_k: bool,
     /// Stripes large messages over packed trees. Otherwise each takes one shallow tree.
     pub tree_packing: bool,
+    /// Measures the filtered scans of a slow plan, and plans again.
+    pub sizing_pass: bool,
+    /// Starts from what the last query of the same shape measured.
+    pub shape_feedback: bool,
     /// Tries every join order and keeps every candidate. Off because its time is exponential and
     /// its gain small; tests turn it on to measure the default search (journal/planner-search.md).
     pub exhaustive_search: bool,
@@ -113,10 +126,13 @@ impl Default for PlannerOptions {
             hashed_key_filters: true,
             early_stopping: true,
             failed_prefix_count: 0,
+            is_conservative: false,
             lookup: true,
             duplex_join: true,
             threshold_top_k: true,
             tree_packing: true,
+            sizing_pass: true,
+            shape_feedback: true,
             exhaustive_search: false,
             perturbation_seed: None,
         }
@@ -127,6 +143,11 @@ impl Default for PlannerOptions {
 pub struct PlannedQuery {
     pub plan: DistributedPlan,
     pub prediction: Prediction,
+    /// The limit of each local join. `None` if a join may stop early.
+    pub max_pair_count: Option<u64>,
+    /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
+    pub refusal: Option<Error>,
+    pub column_names: ColumnNames,
     /// `Some` if [`PlanningContext::needs_explanation`] is set.
     pub explanation: Option<Explanation>,
 }

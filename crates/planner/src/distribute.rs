@@ -9,7 +9,7 @@ use cutwise_types::{Error, NodeSet, Result};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
-use crate::estimation::profile::{Origin, Profile};
+use crate::estimation::profile::{ColumnEstimate, Origin, Profile};
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::plan_join_rows;
 use crate::planner::Planner;
@@ -40,6 +40,9 @@ impl Planner<'_> {
             Plan::Values { rows, .. } => vec![self.create_leaf(plan.clone(), rows.len() as f64)],
             Plan::Filter { input, predicate } if let Plan::Window(window) = &**input => {
                 plan_window(self, window, predicate)?
+            }
+            Plan::Filter { input, predicate } if let Plan::Scan(scan) = &**input => {
+                vec![self.create_filtered_scan(scan, predicate)]
             }
             Plan::Filter { input, predicate } => {
                 apply_to_input(Plan::default().filter(predicate.clone()), input)?
@@ -181,10 +184,14 @@ impl Planner<'_> {
 
     /// Inference plans its own messages, in about two round trips over the control tree.
     fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Rc<Candidate> {
-        const ASSUMED_VARIABLE_COUNT: usize = 1000;
-        let variable_count = marginals.variables.as_ref().map_or(ASSUMED_VARIABLE_COUNT, Vec::len);
+        // A binary variable with one parent has four rows.
+        let row_count = self.create_scan(&marginals.factors).profile.row_count as usize;
+        let variable_count = marginals.variables.as_ref().map_or(row_count / 4, Vec::len);
         let mut candidate =
             Rc::unwrap_or_clone(self.create_leaf(plan.clone(), 2.0 * variable_count as f64));
+        for (column, count) in candidate.profile.columns.iter_mut().zip([variable_count, 2]) {
+            column.estimate = ColumnEstimate::guess(&column.field.data_type, count as f64);
+        }
         let span = self
             .network
             .get_span(self.context.coordinator, &Rc::new(marginals.factors.homes.clone()));

@@ -44,7 +44,7 @@ impl Planner<'_> {
             input: Plan::default(),
             senders: NodeSet::new(),
             kind,
-            estimated_bytes: 0,
+            byte_limit: 0,
             fingerprint: 0,
         };
         let operator = Plan::Exchange(Box::new(exchange));

@@ -27,25 +27,45 @@ pub use crate::context::{
     ExplainedBag, Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext,
     Prediction,
 };
+pub use crate::estimation::measured_scans::{FilteredScan, list_filtered_scans};
 use crate::narrowing::narrow_inputs;
+pub use crate::output::column_names::ColumnNames;
 use crate::output::explain::{explain_plan, list_decompositions};
-pub use crate::output::routing::SIZE_TOLERANCE;
-use crate::output::routing::{check_time_budget, route_plan};
+use crate::output::limits::{check_time_budget, choose_max_pair_count};
+use crate::output::routing::route_plan;
 use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {
-    let mut planner = Planner::new(plan, context);
+    let planned = plan_with_options(plan, context, context.options)?;
+    if planned.refusal.is_none() {
+        return Ok(planned);
+    }
+    let is_conservative = !context.options.is_conservative;
+    let other =
+        plan_with_options(plan, context, PlannerOptions { is_conservative, ..context.options })?;
+    let is_affordable =
+        other.refusal.is_none() && other.prediction.seconds <= context.time_budget.as_secs_f64();
+    Ok(if is_affordable { other } else { planned })
+}
+
+fn plan_with_options(
+    plan: &Plan,
+    context: &PlanningContext,
+    options: PlannerOptions,
+) -> Result<PlannedQuery> {
+    let mut planner = Planner::new(plan, context, options);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
     let root = bind_shared_values(&planner.search_plans(&narrow_inputs(plan.clone()), &homes)?);
     let routed = route_plan(&planner, &root, &homes)?;
-    check_time_budget(&planner, &routed.stages)?;
+    let refusal = check_time_budget(&planner, &routed).err();
+    let max_pair_count = choose_max_pair_count(&planner, &root, &routed.plan.root);
     let decompositions = list_decompositions(&root);
     let busy_seconds: f64 = routed
-        .stages
+        .exchanges
         .iter()
-        .map(|stage| stage.busy_seconds * stage.transfer.get_time_share())
+        .map(|exchange| exchange.busy_seconds * exchange.transfer.get_time_share())
         .sum();
     let network_seconds = root.cost.latency_seconds + busy_seconds;
     let prediction = Prediction {
@@ -53,9 +73,9 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
         work_seconds: busy_seconds + root.cost.compute_seconds,
         rounds: network_seconds / planner.network.round_seconds,
         busiest_link_bytes: routed
-            .stages
+            .exchanges
             .iter()
-            .map(|stage| stage.busiest_link_bytes)
+            .map(|exchange| exchange.busiest_link_bytes)
             .fold(0.0, f64::max),
         search_cost: root.cost.get_score(),
         width: decompositions
@@ -71,5 +91,12 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     let explanation = context
         .needs_explanation
         .then(|| explain_plan(&planner, &routed, &decompositions, &prediction, &homes));
-    Ok(PlannedQuery { plan: routed.plan, prediction, explanation })
+    Ok(PlannedQuery {
+        plan: routed.plan,
+        prediction,
+        max_pair_count,
+        refusal,
+        column_names: routed.column_names,
+        explanation,
+    })
 }

@@ -27,18 +27,19 @@ pub struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(plan: &Plan, context: &'a PlanningContext<'a>) -> Self {
+    pub fn new(plan: &Plan, context: &'a PlanningContext<'a>, options: PlannerOptions) -> Self {
         Self {
             context,
-            options: context.options,
+            options,
             coordinator_nodes: Rc::new(NodeSet::single(context.coordinator)),
             estimator: Estimator {
                 statistics: context.statistics,
                 observed_sizes: context.observed_sizes,
+                measured_scans: context.measured_scans,
             },
             network: Network::new(context.graph),
             cpu: CpuModel { memory_bytes: context.memory_bytes },
-            policy: SearchPolicy::new(&context.options),
+            policy: SearchPolicy::new(&options),
             search: SearchState::default(),
             names: Names::new(plan),
         }

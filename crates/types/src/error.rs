@@ -98,6 +98,8 @@ define_states! {
     INTERNAL = b"XX000",
     DATA_CORRUPTED = b"XX001",
     PREFIX_EXHAUSTED = b"XXP01",
+    // A local join has too many pairs. The query is planned again, or fails with `LIMIT_EXCEEDED`.
+    TOO_MANY_PAIRS = b"XXP02",
 }
 
 impl SqlState {

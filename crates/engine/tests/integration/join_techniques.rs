@@ -88,7 +88,7 @@ async fn key_filters_precede_aggregates_and_exchanges() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn probe_stops_early_or_is_repeated() {
+async fn prefix_join_stops_early_or_is_repeated() {
     let cluster = start_loaded_cluster().await;
     let join = "FROM tests JOIN parts USING (part) WHERE class <> 4";
     let top_rows = |condition: &str| {
@@ -100,13 +100,15 @@ async fn probe_stops_early_or_is_repeated() {
     // The planner cannot know that this condition rejects the greatest scores.
     let query = top_rows("score < 100 * class");
     let (expected, _) = run_query(&cluster, "early_stopping = off", &query).await;
-    let (actual, measurements) = run_query(&cluster, "early_stopping = on", &query).await;
+    let (actual, measurements) = run_query(&cluster, "shape_feedback = off", &query).await;
     assert_eq!((actual.len(), &actual), (5, &expected));
     assert!(measurements.attempt_count > 1);
+    let (actual, measurements) = run_query(&cluster, "shape_feedback = on", &query).await;
+    assert_eq!((actual, measurements.attempt_count), (expected, 1));
 }
 
 #[tokio::test(start_paused = true)]
-async fn locality_through_a_pinned_table_moves_only_stray_rows() {
+async fn locality_through_a_pinned_table_moves_only_remote_rows() {
     let cluster = start_loaded_cluster().await;
     let join = "SELECT feeder, count(*) FROM readings r JOIN meters USING (meter)
         JOIN totals t USING (feeder, slot) WHERE r.amount < t.amount GROUP BY 1 ORDER BY 1";

@@ -14,6 +14,7 @@ mod healing;
 mod join_techniques;
 mod large_writes;
 mod membership;
+mod misestimates;
 mod other_histories;
 mod outages;
 mod overload;

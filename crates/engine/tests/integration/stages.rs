@@ -72,7 +72,7 @@ async fn an_oversize_input_is_measured_without_being_held() {
 #[tokio::test(start_paused = true)]
 async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
     let cluster = TestCluster::start_with(build_ring(), SCHEMA, 1, |_| {}).await.unwrap();
-    let insert = "INSERT INTO meters SELECT i, i / 90 FROM generate_series(0, 99) AS i";
+    let insert = "INSERT INTO meters SELECT i, i % 2 FROM generate_series(0, 99) AS i";
     for node in 0..4 {
         cluster.run_sql(NodeId(node), insert).await.unwrap();
     }
@@ -83,9 +83,9 @@ async fn explain_analyze_shows_estimated_and_actual_rows_and_a_valid_bound() {
     let find_suffix = |prefix: &str| {
         lines.iter().find_map(|line| line.trim_start().strip_prefix(prefix)).unwrap()
     };
-    assert!(find_suffix("Filter").contains("(estimated rows=40)"), "{lines:#?}");
-    assert!(find_suffix("Window").contains("(estimated rows=40) (actual rows=40 "), "{lines:#?}");
-    assert!(find_suffix("Reduce").contains("(actual rows=40 bytes="), "{lines:#?}");
+    assert!(find_suffix("Filter").contains("(estimated rows=200)"), "{lines:#?}");
+    assert!(find_suffix("Window").contains("(estimated rows=200) (actual rows=200 "), "{lines:#?}");
+    assert!(find_suffix("Reduce").contains("(actual rows=200 bytes="), "{lines:#?}");
     let [bound, measured] = ["Lower bound: ", "Measured rounds: "]
         .map(|prefix| find_suffix(prefix).split(' ').next().unwrap().parse::<f64>().unwrap());
     assert!(bound == 4.0 && bound <= measured, "{lines:#?}");

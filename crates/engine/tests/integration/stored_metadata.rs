@@ -205,3 +205,19 @@ async fn index_memory_stays_bounded_while_keys_are_replaced() {
         [0..15, 15..30].map(|rounds| *byte_counts[rounds].iter().max().unwrap());
     assert!(late_bytes < early_bytes * 11 / 10, "{byte_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn statistics_copy_no_stored_text_to_other_nodes() {
+    let schema = "CREATE TABLE customers (name TEXT) WITH (nodes = 's001')";
+    let cluster = TestCluster::start(crate::harness::build_ring(), schema, 1).await.unwrap();
+    cluster.run_sql(NODES[1], "INSERT INTO customers VALUES ('secret name')").await.unwrap();
+    cluster.run_sql(NODES[0], "ANALYZE").await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let disk = cluster.get_disk(NODES[3]);
+    let names = list_metadata_files(&disk);
+    assert!(!names.is_empty());
+    for name in names {
+        let content = disk.read_file(&name).unwrap().unwrap();
+        assert!(!content.windows(6).any(|bytes| bytes == b"secret"), "{name}");
+    }
+}

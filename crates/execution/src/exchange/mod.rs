@@ -17,7 +17,6 @@ use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{ExchangeSize, Failure, JobResult};
 use cutwise_operators::combine_batches;
-use cutwise_planner::SIZE_TOLERANCE;
 use cutwise_types::{Batch, NodeSet, Result, mix_bits};
 
 pub(crate) use self::chunks::estimate_encoded_bytes;
@@ -25,9 +24,6 @@ pub(crate) use self::lookup::StartedLookup;
 use crate::interpreter::Interpreter;
 use crate::query::SizeCheck;
 use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};
-
-/// Sending this much takes about as long as planning again.
-const MIN_BYTE_LIMIT: u64 = 64 << 10;
 
 /// One run of an exchange on one rank.
 struct ExchangeRun<'a> {
@@ -56,7 +52,7 @@ impl Interpreter<'_> {
         let byte_limit = match self.program.size_check {
             SizeCheck::Off => u64::MAX,
             SizeCheck::Forced { seed } if mix_bits(seed ^ stage.id.0 as u64).is_multiple_of(2) => 0,
-            _ => exchange.estimated_bytes.saturating_mul(SIZE_TOLERANCE).max(MIN_BYTE_LIMIT),
+            _ => exchange.byte_limit,
         };
         let keeps_own_rows = match &exchange.kind {
             ExchangeKind::Reduce { route, combine: Combine::Concatenate, .. } => {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use cutwise_algebra::Plan;
+use cutwise_job::{Failure, Fault, JobOutput, Stale};
+use cutwise_planner::PlannedQuery;
 use cutwise_topology::Topology;
 
 use super::QueryOutput;
@@ -41,11 +44,58 @@ pub(super) fn add_measurements(
             format_time(time)
         ));
     }
+    lines.push(format!("Attempts: {}", measurements.attempt_count));
+    let describe_step =
+        |(time, description): &_| format!("  {}: {description}", format_time(*time));
+    lines.extend(measurements.steps.iter().map(describe_step));
     lines.extend([
-        format!("Attempts: {}", measurements.attempt_count),
         format!("Rows: {}", output.batch.row_count),
         format!("Time until every node finished: {}", format_time(elapsed)),
     ]);
+}
+
+/// The logical clocks miss the queues at the relays of routed messages, which the busiest link shows.
+pub(super) fn compute_network_seconds(output: &JobOutput, topology: &Topology) -> f64 {
+    let compute_busy_seconds = |(byte_count, source, target)| {
+        Some(byte_count as f64 / topology.find_link(source, target)?.get_bytes_per_second())
+    };
+    output
+        .logical_seconds
+        .max(output.traffic.busiest_link.and_then(compute_busy_seconds).unwrap_or(0.0))
+}
+
+/// Tells how the job of `planned` ended.
+pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery) -> String {
+    match failure {
+        None => "finished".to_owned(),
+        Some(Failure::Error(error) | Failure::Fault(Fault::Unavailable(error))) => {
+            error.message.clone()
+        }
+        Some(Failure::Fault(Fault::Disconnected)) => "a link or a node failed".to_owned(),
+        Some(Failure::Fault(Fault::Unreadable(_))) => "a fragment could not be pinned".to_owned(),
+        Some(Failure::Fault(Fault::LeaseExpired)) => "the lease of the fences expired".to_owned(),
+        Some(Failure::Stale(Stale::Catalog(_))) => "the catalog was stale".to_owned(),
+        Some(Failure::Stale(Stale::Dictionary)) => {
+            "a node could not decompress the plan".to_owned()
+        }
+        Some(Failure::Stale(Stale::Statistics(_))) => "the statistics were stale".to_owned(),
+        Some(Failure::Stale(_)) => "a holder index was stale".to_owned(),
+        Some(Failure::Oversize(sizes)) => {
+            let mut description = "an exchange exceeded its limit".to_owned();
+            planned.plan.root.visit_operators(&mut |operator| {
+                if let (Plan::Exchange(exchange), Some((fingerprint, size))) =
+                    (operator, sizes.last())
+                    && exchange.fingerprint == *fingerprint
+                {
+                    description = format!(
+                        "{} had {} rows of {} bytes, for a limit of {} bytes",
+                        exchange.kind, size.row_count, size.byte_count, exchange.byte_limit
+                    );
+                }
+            });
+            description
+        }
+    }
 }
 
 fn describe_profile(stage: &StageProfile, topology: &Topology) -> String {

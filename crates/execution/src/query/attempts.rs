@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_job::{
-    CostClass, Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program, ProgramKind,
-    Retrier, RetryLimits, Stale,
+    CostClass, Failure, Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program,
+    ProgramKind, ReplicaHosts, Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, Subject, Version};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::analysis::add_measurements;
+use super::analysis::{add_measurements, compute_network_seconds, describe_outcome};
+use super::feedback::{KnownSizes, ShapeFeedback};
 use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
@@ -35,6 +37,17 @@ pub(crate) struct QueryRun<'a> {
     pub(super) tables: Vec<TableId>,
     pub(super) retrier: Retrier,
     pub(super) start_time: Instant,
+    /// Equal for queries that differ only in their literals.
+    pub(super) shape: u32,
+    /// The same for all attempts, so that a later one finds the messages of an earlier one cached.
+    pub(super) route_seed: u64,
+    /// Those of the current attempt.
+    pub(super) hosts: ReplicaHosts,
+    /// `None` until the first planning.
+    pub(super) known_sizes: Mutex<Option<KnownSizes>>,
+    pub(super) shape_feedback: &'a ShapeFeedback,
+    /// The duration and the description of each finished step.
+    steps: Mutex<Vec<(Duration, String)>>,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
     /// The holder indexes of the latest job, each with the epoch that the job named.
@@ -65,6 +78,7 @@ impl<'a> QueryRun<'a> {
         let feedback = PlanFeedback {
             allows_speculative_arithmetic: options.planner.speculative_arithmetic,
             allows_eager_aggregation: options.planner.eager_aggregation,
+            allows_optimistic_plan: true,
             ..PlanFeedback::default()
         };
         let priority = node.job_ids.assign_priority(request.submission_time);
@@ -76,6 +90,12 @@ impl<'a> QueryRun<'a> {
             tables: tables.into_iter().collect(),
             retrier: Retrier::new(node.clone(), priority, limits, feedback),
             start_time: Instant::now(),
+            shape: compute_shape(&request.plan),
+            route_seed: node.draw_random(),
+            hosts: ReplicaHosts::new(),
+            known_sizes: Mutex::default(),
+            shape_feedback: &executor.shape_feedback,
+            steps: Mutex::default(),
             query_log: &executor.query_log,
             shape_costs: &executor.shape_costs,
             named_epochs: Vec::new(),
@@ -94,6 +114,9 @@ impl<'a> QueryRun<'a> {
             .as_ref()
             .map(|explanation| explanation.lines.clone())
             .unwrap_or_default();
+        lines.extend(
+            output.planned.refusal.iter().map(|error| format!("Refused: {}", error.message)),
+        );
         if mode == Mode::ExplainAnalyze {
             add_measurements(&mut lines, &output, start_time.elapsed(), &topology);
         }
@@ -119,11 +142,15 @@ impl<'a> QueryRun<'a> {
             );
             Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
         });
-        record.finish(&result);
+        record.finish(&result, self.attempt_count);
         result
     }
 
-    fn get_time_limit(&self) -> Duration {
+    pub(super) fn record_step(&self, start_time: Instant, description: String) {
+        self.steps.lock().push((start_time.elapsed(), description));
+    }
+
+    pub(super) fn get_time_limit(&self) -> Duration {
         self.request
             .options
             .max_query_time
@@ -147,6 +174,7 @@ impl<'a> QueryRun<'a> {
             error.message += &self.node.store.format_recovery_hint(&unavailable_homes);
             return Err(Fault::Unavailable(error).into());
         }
+        self.hosts.clone_from(&hosts);
         let attempt = self.plan_attempt(catalog, hosts, mode).await?;
         if mode == Mode::Explain {
             let measurements = Measurements::default();
@@ -157,8 +185,10 @@ impl<'a> QueryRun<'a> {
                 measurements,
             });
         }
-        let shape = compute_shape(&self.request.plan);
-        let cost = self.shape_costs.estimate_cost(shape, &attempt.planned.prediction);
+        if let Some(refusal) = &attempt.planned.refusal {
+            return Err(refusal.clone().into());
+        }
+        let cost = self.shape_costs.estimate_cost(self.shape, &attempt.planned.prediction);
         if self.attempt_count == 0 {
             let name = attempt.catalog.topology.get_name(self.node.id);
             let permit = self.node.admission.admit_query(cost).await;
@@ -170,25 +200,39 @@ impl<'a> QueryRun<'a> {
         let versions = attempt.epochs.iter().map(|epoch| epoch.version);
         self.named_epochs = attempt.indexes.iter().cloned().zip(versions).collect();
         let job = self.build_job(&attempt, mode, cost)?;
-        let output = self.retrier.run_job(job).await?;
-        self.shape_costs.record_job_time(shape, start_time.elapsed() - planning_time);
+        let mut result = self.retrier.run_job(job).await;
+        if let Err(Failure::Error(error)) = &mut result
+            && error.state == SqlState::TOO_MANY_PAIRS
+        {
+            error.message = attempt.planned.column_names.insert_qualified_names(&error.message);
+        }
+        let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
+        self.record_step(
+            start_time + planning_time,
+            format!("Attempt {}: {outcome}", self.attempt_count),
+        );
+        let output = result?;
+        self.save_known_sizes();
+        self.shape_costs.record_job_time(self.shape, start_time.elapsed() - planning_time);
         tracing::debug!(?planning_time, total_time = ?start_time.elapsed(), "an attempt succeeded");
         let describe_read = |&(home, time_since_contact)| {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)
         };
         Ok(QueryOutput {
-            batch: output.rows.batch,
             notices: output.replica_reads.iter().map(describe_read).collect(),
             measurements: Measurements {
-                rounds: output.logical_seconds / attempt.view.graph.get_round_seconds(),
+                rounds: compute_network_seconds(&output, &attempt.catalog.topology)
+                    / attempt.view.graph.get_round_seconds(),
                 attempt_count: self.attempt_count,
                 busiest_link: output
                     .traffic
                     .busiest_link
                     .map(|(byte_count, source, target)| (source, target, byte_count)),
                 total_bytes: output.traffic.total_bytes,
+                steps: std::mem::take(&mut self.steps.lock()),
                 stages: output.profile.map_or(Ok(Vec::new()), |bytes| decode_message(&bytes))?,
             },
+            batch: output.rows.batch,
             planned: attempt.planned,
         })
     }
@@ -232,6 +276,7 @@ impl<'a> QueryRun<'a> {
                 _ if feedback.allows_replanning() => SizeCheck::On,
                 _ => SizeCheck::Off,
             },
+            max_pair_count: attempt.planned.max_pair_count,
             cache_mode,
             is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,

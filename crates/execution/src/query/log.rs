@@ -105,7 +105,7 @@ impl QueryLog {
             Some(record) => record.outcome = Some(Err(error.clone())),
             None => {
                 drop(records);
-                self.open_record(origin).finish(&Err(error.clone()));
+                self.open_record(origin).finish(&Err(error.clone()), 0);
             }
         }
     }
@@ -116,7 +116,7 @@ impl QueryLog {
 }
 
 impl OpenRecord<'_> {
-    pub fn finish(&self, result: &Result<QueryOutput>) {
+    pub fn finish(&self, result: &Result<QueryOutput>, attempt_count: u32) {
         let mut records = self.log.records.lock();
         let is_open = |record: &&mut QueryRecord| record.id == self.id && record.outcome.is_none();
         let Some(record) = records.iter_mut().find(is_open) else { return };
@@ -124,6 +124,7 @@ impl OpenRecord<'_> {
         self.log.metrics.durations.observe(duration.as_secs_f64());
         record.outcome =
             Some(result.as_ref().map(|output| output.batch.row_count).map_err(Error::clone));
+        record.measurements.attempt_count = attempt_count;
         if let Ok(output) = result {
             record.planned = Some(output.planned.clone());
             record.measurements = output.measurements.clone();
@@ -133,6 +134,6 @@ impl OpenRecord<'_> {
 
 impl Drop for OpenRecord<'_> {
     fn drop(&mut self) {
-        self.finish(&Err(Error::new(SqlState::CANCELLED, "the query was cancelled")));
+        self.finish(&Err(Error::new(SqlState::CANCELLED, "the query was cancelled")), 0);
     }
 }

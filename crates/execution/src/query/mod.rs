@@ -3,10 +3,13 @@
 mod analysis;
 mod attempts;
 mod costs;
+mod feedback;
 mod log;
 mod messages;
 mod planning;
 mod program;
+mod search;
+mod sizing;
 mod warming;
 
 use std::sync::Arc;
@@ -20,10 +23,12 @@ use cutwise_types::{Batch, NodeId};
 
 pub(crate) use self::attempts::{Mode, QueryRun};
 pub(crate) use self::costs::ShapeCosts;
+pub(crate) use self::feedback::ShapeFeedback;
 pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
 pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
+pub(crate) use self::sizing::SizingProgram;
 pub(crate) use self::warming::WarmedShapes;
 use crate::{CacheMode, StageProfile};
 
@@ -88,6 +93,8 @@ pub struct Measurements {
     /// `total_bytes`.
     pub busiest_link: Option<(NodeId, NodeId, u64)>,
     pub total_bytes: u64,
+    /// The duration and the description of each planning, sizing pass, wait and attempt.
+    pub steps: Vec<(Duration, String)>,
     /// Of the last attempt, in the plan's preorder. Only `EXPLAIN ANALYZE` gathers them.
     pub stages: Vec<StageProfile>,
 }

@@ -5,17 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_job::{ExchangeSize, Failure, JobResult, MeshView, ReplicaHosts};
+use cutwise_job::{Failure, JobResult, MeshView, ReplicaHosts};
 use cutwise_metadata::{
-    Content, IndexDefinition, IndexPolicy, NamedEpoch, StatisticsView, Subject, Version,
-    request_publication,
+    Content, IndexDefinition, IndexPolicy, NamedEpoch, Subject, Version, request_publication,
 };
-use cutwise_planner::{ObservedSize, PlannedQuery, PlanningContext, plan_query};
-use cutwise_runtime::{run_compute, yield_if_preempted};
-use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use cutwise_planner::PlannedQuery;
+use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
 use super::{Mode, QueryRun};
 
@@ -51,10 +48,7 @@ impl QueryRun<'_> {
                 &self.node.choose_link_state(&catalog),
                 &hosts,
             );
-            let planned = self
-                .call_planner(&catalog, &view, IndexPolicy::Any)
-                .await
-                .map_err(classify_error)?;
+            let planned = self.call_planner(&catalog, &view, IndexPolicy::Any).await?;
             let indexes = list_indexes(&planned);
             let planned = Arc::new(tokio::select! {
                 biased;
@@ -138,74 +132,13 @@ impl QueryRun<'_> {
             )),
         }
     }
-
-    async fn call_planner(
-        &self,
-        catalog: &Arc<CatalogSnapshot>,
-        view: &MeshView,
-        index_policy: IndexPolicy,
-    ) -> Result<PlannedQuery> {
-        let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
-        let (metadata, feedback) = (self.metadata.clone(), self.retrier.get_feedback());
-        let mut options = self.request.options.clone();
-        options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
-        options.planner.eager_aggregation = feedback.allows_eager_aggregation;
-        if options.forces_replanning && feedback.replan_count > 0 {
-            let seed = options.planner.perturbation_seed.unwrap_or(0);
-            options.planner.perturbation_seed =
-                Some(seed.wrapping_add(feedback.replan_count as u64));
-        }
-        options.planner.failed_prefix_count = feedback.failed_prefix_count;
-        let observed_sizes = feedback.observed_sizes.iter();
-        let observed_sizes =
-            observed_sizes.map(|(&fingerprint, size)| (fingerprint, convert_size(size))).collect();
-        let graph = view.build_loaded_graph(&node.mesh.get_link_state());
-        let seed = node.draw_random();
-        let cancellation = CancellationToken::new();
-        let _guard = cancellation.clone().drop_guard();
-        run_compute(move || {
-            let check_cancellation = || {
-                yield_if_preempted();
-                match cancellation.is_cancelled() {
-                    true => Err(Error::new(SqlState::CANCELLED, "the query was cancelled")),
-                    false => Ok(()),
-                }
-            };
-            let get_schema = |table: TableId| catalog.get_table_by_id(table).cloned();
-            let context = PlanningContext {
-                coordinator: node.id,
-                graph: &graph,
-                topology: &catalog.topology,
-                statistics: &StatisticsView { metadata, index_policy },
-                get_schema: &get_schema,
-                time_budget: options.max_query_time,
-                memory_bytes: node.resources.memory.get_limit_bytes(),
-                seed,
-                observed_sizes: &observed_sizes,
-                options: options.planner,
-                needs_explanation: true,
-                check_cancellation: &check_cancellation,
-            };
-            plan_query(&plan, &context)
-        })
-        .await
-    }
 }
 
 fn list_indexes(planned: &PlannedQuery) -> Vec<Subject> {
     IndexDefinition::list_for_plan(&planned.plan.root).into_iter().map(Subject::Index).collect()
 }
 
-fn convert_size(size: &ExchangeSize) -> ObservedSize {
-    ObservedSize {
-        row_count: size.row_count,
-        byte_count: size.byte_count,
-        merged_byte_count: size.max_link_bytes,
-        is_complete: size.is_complete,
-    }
-}
-
 /// An unreachable leader or home means that the link state changed during the attempt.
-fn classify_error(error: Error) -> Failure {
+pub(super) fn classify_error(error: Error) -> Failure {
     if error.state == SqlState::UNAVAILABLE { Failure::DISCONNECTED } else { error.into() }
 }

@@ -43,6 +43,8 @@ pub(crate) struct QueryProgram {
     pub epochs: Vec<NamedEpoch>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
+    /// See `LocalContext::max_pair_count`.
+    pub max_pair_count: Option<u64>,
     pub cache_mode: CacheMode,
     pub is_first_attempt: bool,
     /// Whether every pipeline's output counts as too large to hold.

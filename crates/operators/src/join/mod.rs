@@ -5,6 +5,7 @@
 //! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
 mod estimate;
+mod pair_limit;
 mod payload;
 mod probe;
 mod residual;
@@ -14,6 +15,7 @@ use cutwise_algebra::{Join, JoinKey, JoinKind};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
 use estimate::estimate_row_counts;
+use pair_limit::PairLimit;
 use probe::Prober;
 use table::JoinTable;
 
@@ -155,8 +157,19 @@ impl<'a> HashJoin<'a> {
         let mut table = JoinTable::new(&build_keys, movable_rows);
         context.resize_reservation(&mut reservation, build_rows.estimate_bytes())?;
         let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
+        let mut pair_limit = PairLimit::new(join, estimates[probe_side as usize], context);
         try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
+            if pair_limit.record_rows(chunk.row_count, || table.count_repeated_matches(&key_ids)) {
+                let context = &LocalContext { profiler: None, ..context.clone() };
+                let produce_rows =
+                    |sink: &mut Sink<'_>| probe_input.stream(context, &probe_filters, sink);
+                pair_limit.check_all_pairs(produce_rows, |rows| {
+                    let key_ids =
+                        table.find_key_ids(&self.evaluate_keys(probe_side, rows)?, &join.keys);
+                    Ok(table.count_repeated_matches(&key_ids))
+                })?;
+            }
             prober.probe_chunk(&table, &chunk, &key_ids, sink)
         }));
         prober.finish(sink)

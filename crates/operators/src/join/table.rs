@@ -108,6 +108,18 @@ impl JoinTable {
         ids
     }
 
+    /// Counts the build rows that have each of `key_ids`. Returns zero if the keys are unique.
+    pub fn count_repeated_matches(&self, key_ids: &[u32]) -> u64 {
+        match &self.layout {
+            RowLayout::Grouped { rows, .. } if self.keys.key_count() < rows.len() => key_ids
+                .iter()
+                .filter(|&&id| id != ABSENT)
+                .map(|&id| self.get_rows(id).len() as u64)
+                .sum(),
+            _ => 0,
+        }
+    }
+
     /// Returns the build rows, at least one, that have the key. The keys must not be unique.
     #[inline]
     pub fn get_rows(&self, key_id: u32) -> &[u32] {

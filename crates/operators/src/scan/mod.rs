@@ -8,6 +8,7 @@ mod key_lookup;
 mod part_scanner;
 mod partials;
 mod pruning;
+mod sizing;
 
 pub use cache::{CacheStatistics, PartialCache};
 use cutwise_algebra::{Plan, Scan, ScanColumn};
@@ -17,6 +18,7 @@ use cutwise_types::{Batch, Error, Result, Value};
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub(crate) use pruning::{Verdict, decide_predicate, find_monotone_source};
+pub use sizing::{ScanSummary, measure_scan};
 
 use crate::LocalContext;
 use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan, translate_filters};

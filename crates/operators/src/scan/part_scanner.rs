@@ -14,6 +14,7 @@ use super::key_lookup::KeyLookup;
 use super::pruning::simplify_conjuncts;
 use super::{ROW_ID_COLUMN, list_columns};
 use crate::LocalContext;
+use crate::frequencies::SampledBlock;
 use crate::relation::take_indexes;
 use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan};
 use crate::stream::{Flow, Sink, try_continue};
@@ -74,6 +75,20 @@ impl<'a> PartScan<'a> {
         Ok(reader.count_selected_rows() as f64 / reader.rows.len() as f64)
     }
 
+    /// Restricts each of `blocks` to its live rows that satisfy the conjuncts.
+    pub fn select_rows(&self, blocks: &mut [SampledBlock]) -> Result<()> {
+        for blocks in blocks.chunk_by_mut(|left, right| std::ptr::eq(left.part, right.part)) {
+            let mut reader = BlockReader::new(blocks[0].part);
+            for block in blocks {
+                self.context.check_cancellation()?;
+                reader.start_block(block.block_index);
+                reader.apply_conjuncts(self.conjuncts)?;
+                block.selection = reader.selection.take();
+            }
+        }
+        Ok(())
+    }
+
     /// Counts the blocks of `segment` that zone maps do not exclude.
     pub fn count_candidate_blocks(&self, segment: &Segment) -> usize {
         let is_candidate =
@@ -93,7 +108,7 @@ impl<'a> PartScan<'a> {
             .filter(|_| self.filters.iter().all(may_pass))
     }
 
-    fn simplify_block_conjuncts(
+    pub fn simplify_block_conjuncts(
         &self,
         segment: Option<&Segment>,
         block_index: usize,

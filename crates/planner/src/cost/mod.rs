@@ -63,6 +63,10 @@ impl Cost {
         self.compute_seconds.midpoint(self.path_compute_seconds)
     }
 
+    pub fn get_elapsed_seconds(&self) -> f64 {
+        self.latency_seconds + self.transfer_seconds + self.get_elapsed_compute_seconds()
+    }
+
     /// Returns the cost of doing the same work again.
     pub fn get_work_score(&self) -> f64 {
         TRANSFER_WEIGHT * self.transfer_seconds + self.compute_seconds

@@ -50,7 +50,6 @@ impl Profile {
                 .as_ref()
                 .and_then(|ids| ids.iter().map(find_new_id).collect()),
             node_shares: self.node_shares.clone(),
-            sample: self.sample.clone(),
             reductions: self.reductions.clone(),
             partitioner: self.partitioner.clone(),
             ..*self

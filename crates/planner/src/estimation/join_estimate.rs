@@ -20,6 +20,8 @@ pub struct KeyMatch {
     domain_size: f64,
     /// The factor by which frequent keys raise the number of matching pairs.
     skew_factor: f64,
+    /// Whether a key filter has already confined both inputs to a part of the domain.
+    pub is_filtered: bool,
 }
 
 impl KeyMatch {
@@ -69,8 +71,16 @@ fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2]) -> f64 {
         counts.filter(|&count| count > 0.0).reduce(f64::min).unwrap_or(row_counts[side])
     });
     let (smaller_count, larger_count) = (left_count.min(right_count), left_count.max(right_count));
+    let is_self_join = keys.iter().all(|[left, right]| {
+        left.determinants.row.is_some()
+            && left.determinants.scanned_row_count == right.determinants.scanned_row_count
+            && left.estimate.domain_size == right.estimate.domain_size
+    });
     keys[1..].iter().map(get_size).fold(get_size(&keys[0]), |total, size| {
-        if total >= UNIQUE_RATIO * smaller_count {
+        if is_self_join {
+            // Each row matches itself.
+            (total * size).min(larger_count)
+        } else if total >= UNIQUE_RATIO * smaller_count {
             total * size.powf(EXTRA_KEY_EXPONENT)
         } else if total * size > larger_count {
             // The columns probably form the smaller table's key, and are correlated.
@@ -102,7 +112,13 @@ impl Profile {
             }
             _ => 1.0,
         };
-        KeyMatch { key_counts, skew_factor, domain_size: (domain_size * share).max(1.0), columns }
+        KeyMatch {
+            is_filtered: share < 1.0,
+            key_counts,
+            skew_factor,
+            domain_size: (domain_size * share).max(1.0),
+            columns,
+        }
     }
 
     /// The rows of `self`, the left input, stay on their nodes.
@@ -137,7 +153,11 @@ impl Profile {
                     column.estimate.is_nearly_unique &= is_right_key_unique;
                 }
                 let local_match_count = key_match.key_counts[0].local * fanout;
+                // A column that a key determines is at most as local as that key.
+                let remote_share =
+                    self.estimate_remote_share(join.keys.iter().map(|key| &key.left));
                 for column in &mut matches.columns {
+                    column.estimate.remote_share = column.estimate.remote_share.or(remote_share);
                     column.estimate.is_nearly_unique &= is_left_key_unique;
                     column.update_counts(|count| count.local = count.local.min(local_match_count));
                 }

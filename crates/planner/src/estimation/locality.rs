@@ -114,22 +114,4 @@ impl Estimator<'_> {
         let key_count = key_count.min(row_count);
         (key_count, (key_count / distinct_count).max(min_holder_count).max(1.0))
     }
-
-    /// Returns the share of the rows of `input` that are not on the node with most rows of their key,
-    /// if statistics describe a column of `keys`. Remote rows are assumed to go to random nodes.
-    pub fn estimate_remote_share(&self, input: &Candidate, keys: &[Expr]) -> Option<f64> {
-        let estimate_share = |key: &Expr| {
-            let source = input.profile.find_key_source(std::iter::once(key))?;
-            let table = self.statistics.get_table(source.table)?;
-            let (key_count, holder_count) = self.count_stored_keys(&source);
-            let other_count = (input.profile.node_count - 1.0).max(1.0);
-            let hits_per_node = -(-((holder_count - 1.0) / other_count).min(1.0)).ln_1p();
-            let remote_count = hits_per_node * other_count * key_count / holder_count;
-            Some(
-                (remote_count / table.row_count.max(1) as f64)
-                    .min(1.0 - input.profile.largest_share),
-            )
-        };
-        keys.iter().filter_map(estimate_share).reduce(f64::min)
-    }
 }

@@ -4,23 +4,26 @@ mod cardinality;
 mod feedback;
 pub mod join_estimate;
 mod locality;
+pub mod measured_scans;
 pub mod message_size;
 pub mod profile;
 pub mod reduction;
-pub mod sample;
 pub mod scan_profile;
 pub mod selectivity;
 pub mod tuple_count;
+pub mod unary_operators;
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::Statistics;
+use cutwise_algebra::{ScanSize, Statistics};
 
-use crate::ObservedSize;
+use crate::{FilteredScan, ObservedSize};
 
 /// The sources of the estimates.
 pub struct Estimator<'a> {
     pub statistics: &'a dyn Statistics,
     /// See [`PlanningContext::observed_sizes`](crate::PlanningContext::observed_sizes).
     pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
+    /// See [`PlanningContext::measured_scans`](crate::PlanningContext::measured_scans).
+    pub measured_scans: &'a [(FilteredScan, ScanSize)],
 }

@@ -10,7 +10,6 @@ use itertools::Itertools;
 
 use crate::candidate::compute_hash;
 use crate::estimation::reduction::Reductions;
-use crate::estimation::sample::RowSample;
 use crate::estimation::tuple_count::{Determinants, TupleCount};
 use crate::strategies::partitioning::Partitioner;
 
@@ -31,8 +30,6 @@ pub struct Profile {
     pub partition_keys: Option<Vec<ColumnId>>,
     /// Fact: that node is this function of `partition_keys`.
     pub partitioner: Option<Partitioner>,
-    /// Describes the columns that come from the leftmost scan.
-    pub sample: Option<Rc<RowSample>>,
     pub reductions: Reductions,
 }
 
@@ -76,6 +73,9 @@ pub struct ColumnEstimate {
     pub skew: f64,
     /// Whether grouping by this column would remove few rows, whatever the filters select.
     pub is_nearly_unique: bool,
+    /// The least share of the rows that are not on the node with most rows of their value. `None`
+    /// if no statistic of a fragmented table bounds it.
+    pub remote_share: Option<f32>,
 }
 
 /// A column with this many distinct values for each row is nearly unique.
@@ -105,6 +105,7 @@ impl ColumnEstimate {
             range: None,
             skew: 0.0,
             is_nearly_unique: false,
+            remote_share: None,
         }
     }
 
@@ -177,7 +178,6 @@ impl Profile {
             node_shares: Rc::default(),
             partition_keys: None,
             partitioner: None,
-            sample: None,
             reductions: Reductions::default(),
         }
     }
@@ -288,6 +288,7 @@ impl Profile {
         self.node_count = node_count;
         self.largest_share = 1.0 / node_count;
         self.node_shares = Rc::default();
+        self.columns.iter_mut().for_each(|column| column.estimate.remote_share = None);
         self.update_counts(|count| count.local = count.total);
         self.limit_distinct_counts();
     }

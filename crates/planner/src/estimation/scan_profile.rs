@@ -4,11 +4,9 @@ use std::rc::Rc;
 
 use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics};
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::Value;
 
 use crate::candidate::compute_hash;
 use crate::estimation::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
-use crate::estimation::sample::RowSample;
 use crate::estimation::selectivity::convert_to_float;
 use crate::estimation::tuple_count::{Determinant, TupleCount};
 
@@ -68,12 +66,6 @@ fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
         fragments.map(|&(home, row_count)| (home, row_count as f64 / profile.row_count)).collect();
     profile.node_count = profile.node_shares.len().max(1) as f64;
     profile.largest_share = profile.node_shares.first().map_or(1.0, |&(_, share)| share);
-    let samples = scan.columns.iter().filter_map(|(column, field)| {
-        let ScanColumn::Stored(index) = *column else { return None };
-        Some((field.id, statistics.columns.get(index)?.sample.clone()?))
-    });
-    let complete_row_count = (row_count == statistics.row_count).then_some(row_count);
-    profile.sample = RowSample::new(samples, complete_row_count).map(Rc::new);
 }
 
 fn estimate_stored_column(
@@ -89,14 +81,8 @@ fn estimate_stored_column(
     let numeric_range =
         range.and_then(|(low, high)| convert_to_float(low).zip(convert_to_float(high)));
     // Stored values compress by their order and repetition, which a message may lack.
-    let unordered_bytes = match (range, numeric_range) {
-        (_, Some((low, high))) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
-        (Some((Value::Text(low), Value::Text(high))), _) => {
-            let prefix_length =
-                low.bytes().zip(high.bytes()).take_while(|(low, high)| low == high).count();
-            ((low.len() + high.len() - 2 * prefix_length) as f64 / 4.0)
-                .max(domain_size.log2() / 8.0)
-        }
+    let unordered_bytes = match numeric_range {
+        Some((low, high)) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
         _ => domain_size.log2() / 8.0,
     };
     ColumnEstimate {
@@ -106,8 +92,22 @@ fn estimate_stored_column(
         null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
         value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
         range: numeric_range,
-        skew: (column.sample.as_ref())
-            .map_or(0.0, |sample| (sample.collision_probability - 1.0 / domain_size).max(0.0)),
+        skew: (f64::from(column.collision_probability) - 1.0 / domain_size).max(0.0),
         is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
+        remote_share: estimate_remote_share(table, domain_size, distinct_sum),
     }
+}
+
+/// Rows that are not on their value's main node are assumed to be on random nodes.
+fn estimate_remote_share(
+    table: &TableStatistics,
+    distinct_count: f64,
+    distinct_sum: f64,
+) -> Option<f32> {
+    let [(_, largest_row_count), _, ..] = table.fragment_row_counts[..] else { return None };
+    let other_count = (table.fragment_row_counts.len() - 1) as f64;
+    let hits_per_node = -(-((distinct_sum / distinct_count - 1.0) / other_count).min(1.0)).ln_1p();
+    let remote_count = (hits_per_node * other_count * distinct_count)
+        .min(table.row_count.saturating_sub(largest_row_count) as f64);
+    Some((remote_count / table.row_count.max(1) as f64) as f32)
 }

@@ -1,10 +1,9 @@
 //! Estimates for scalar expressions and predicates. They assume independent, uniform columns, and the
-//! table's sample corrects them.
-
-use std::rc::Rc;
+//! sizing pass corrects them.
 
 use cutwise_expression::{DatetimeFunction, Expr, Function};
 use cutwise_types::{DataType, Value};
+use itertools::izip;
 
 use crate::estimation::profile::{ColumnEstimate, Profile};
 
@@ -69,62 +68,45 @@ impl Profile {
             multiply(|input| input.distinct_count).min(estimate.domain_size).min(self.row_count);
         estimate.local_distinct_count =
             multiply(|input| input.local_distinct_count).min(estimate.distinct_count);
+        estimate.remote_share =
+            inputs.iter().filter_map(|input| input.remote_share).reduce(f32::min);
         estimate
     }
 
+    /// Returns the least [`ColumnEstimate::remote_share`] of `keys`.
+    pub fn estimate_remote_share<'a>(
+        &self,
+        keys: impl IntoIterator<Item = &'a Expr>,
+    ) -> Option<f32> {
+        keys.into_iter().filter_map(|key| self.estimate_expr(key).remote_share).reduce(f32::min)
+    }
+
     pub fn apply_filter(&mut self, predicate: &Expr) {
-        let row_count = self.row_count;
         let mut narrowed = self.clone();
-        let selectivity = narrowed.narrow_with_sample(predicate);
-        self.sample_rows(selectivity.max(1.0 / row_count));
-        for (column, narrowed) in self.columns.iter_mut().zip(&narrowed.columns) {
+        let selectivity = narrowed.narrow_columns(predicate).clamp(0.0, 1.0);
+        self.narrow_rows(&narrowed, selectivity.max(1.0 / self.row_count));
+    }
+
+    /// Keeps `selectivity` of the rows, which have the domains and ranges of `narrowed`.
+    pub fn narrow_rows(&mut self, narrowed: &Self, selectivity: f64) {
+        let originals: Vec<_> = self.columns.iter().map(|column| column.estimate).collect();
+        self.sample_rows(selectivity);
+        for (column, narrowed, original) in izip!(&mut self.columns, &narrowed.columns, originals) {
             let (estimate, narrowed) = (&mut column.estimate, narrowed.estimate);
+            let share = narrowed.domain_size / original.domain_size;
             *estimate = ColumnEstimate {
-                distinct_count: estimate.distinct_count.min(narrowed.distinct_count),
+                distinct_count: estimate.distinct_count.min(share * original.distinct_count),
                 local_distinct_count: estimate
                     .local_distinct_count
-                    .min(narrowed.local_distinct_count),
+                    .min(share * original.local_distinct_count),
                 ..narrowed
             };
         }
-        self.sample = narrowed.sample;
         self.limit_distinct_counts();
     }
 
     pub fn estimate_selectivity(&self, predicate: &Expr) -> f64 {
-        self.clone().narrow_with_sample(predicate)
-    }
-
-    /// As [`Self::narrow_columns`], and also narrows the columns that correlate with `predicate`.
-    fn narrow_with_sample(&mut self, predicate: &Expr) -> f64 {
-        let Some(input) = self.sample.clone() else {
-            return self.narrow_columns(predicate).clamp(0.0, 1.0);
-        };
-        let conjuncts = match predicate.as_call() {
-            Some((Function::And, arguments)) => arguments,
-            _ => std::slice::from_ref(predicate),
-        };
-        let originals: Vec<_> = self.columns.iter().map(|column| column.estimate).collect();
-        let (mut sample, mut sampled_selectivity, mut other_selectivity) =
-            ((*input).clone(), None, 1.0);
-        for conjunct in conjuncts {
-            let product = match sample.apply_predicate(conjunct) {
-                true => sampled_selectivity.get_or_insert(1.0),
-                false => &mut other_selectivity,
-            };
-            *product *= self.narrow_columns(conjunct).clamp(0.0, 1.0);
-        }
-        let Some(sampled_selectivity) = sampled_selectivity else { return other_selectivity };
-        for (column, original) in self.columns.iter_mut().zip(originals) {
-            if let Some(share) = sample.bound_distinct_share(&input, column.field.id) {
-                let estimate = &mut column.estimate;
-                estimate.distinct_count =
-                    estimate.distinct_count.min(share * original.distinct_count);
-            }
-        }
-        let selectivity = sample.correct_selectivity(&input, sampled_selectivity);
-        self.sample = Some(Rc::new(sample));
-        selectivity * other_selectivity
+        self.clone().narrow_columns(predicate).clamp(0.0, 1.0)
     }
 
     /// Returns the selectivity of `predicate`, and narrows the columns that it compares with
@@ -200,8 +182,6 @@ impl Profile {
         if let Some(column) = self.find_column_mut(value) {
             let estimate = &mut column.estimate;
             estimate.domain_size = (estimate.domain_size * fraction).max(1.0);
-            estimate.distinct_count *= fraction;
-            estimate.local_distinct_count *= fraction;
             estimate.null_fraction = 0.0;
             estimate.range = range;
         }

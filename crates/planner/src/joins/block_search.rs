@@ -627,6 +627,9 @@ impl<'a> BlockSearch<'a> {
         if keys.iter().any(|key| key.estimate.is_nearly_unique) {
             return Some(false);
         }
+        if planner.options.is_conservative {
+            return Some(true);
+        }
         // A missing aggregate can make a later join explode, whereas a small one costs little.
         let is_small = profile.get_largest_row_count() <= MAX_SMALL_ROW_COUNT;
         let reduces_rows = 2.0 * profile.count_tuples(&keys).total <= profile.row_count;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Scan, ScanColumn};
+use cutwise_algebra::{ExchangeKind, Plan, Scan};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{NodeSet, TableId};
@@ -12,7 +12,8 @@ use itertools::Itertools;
 use crate::candidate::{Candidate, compute_hash};
 use crate::hypergraph::{AtomSet, Decomposition, Hypergraph, JoinTree};
 use crate::joins::block::Block;
-use crate::output::routing::{OperatorEstimate, RoutedPlan, Stage, find_bottleneck};
+use crate::output::column_names::ColumnNames;
+use crate::output::routing::{OperatorEstimate, RoutedExchange, RoutedPlan, find_bottleneck};
 use crate::output::simplify::find_definition;
 use crate::planner::Planner;
 use crate::{ExplainedBag, Explanation, PlanningContext, Prediction};
@@ -118,7 +119,7 @@ pub fn list_decompositions(candidate: &Candidate) -> Vec<MappedDecomposition> {
 struct ExplainWriter<'a> {
     context: &'a PlanningContext<'a>,
     estimates: &'a BTreeMap<u64, OperatorEstimate>,
-    column_names: BTreeMap<ColumnId, String>,
+    column_names: &'a ColumnNames,
     lines: Vec<String>,
     bags: Vec<ExplainedBag>,
 }
@@ -131,9 +132,11 @@ pub fn explain_plan(
     homes: &NodeSet,
 ) -> Explanation {
     let context = planner.context;
-    let slowest =
-        routed.stages.iter().max_by(|left, right| left.busy_seconds.total_cmp(&right.busy_seconds));
-    let bottleneck = slowest.map(|stage| find_bottleneck(planner, stage));
+    let slowest = routed
+        .exchanges
+        .iter()
+        .max_by(|left, right| left.busy_seconds.total_cmp(&right.busy_seconds));
+    let bottleneck = slowest.map(|exchange| find_bottleneck(planner, exchange));
     // Every plan must pin every scanned fragment. Bytes depend on the plan, so they bound nothing.
     let latencies = context.graph.get_latencies(context.coordinator);
     let max_latency = homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
@@ -141,7 +144,7 @@ pub fn explain_plan(
     let mut writer = ExplainWriter {
         context,
         estimates: &routed.estimates,
-        column_names: BTreeMap::new(),
+        column_names: &routed.column_names,
         lines: Vec::new(),
         bags: Vec::new(),
     };
@@ -153,14 +156,13 @@ pub fn explain_plan(
     ));
     if let Some((cut, bytes)) = &bottleneck {
         writer.lines.push(format!(
-            "Predicted bottleneck: {bytes:.0} bytes across the {}",
+            "Bottleneck: {bytes:.0} bytes across the {}",
             cut.format_description(context.topology)
         ));
     }
     writer.lines.push(format!(
         "Lower bound: {bound_rounds:.1} rounds, the round trip to the farthest scanned node"
     ));
-    routed.plan.root.list_scans().iter().for_each(|scan| writer.name_columns(scan));
     if decompositions.is_empty() {
         writer.lines.push("Decomposition: width 1, internal bags: 0".to_owned());
         for scan in routed.plan.root.list_scans() {
@@ -169,7 +171,7 @@ pub fn explain_plan(
     }
     decompositions.iter().for_each(|mapped| writer.write_decomposition(mapped));
     writer.lines.push("Operators:".to_owned());
-    writer.write_operator(&routed.plan.root, 1, &mut routed.stages.iter());
+    writer.write_operator(&routed.plan.root, 1, &mut routed.exchanges.iter());
     writer.lines.push("Trees:".to_owned());
     routed
         .plan
@@ -186,22 +188,8 @@ impl ExplainWriter<'_> {
             .map_or_else(|| format!("t{}", table.0), |schema| schema.name.clone())
     }
 
-    fn name_columns(&mut self, scan: &Scan) {
-        let schema = (self.context.get_schema)(scan.table);
-        for (column, field) in &scan.columns {
-            let name = match *column {
-                ScanColumn::Stored(index) => {
-                    schema.as_ref().and_then(|schema| Some(&*schema.columns.get(index)?.name))
-                }
-                ScanColumn::HomeName => Some("cutwise_node"),
-                ScanColumn::RowId => Some("row id"),
-            };
-            self.column_names.extend(name.map(|name| (field.id, name.to_owned())));
-        }
-    }
-
     fn get_column_name(&self, id: ColumnId) -> String {
-        format!("{}{id}", self.column_names.get(&id).map_or("", String::as_str))
+        self.column_names.insert_names(&id.to_string())
     }
 
     fn format_nodes(&self, nodes: &NodeSet) -> String {
@@ -258,29 +246,43 @@ impl ExplainWriter<'_> {
         &mut self,
         plan: &Plan,
         depth: usize,
-        stages: &mut impl Iterator<Item = &'a Stage>,
+        exchanges: &mut impl Iterator<Item = &'a RoutedExchange>,
     ) {
         let mut text = match plan {
             Plan::Scan(scan) => format!("Scan {}", self.format_scan(scan)),
             Plan::At { nodes, .. } => format!("At {}", self.format_nodes(nodes)),
             Plan::Exchange(exchange) => {
-                format!("{} from {}", exchange.kind, self.format_nodes(&exchange.senders))
+                let kind = match &exchange.kind {
+                    ExchangeKind::ToHolders { keys, target, .. } => format!(
+                        "ToHolders [{}] of {}",
+                        keys.iter().format(", "),
+                        self.get_table_name(target.table)
+                    ),
+                    kind => kind.to_string(),
+                };
+                format!(
+                    "{} from {}",
+                    self.column_names.insert_names(&kind),
+                    self.format_nodes(&exchange.senders)
+                )
             }
             Plan::Lookup(lookup) => {
                 format!(
                     "Lookup [{}] in {}",
-                    lookup.keys.iter().join(", "),
+                    self.column_names.insert_names(&lookup.keys.iter().join(", ")),
                     self.format_scan(&lookup.scan)
                 )
             }
-            other => other.describe_operator(),
+            other => self.column_names.insert_names(&other.describe_operator()),
         };
-        let stage =
-            matches!(plan, Plan::Exchange(_) | Plan::Lookup(_)).then(|| stages.next()).flatten();
+        let exchange =
+            matches!(plan, Plan::Exchange(_) | Plan::Lookup(_)).then(|| exchanges.next()).flatten();
         if let Some(estimate) = self.estimates.get(&compute_hash(plan)) {
-            let row_count = stage.map_or(estimate.row_count, |stage| stage.row_count);
+            let row_count = exchange.map_or(estimate.row_count, |exchange| exchange.row_count);
             text += &format!(" (estimated rows={row_count:.0}");
-            text.extend(stage.map(|stage| format!(" bytes={:.0}", stage.transfer.total_bytes)));
+            text.extend(
+                exchange.map(|exchange| format!(" bytes={:.0}", exchange.transfer.total_bytes)),
+            );
             if estimate.cpu_seconds >= 0.001 {
                 text += &format!(" cpu={:.0} ms", estimate.cpu_seconds * 1e3);
             }
@@ -288,7 +290,7 @@ impl ExplainWriter<'_> {
         }
         self.lines.push(format!("{}{text}", "  ".repeat(depth)));
         for child in plan.list_children() {
-            self.write_operator(child, depth + 1, stages);
+            self.write_operator(child, depth + 1, exchanges);
         }
     }
 

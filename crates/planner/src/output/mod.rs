@@ -1,5 +1,7 @@
 //! Turns the chosen candidate into a distributed plan and its explanation.
 
+pub mod column_names;
 pub mod explain;
+pub mod limits;
 pub mod routing;
 pub mod simplify;

@@ -2,30 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{DistributedPlan, ExchangeKind, Plan, RouteIndex};
+use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex};
 use cutwise_topology::{Cut, Direction, Route};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
 use crate::candidate::{Candidate, compute_hash};
+use crate::cost::Cost;
 use crate::cost::network::{Collective, Transfer};
+use crate::output::column_names::ColumnNames;
+use crate::output::limits::choose_byte_limit;
 use crate::output::simplify::simplify_operator;
 use crate::planner::Planner;
 
 /// Below this ratio of busy time to latency, no packing can beat one shallow tree.
 const MIN_PACKING_RATIO: f64 = 0.15;
-/// An exchange whose guessed size needs longer than this is measured before it is sent: it gets a
-/// small `estimated_bytes`, so the executor aborts it at once if the guess was right.
-const MAX_GUESSED_SECONDS: f64 = 2.0;
-
 /// Advertised loads are seconds old, so they say little about the life of a longer transfer.
 const LOAD_HORIZON_SECONDS: f64 = 1.5;
-/// An exchange may exceed its estimate by this factor before the query is planned again.
-pub const SIZE_TOLERANCE: u64 = 4;
 
 pub struct RoutedPlan {
     pub plan: DistributedPlan,
+    pub column_names: ColumnNames,
     /// In the order of a preorder traversal of the plan.
-    pub stages: Vec<Stage>,
+    pub exchanges: Vec<RoutedExchange>,
     /// By the hash of each sub-plan. Empty unless an explanation is needed.
     pub estimates: BTreeMap<u64, OperatorEstimate>,
 }
@@ -37,10 +35,12 @@ pub struct OperatorEstimate {
 }
 
 /// An exchange or a lookup, with the prediction for its route.
-pub struct Stage {
+pub struct RoutedExchange {
     pub transfer: Transfer,
     /// The senders or the receivers, whichever are fewer.
     pub endpoints: NodeSet,
+    /// The first join that reads the rows.
+    pub join: Option<Join>,
     pub row_count: f64,
     pub busy_seconds: f64,
     pub busiest_link_bytes: f64,
@@ -48,11 +48,12 @@ pub struct Stage {
 
 struct Router<'a> {
     planner: &'a Planner<'a>,
+    plan_cost: Cost,
     /// The nodes that run an operator.
     participants: NodeSet,
     /// The first is a placeholder for the control route, which depends on the others.
     routes: Vec<Route>,
-    stages: Vec<Stage>,
+    exchanges: Vec<RoutedExchange>,
     estimates: BTreeMap<u64, OperatorEstimate>,
 }
 
@@ -65,55 +66,40 @@ pub fn route_plan(planner: &Planner, root: &Candidate, homes: &NodeSet) -> Resul
     let control_route = Route { trees: Vec::new() };
     let mut router = Router {
         planner,
+        plan_cost: root.cost,
         participants: homes.clone(),
         routes: vec![control_route],
-        stages: Vec::new(),
+        exchanges: Vec::new(),
         estimates: BTreeMap::new(),
     };
     let root = router.lower_candidate(root, &planner.coordinator_nodes)?;
-    let Router { participants, mut routes, stages, estimates, .. } = router;
+    let Router { participants, mut routes, exchanges, estimates, .. } = router;
     let trees = routes.iter().flat_map(|route| &route.trees);
     let members =
         trees.fold(participants, |members, (tree, _)| members.union(&tree.list_members()));
     let context = planner.context;
     let tree = context.graph.build_shallow_tree(context.coordinator, &members, context.seed);
     routes[0].trees.push((tree.ok_or_else(create_unreachable_error)?, 1));
-    Ok(RoutedPlan { plan: DistributedPlan { root, routes }, stages, estimates })
+    Ok(RoutedPlan {
+        column_names: ColumnNames::new(&root, context),
+        plan: DistributedPlan { root, routes },
+        exchanges,
+        estimates,
+    })
 }
 
-/// Refuses a plan whose known bytes cannot cross their cuts within the budget.
-pub fn check_time_budget(planner: &Planner, stages: &[Stage]) -> Result<()> {
-    let get_known_seconds = |Stage { transfer, .. }: &Stage| {
-        transfer.busy_seconds * transfer.known_share * transfer.get_time_share()
-    };
-    let known_seconds: f64 = stages.iter().map(get_known_seconds).sum();
-    let budget_seconds = planner.context.time_budget.as_secs_f64();
-    let slowest = stages
-        .iter()
-        .max_by(|left, right| get_known_seconds(left).total_cmp(&get_known_seconds(right)));
-    let Some(stage) = slowest.filter(|_| known_seconds > budget_seconds) else { return Ok(()) };
-    let (cut, bytes) = find_bottleneck(planner, stage);
-    let message = format!(
-        "the cheapest plan must move {:.0} bytes across the {}, and needs {known_seconds:.3} s; \
-         cutwise.max_query_time is {budget_seconds} s",
-        bytes * stage.transfer.known_share,
-        cut.format_description(planner.context.topology),
-    );
-    Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
-}
-
-/// Returns the cut that limits `stage`, and the bytes that cross it.
-pub fn find_bottleneck(planner: &Planner, stage: &Stage) -> (Cut, f64) {
+/// Returns the cut that limits `exchange`, and the bytes that cross it.
+pub fn find_bottleneck(planner: &Planner, exchange: &RoutedExchange) -> (Cut, f64) {
     let graph = planner.context.graph;
     let Some(Collective { root, terminals, direction, terminal_bytes, total_bytes }) =
-        &stage.transfer.collective
+        &exchange.transfer.collective
     else {
         // Routed messages have no root, so this reports the endpoint with the fewest links.
         let endpoint =
-            stage.endpoints.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
+            exchange.endpoints.iter().min_by_key(|&node| graph.get_outgoing_edges(node).len());
         let endpoint: NodeSet = endpoint.into_iter().collect();
         let cut = graph.find_min_cut(&graph.get_nodes().difference(&endpoint), &endpoint);
-        return (cut, stage.busiest_link_bytes);
+        return (cut, exchange.busiest_link_bytes);
     };
     let find_cut = |terminals: &NodeSet| {
         let mut cut = graph.find_cut_around(*root, terminals);
@@ -136,16 +122,22 @@ impl Router<'_> {
         let mut input_nodes = &*candidate.nodes;
         if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
             input_nodes = &input.nodes;
-            let route_index = self.add_stage(transfer, input, &candidate.nodes)?;
+            let route_index = self.add_exchange(transfer, input, &candidate.nodes)?;
             fill_transfer(
                 &mut plan,
-                self.choose_estimated_bytes(transfer, input),
+                choose_byte_limit(self.planner, self.plan_cost, transfer, input),
                 input,
                 route_index,
             );
         }
+        let first_input_index = self.exchanges.len();
         for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
             *child = self.lower_candidate(input, input_nodes)?;
+        }
+        if let Plan::Join(join) = &candidate.operator {
+            for exchange in &mut self.exchanges[first_input_index..] {
+                exchange.join.get_or_insert_with(|| Join::clone(join));
+            }
         }
         let plan = simplify_operator(plan);
         if self.planner.context.needs_explanation {
@@ -162,41 +154,15 @@ impl Router<'_> {
         Ok(Plan::At { nodes: NodeSet::clone(&candidate.nodes), input: Box::new(plan) })
     }
 
-    /// Returns the size that the executor checks an exchange against. A long transfer of guessed
-    /// size gets a small one, so that its senders report their true sizes instead of flooding a cut.
-    fn choose_estimated_bytes(&self, transfer: &Transfer, input: &Candidate) -> u64 {
-        let budget_ratio = self.planner.context.time_budget.as_secs_f64() / transfer.busy_seconds;
-        // A single sender checks its size before it sends, so it can go ahead if the guess was too
-        // high. Rounding may double the estimate.
-        let unmeasured_share = match input.nodes.len() {
-            1 => {
-                (MAX_GUESSED_SECONDS / transfer.busy_seconds).min(budget_ratio)
-                    / (2 * SIZE_TOLERANCE) as f64
-            }
-            _ => 0.0,
-        };
-        let share = match transfer.collective {
-            Some(_) if budget_ratio < 1.0 => transfer.known_share.max(unmeasured_share),
-            // Each sender of routed messages checks only its own bytes.
-            None if budget_ratio < 1.0 => {
-                budget_ratio / (SIZE_TOLERANCE * input.nodes.len() as u64) as f64
-            }
-            _ if transfer.known_share == 0.0 && transfer.busy_seconds > MAX_GUESSED_SECONDS => {
-                unmeasured_share
-            }
-            _ => 1.0,
-        };
-        (transfer.total_bytes * share) as u64
-    }
-
-    fn add_stage(
+    fn add_exchange(
         &mut self,
         transfer: &Transfer,
         input: &Candidate,
         receivers: &NodeSet,
     ) -> Result<RouteIndex> {
-        let mut stage = Stage {
+        let mut exchange = RoutedExchange {
             transfer: transfer.clone(),
+            join: None,
             endpoints: std::cmp::min_by_key(&*input.nodes, receivers, |nodes| nodes.len()).clone(),
             row_count: input.count_combined_rows(),
             busy_seconds: transfer.busy_seconds,
@@ -208,20 +174,25 @@ impl Router<'_> {
         if transfer.collective.is_none()
             && self.planner.estimator.find_observed_size(input).is_some()
         {
-            stage.transfer.known_share = 1.0;
+            exchange.transfer.known_share = 1.0;
         }
         self.participants = self.participants.union(&input.nodes);
         let route_index = match &transfer.collective {
-            Some(collective) => self.add_route(collective, &mut stage)?,
+            Some(collective) => self.add_route(collective, &mut exchange)?,
             None => 0,
         };
-        self.stages.push(stage);
+        self.exchanges.push(exchange);
         Ok(route_index)
     }
 
-    fn add_route(&mut self, collective: &Collective, stage: &mut Stage) -> Result<RouteIndex> {
+    fn add_route(
+        &mut self,
+        collective: &Collective,
+        exchange: &mut RoutedExchange,
+    ) -> Result<RouteIndex> {
         let context = self.planner.context;
-        let is_large = stage.busy_seconds > MIN_PACKING_RATIO * stage.transfer.latency_seconds;
+        let is_large =
+            exchange.busy_seconds > MIN_PACKING_RATIO * exchange.transfer.latency_seconds;
         let is_packed = is_large && self.planner.options.tree_packing;
         // Every member of a route sends a message, so a few terminals get a route of their own.
         if !is_packed
@@ -231,16 +202,16 @@ impl Router<'_> {
             return Ok(0);
         }
         let route = if is_packed {
-            let idle_graph =
-                (stage.busy_seconds > LOAD_HORIZON_SECONDS).then(|| context.graph.without_loads());
+            let idle_graph = (exchange.busy_seconds > LOAD_HORIZON_SECONDS)
+                .then(|| context.graph.without_loads());
             let packing = idle_graph
                 .as_ref()
                 .unwrap_or(context.graph)
                 .pack_trees(&collective.to_demand(), context.seed);
             let (route, cost) = packing.ok_or_else(create_unreachable_error)?;
-            stage.busy_seconds =
-                stage.busy_seconds.max(cost.seconds - stage.transfer.latency_seconds);
-            stage.busiest_link_bytes = cost.busiest_link_bytes;
+            exchange.busy_seconds =
+                exchange.busy_seconds.max(cost.seconds - exchange.transfer.latency_seconds);
+            exchange.busiest_link_bytes = cost.busiest_link_bytes;
             route
         } else {
             let tree = context.graph.build_shallow_tree(
@@ -257,15 +228,10 @@ impl Router<'_> {
     }
 }
 
-fn fill_transfer(
-    plan: &mut Plan,
-    estimated_bytes: u64,
-    input: &Candidate,
-    route_index: RouteIndex,
-) {
+fn fill_transfer(plan: &mut Plan, byte_limit: u64, input: &Candidate, route_index: RouteIndex) {
     match plan {
         Plan::Exchange(exchange) => {
-            exchange.estimated_bytes = estimated_bytes.min(1 << 50).next_power_of_two();
+            exchange.byte_limit = byte_limit;
             exchange.senders = NodeSet::clone(&input.nodes);
             exchange.fingerprint = input.get_fingerprint();
             if let ExchangeKind::Reduce { route, .. } | ExchangeKind::Broadcast { route } =

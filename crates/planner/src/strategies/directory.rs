@@ -19,9 +19,6 @@ use crate::strategies::partitioning::Partitioner;
 
 /// A directory is tried only if its keys have this many rows each.
 const MIN_ROWS_PER_KEY: f64 = 8.0;
-/// The assumed share of remote rows, if no statistic describes the keys. The executor stops an
-/// exchange that proves much larger, and the next plan knows its size.
-const ASSUMED_REMOTE_SHARE: f64 = 0.03;
 
 pub struct Directory {
     /// The keys, and the index of each key's node. These rows are on one node.
@@ -48,7 +45,7 @@ pub fn partition_by_directory(
     let key_count = input.profile.count_keys(keys).total;
     let is_promising = key_count * MIN_ROWS_PER_KEY <= input.count_combined_rows()
         && 2.0 * key_count >= input.profile.node_count
-        && planner.estimator.estimate_remote_share(input, keys).is_none_or(|share| share < 0.5)
+        && input.profile.estimate_remote_share(keys).is_some_and(|share| share < 0.5)
         && has_large_message(planner, input);
     if !is_promising && !planner.policy.tries_all_strategies() {
         return None;
@@ -135,10 +132,11 @@ pub fn move_remote_rows(
     let signatures: Vec<_> =
         input.profile.profile_keys(keys).iter().map(|key| key.signature).collect();
     let lineage = compute_hash(signatures);
-    let known_share = planner.estimator.estimate_remote_share(input, keys);
+    // The executor stops the exchange if more rows move, and the next plan knows their number.
+    let remote_share = input.profile.estimate_remote_share(keys).map_or(1.0, f64::from);
     let resident_share = input.nodes.intersection(receivers).len() as f64
         / input.nodes.len().max(receivers.len()) as f64
-        * (1.0 - known_share.unwrap_or(ASSUMED_REMOTE_SHARE));
+        * (1.0 - remote_share);
     let mut profile = input.profile.clone();
     profile.reductions = Default::default();
     let remote_count = ((1.0 - resident_share) * input.count_combined_rows())

@@ -56,6 +56,7 @@ pub fn send_to_owners(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -
         profile.partition_keys = keys.iter().map(Expr::as_column).collect();
         for (column, original) in profile.columns.iter_mut().zip(&input.profile.columns) {
             column.estimate.local_distinct_count = original.estimate.local_distinct_count;
+            column.estimate.remote_share = original.estimate.remote_share;
             // All composite keys with a NULL have one owner, which need not hold their parts.
             if matches!(keys, [key] if key.as_column() == Some(column.field.id)) {
                 column.origin = original.origin.clone().restrict_to_code();

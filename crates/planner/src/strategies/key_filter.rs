@@ -11,6 +11,7 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::DataType;
 
 use crate::candidate::{Candidate, Candidates};
+use crate::estimation::join_estimate::KeyMatch;
 use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, deliver_matches};
 
@@ -64,7 +65,15 @@ pub fn is_selective(
     keys: &[JoinKey],
 ) -> bool {
     let key_match = target.profile.match_keys(&source.profile, keys, JoinKind::Semi);
-    planner.policy.tries_all_strategies() || key_match.get_matched_share(0) <= MAX_MATCHED_SHARE
+    planner.policy.tries_all_strategies()
+        || assume_matched_share(planner, &key_match) <= MAX_MATCHED_SHARE
+}
+
+/// The estimates assume that the smaller key set lies in the larger. A conservative plan does not.
+fn assume_matched_share(planner: &Planner, key_match: &KeyMatch) -> f64 {
+    let assumes_dangling_keys = planner.options.is_conservative && !key_match.is_filtered;
+    let max_share = if assumes_dangling_keys { 1.0 - MAX_MATCHED_SHARE } else { 1.0 };
+    key_match.get_matched_share(0).min(max_share)
 }
 
 /// Returns a semijoin on `keys`, and its right input: the distinct right keys of `source`.
@@ -131,7 +140,7 @@ fn filter_rows(planner: &Planner, rows: &Rc<Candidate>, filter: &KeyFilter) -> R
     }
     let source = &filter.source.profile;
     let key_match = rows.profile.match_keys(source, filter.keys, JoinKind::Semi);
-    let matched_share = key_match.get_matched_share(0);
+    let matched_share = assume_matched_share(planner, &key_match);
     let share = matched_share + (1.0 - matched_share) * filter.false_positive_rate;
     let mut profile = rows.profile.clone();
     profile.keep_matches(filter.keys, &key_match, 0, share);

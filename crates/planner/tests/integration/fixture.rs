@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{HolderStatistics, KeySource, Plan, Statistics, TableStatistics};
-use cutwise_planner::{ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, plan_query};
+use cutwise_algebra::{HolderStatistics, KeySource, Plan, ScanSize, Statistics, TableStatistics};
+use cutwise_planner::{
+    FilteredScan, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, plan_query,
+};
 use cutwise_sql::{BindContext, CatalogRelation, Statement, bind, parse};
 use cutwise_topology::{Graph, Topology, TopologyKind};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema};
@@ -19,6 +21,7 @@ pub struct Fixture {
     pub schemas: Vec<Arc<TableSchema>>,
     pub statistics: Vec<Option<Arc<TableStatistics>>>,
     pub observed_sizes: BTreeMap<u32, ObservedSize>,
+    pub measured_scans: Vec<(FilteredScan, ScanSize)>,
     pub time_budget: Duration,
     pub needs_explanation: bool,
     /// The planner is cancelled once it has checked this many times.
@@ -35,6 +38,7 @@ impl Fixture {
             schemas: Vec::new(),
             statistics: Vec::new(),
             observed_sizes: BTreeMap::new(),
+            measured_scans: Vec::new(),
             time_budget: Duration::from_secs(60),
             needs_explanation: true,
             remaining_check_count: Cell::new(usize::MAX),
@@ -76,6 +80,8 @@ impl Fixture {
             time_budget: self.time_budget,
             memory_bytes: 1536 << 20,
             seed: 1,
+            max_useful_seconds: f64::INFINITY,
+            measured_scans: &self.measured_scans,
             observed_sizes: &self.observed_sizes,
             options,
             needs_explanation: self.needs_explanation,
@@ -86,7 +92,8 @@ impl Fixture {
                 Ok(())
             },
         };
-        plan_query(plan, &context)
+        let planned = plan_query(plan, &context)?;
+        planned.refusal.clone().map_or(Ok(planned), Err)
     }
 
     fn bind_statement(&self, sql: &str) -> Statement {

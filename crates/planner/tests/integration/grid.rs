@@ -1,8 +1,6 @@
 //! Tables that exist only as statistics, and a full-size grid made of them.
 
-use std::sync::Arc;
-
-use cutwise_algebra::{ColumnSample, ColumnStatistics, TableStatistics};
+use cutwise_algebra::{ColumnStatistics, TableStatistics};
 use cutwise_topology::TopologyKind;
 use cutwise_types::{NodeId, NodeSet, Value};
 use itertools::Itertools;
@@ -35,7 +33,7 @@ impl Fixture {
             null_count: 0,
             range: Some((Value::Integer(0), Value::Integer(value_count as i64 - 1))),
             encoded_bytes: (value_count as f32).log2() / 8.0,
-            sample: None,
+            collision_probability: 0.0,
         };
         let statistics = TableStatistics {
             row_count,
@@ -47,18 +45,6 @@ impl Fixture {
         };
         let definitions = columns.iter().map(|(name, ..)| format!("{name} BIGINT")).join(", ");
         self.create_table(&format!("{name} ({definitions})"), Some(homes), Some(statistics));
-    }
-
-    /// Gives a column a sample of 1,000 rows.
-    pub fn model_sample(
-        &mut self,
-        table_index: usize,
-        column_index: usize,
-        get_value: fn(i64) -> i64,
-    ) {
-        let values = (0..1000).map(|row| Value::Integer(get_value(row))).collect();
-        Arc::make_mut(self.statistics[table_index].as_mut().unwrap()).columns[column_index]
-            .sample = Some(Arc::new(ColumnSample::new(Arc::new(values))));
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{Exchange, Plan};
-use cutwise_planner::{ObservedSize, PlannerOptions, SIZE_TOLERANCE};
+use cutwise_algebra::{Exchange, Plan, ScanSize};
+use cutwise_planner::{ObservedSize, PlannerOptions, list_filtered_scans};
 use cutwise_topology::{Graph, Outages, TopologyKind};
 use cutwise_types::{NodeId, SqlState};
 use itertools::Itertools;
@@ -152,8 +152,7 @@ fn plan_until_sizes_fit(
         let planned =
             fixture.plan_query(plan, PlannerOptions::default()).map_err(|error| error.state)?;
         let exchanges = list_exchanges(&planned.plan.root);
-        let is_oversize =
-            |exchange: &&&Exchange| byte_count > exchange.estimated_bytes * SIZE_TOLERANCE;
+        let is_oversize = |exchange: &&&Exchange| byte_count > exchange.byte_limit;
         let Some(exchange) = exchanges.iter().rfind(is_oversize) else { return Ok(()) };
         let size = ObservedSize {
             is_complete: false,
@@ -184,11 +183,9 @@ fn guessed_size_is_measured_before_it_is_refused() {
     let exchanges = list_exchanges(&root);
     assert!(!exchanges.is_empty());
     for exchange in exchanges {
-        // The cut carries 750 kB a second.
-        assert!(
-            (750_000..=1_500_000).contains(&(exchange.estimated_bytes * SIZE_TOLERANCE)),
-            "{root}"
-        );
+        // Each has one sender, which checks its size first. The cut carries 45 MB within the budget.
+        assert_eq!(exchange.senders.len(), 1);
+        assert!((45_000_000..=56_000_000).contains(&exchange.byte_limit), "{root}");
     }
     assert_eq!(plan_until_sizes_fit(&mut fixture, &plan, 1_000_000), Ok(()));
     assert_eq!(
@@ -218,13 +215,19 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let customer = ("customer", 1_000_000, 1.0);
     fixture.model_table("bills", Some(1), 1_000_000, &[customer, ("status", 2, 1.0)]);
     fixture.model_table("visits", Some(2), 100_000, &[customer]);
-    fixture.model_sample(0, 1, |row| (row < 10).into());
-    let [majority_bytes, rare_bytes] = [0, 1].map(|status| {
-        let plan = fixture.bind_query(&format!(
-            "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
-        ));
-        fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.busiest_link_bytes
-    });
+    let [majority_bytes, rare_bytes] =
+        [(0, 990_000.0), (1, 10_000.0)].map(|(status, row_count)| {
+            let plan = fixture.bind_query(&format!(
+                "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
+            ));
+            let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
+            fixture.measured_scans = vec![(list_filtered_scans(&plan, &fixture).remove(0), size)];
+            fixture
+                .plan_query(&plan, PlannerOptions::default())
+                .unwrap()
+                .prediction
+                .busiest_link_bytes
+        });
     assert!(4.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
 }
 

@@ -1,0 +1,102 @@
+//! The sizing pass, feedback between queries, and the limits that stop a mispredicted plan.
+
+use cutwise_engine::TestCluster;
+use cutwise_types::{NodeId, SqlState};
+
+use crate::harness::build_ring;
+
+const SCHEMA: &str = "
+    CREATE TABLE bills (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's001');
+    CREATE TABLE visits (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's002');";
+
+/// Nearly all bills have status 0 and nearly no visit does, but both have 1,000 statuses.
+async fn start_loaded_cluster() -> TestCluster {
+    let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
+    for (node, table, status) in [(1, "bills", 0), (2, "visits", 1)] {
+        let sql = format!(
+            "INSERT INTO {table} SELECT i * i * 7919 % 1000000000039,
+                 CASE WHEN i < 1000 THEN i ELSE {status} END, i * i % 999983
+             FROM generate_series(0::bigint, 39999) i"
+        );
+        cluster.run_sql(NodeId(node), &sql).await.unwrap();
+    }
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    cluster
+}
+
+/// Returns the rows of the last statement of `sql`, and its attempts.
+async fn run_query(cluster: &TestCluster, sql: &str) -> (String, u32) {
+    let rows = cluster.run_sql(NodeId(0), sql).await.unwrap().format_rows();
+    let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
+    (rows.join("\n"), records[0].measurements.attempt_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
+    let cluster = start_loaded_cluster().await;
+    let build_query = |limit: u32| {
+        format!(
+            "SELECT count(*) FROM bills b JOIN visits v USING (customer)
+             WHERE b.status = 0 AND v.status BETWEEN 2 AND {limit}"
+        )
+    };
+    let explain = format!("SET cutwise.shape_feedback = off; EXPLAIN ANALYZE {}", build_query(500));
+    for _ in 0..2 {
+        let (text, attempt_count) = run_query(&cluster, &explain).await;
+        assert_eq!(attempt_count, 2, "{text}");
+        for expected in
+            ["Attempt 1: Reduce", "had 39001 rows", "Sizing pass", "Attempt 2: finished"]
+        {
+            assert!(text.contains(expected), "{text}");
+        }
+    }
+    for (limit, expected_count) in [(500, 2), (510, 1), (490, 1)] {
+        assert_eq!(run_query(&cluster, &build_query(limit)).await, ("0".into(), expected_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_plan_is_sized_before_it_runs() {
+    let cluster = start_loaded_cluster().await;
+    let query = "SELECT count(*) FROM bills b JOIN visits v USING (customer)
+        WHERE b.status <> 0 AND v.status < 600";
+    let mut byte_counts = Vec::new();
+    for value in ["off", "on"] {
+        let settings =
+            format!("SET cutwise.sizing_pass = {value}; SET cutwise.shape_feedback = off");
+        assert_eq!(run_query(&cluster, &format!("{settings}; {query}")).await, ("599".into(), 1));
+        run_query(&cluster, &format!("{settings}; EXPLAIN ANALYZE {query}")).await;
+        let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
+        byte_counts.push(records[0].measurements.total_bytes);
+    }
+    assert!(10 * byte_counts[1] < byte_counts[0], "{byte_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn join_with_too_many_pairs_is_refused_by_name_unless_it_stops_early() {
+    let cluster = start_loaded_cluster().await;
+    let join = "FROM bills a JOIN bills b USING (status) WHERE (a.amount + b.amount) % 7 = 3";
+    let setting = "SET cutwise.max_query_time = '2s'";
+    let sql = format!("{setting}; SELECT count(*) {join}");
+    let error = cluster.run_sql(NodeId(0), &sql).await.map(drop).unwrap_err();
+    assert_eq!(error.state, SqlState::LIMIT_EXCEEDED);
+    assert!(error.message.contains("[bills.status#") && error.message.contains("s001"), "{error}");
+    let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
+    assert_eq!(records[0].measurements.attempt_count, 2);
+
+    let sql = format!("{setting}; SELECT EXISTS (SELECT {join})");
+    assert_eq!(run_query(&cluster, &sql).await.0, "t");
+}
+
+#[tokio::test(start_paused = true)]
+async fn explain_shows_the_plan_of_a_refused_query() {
+    let cluster = start_loaded_cluster().await;
+    let query = "SELECT count(*) FROM bills JOIN visits USING (customer)";
+    let setting = "SET cutwise.max_query_time = '10ms'";
+    let error =
+        cluster.run_sql(NodeId(0), &format!("{setting}; {query}")).await.map(drop).unwrap_err();
+    assert_eq!(error.state, SqlState::LIMIT_EXCEEDED);
+    assert!(error.message.contains("bills.customer#"), "{error}");
+    let (text, _) = run_query(&cluster, &format!("{setting}; EXPLAIN {query}")).await;
+    assert!(text.contains("Scan visits") && text.contains("Refused: the cheapest plan"), "{text}");
+}

@@ -1,0 +1,170 @@
+//! Calls the planner, and decides whether its input is worth a sizing pass.
+
+use std::sync::Arc;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_job::{JobResult, MeshView};
+use cutwise_metadata::{IndexPolicy, StatisticsView};
+use cutwise_planner::{
+    FilteredScan, PlannedQuery, PlanningContext, list_filtered_scans, plan_query,
+};
+use cutwise_runtime::{run_compute, yield_if_preempted};
+use cutwise_topology::Graph;
+use cutwise_types::{Error, SqlState, TableId};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::QueryRun;
+use super::feedback::{KnownSizes, SizeSource};
+use super::planning::classify_error;
+
+/// The time of a sizing pass beyond its round trip.
+const SIZING_SECONDS: f64 = 0.015;
+/// A plan on guessed sizes runs only if it takes less than this many sizing passes.
+const MAX_GUESSED_COST_RATIO: f64 = 3.0;
+/// The same for a plan on the sizes of an earlier query of the shape.
+const MAX_INHERITED_COST_RATIO: f64 = 10.0;
+
+impl QueryRun<'_> {
+    pub(super) async fn call_planner(
+        &self,
+        catalog: &Arc<CatalogSnapshot>,
+        view: &MeshView,
+        index_policy: IndexPolicy,
+    ) -> JobResult<PlannedQuery> {
+        let statistics = Arc::new(StatisticsView { metadata: self.metadata.clone(), index_policy });
+        let graph = Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state()));
+        let scans = list_filtered_scans(&self.request.plan, &*statistics);
+        let mut sizes = self.load_known_sizes(&scans);
+        let search = |sizes, max_seconds| {
+            self.search_plan(catalog, &graph, &statistics, &scans, sizes, max_seconds)
+        };
+        let is_measurable = self.request.options.planner.sizing_pass && !scans.is_empty();
+        if sizes.source != SizeSource::ThisQuery {
+            if !self.retrier.get_feedback().has_misestimate() {
+                let max_seconds = match is_measurable && self.request.plan.list_scans().len() > 1 {
+                    true => self.compute_max_unmeasured_seconds(sizes.source, &graph),
+                    false => f64::INFINITY,
+                };
+                let planned = search(sizes.clone(), max_seconds).await?;
+                if planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
+                    return Ok(planned);
+                }
+            }
+            let (start_time, mut scan_sizes) = (Instant::now(), Vec::new());
+            if is_measurable {
+                scan_sizes = self.run_sizing_pass(&scans, catalog, &graph).await?;
+                self.record_step(start_time, "Sizing pass".to_owned());
+            }
+            sizes.set_scan_sizes(scan_sizes);
+            *self.known_sizes.lock() = Some(sizes.clone());
+        }
+        let planned = search(sizes.clone(), f64::INFINITY).await?;
+        if planned.refusal.is_none() || sizes.exchange_sizes.is_empty() {
+            return Ok(planned);
+        }
+        // The sizes of an earlier query never justify a refusal.
+        sizes.exchange_sizes.clear();
+        *self.known_sizes.lock() = Some(sizes.clone());
+        search(sizes, f64::INFINITY).await
+    }
+
+    fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
+        let find_sizes = || {
+            let count_rows =
+                |&table| self.metadata.get_table(table).map_or(0.0, |table| table.row_count as f64);
+            let row_counts: Vec<_> = self
+                .tables
+                .iter()
+                .map(count_rows)
+                .chain(scans.iter().map(|scan| scan.assumed_row_count))
+                .collect();
+            (self.shape_feedback.find_sizes(self.shape, &row_counts))
+                .filter(|_| self.request.options.planner.shape_feedback)
+                .unwrap_or_else(|| KnownSizes::new(row_counts))
+        };
+        self.known_sizes.lock().get_or_insert_with(find_sizes).clone()
+    }
+
+    /// Passes what this query measured to the later queries of its shape.
+    pub(super) fn save_known_sizes(&self) {
+        if let Some(sizes) =
+            self.known_sizes.lock().take().filter(|_| self.request.options.planner.shape_feedback)
+        {
+            self.shape_feedback
+                .record_sizes(self.shape, sizes.add_feedback(self.retrier.get_feedback()));
+        }
+    }
+
+    fn compute_max_unmeasured_seconds(&self, source: SizeSource, graph: &Graph) -> f64 {
+        let latencies = graph.get_latencies(self.node.id);
+        let latency_seconds =
+            self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
+        let ratio = if source == SizeSource::Statistics {
+            MAX_GUESSED_COST_RATIO
+        } else {
+            MAX_INHERITED_COST_RATIO
+        };
+        ratio * (2.0 * f64::from(latency_seconds) + SIZING_SECONDS)
+    }
+
+    async fn search_plan(
+        &self,
+        catalog: &Arc<CatalogSnapshot>,
+        graph: &Arc<Graph>,
+        statistics: &Arc<StatisticsView>,
+        scans: &[FilteredScan],
+        sizes: KnownSizes,
+        max_useful_seconds: f64,
+    ) -> JobResult<PlannedQuery> {
+        let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
+        let (graph, statistics, seed) = (graph.clone(), statistics.clone(), self.route_seed);
+        let feedback = self.retrier.get_feedback();
+        let sizes = sizes.add_feedback(feedback);
+        let mut options = self.request.options.clone();
+        options.planner.speculative_arithmetic = feedback.allows_speculative_arithmetic;
+        options.planner.eager_aggregation = feedback.allows_eager_aggregation;
+        if options.forces_replanning && feedback.replan_count > 0 {
+            let seed = options.planner.perturbation_seed.unwrap_or(0);
+            options.planner.perturbation_seed =
+                Some(seed.wrapping_add(feedback.replan_count as u64));
+        }
+        options.planner.failed_prefix_count = sizes.failed_prefix_count;
+        options.planner.is_conservative = sizes.is_conservative;
+        let measured_scans: Vec<_> = (scans.iter().zip(sizes.scan_sizes))
+            .filter_map(|(scan, size)| Some((scan.clone(), size?)))
+            .collect();
+        let cancellation = CancellationToken::new();
+        let (_guard, start_time) = (cancellation.clone().drop_guard(), Instant::now());
+        let planned = run_compute(move || {
+            let check_cancellation = || {
+                yield_if_preempted();
+                match cancellation.is_cancelled() {
+                    true => Err(Error::new(SqlState::CANCELLED, "the query was cancelled")),
+                    false => Ok(()),
+                }
+            };
+            let get_schema = |table: TableId| catalog.get_table_by_id(table).cloned();
+            let context = PlanningContext {
+                coordinator: node.id,
+                graph: &graph,
+                topology: &catalog.topology,
+                statistics: &*statistics,
+                get_schema: &get_schema,
+                time_budget: options.max_query_time,
+                max_useful_seconds,
+                memory_bytes: node.resources.memory.get_limit_bytes(),
+                seed,
+                observed_sizes: &sizes.exchange_sizes,
+                measured_scans: &measured_scans,
+                options: options.planner,
+                needs_explanation: true,
+                check_cancellation: &check_cancellation,
+            };
+            plan_query(&plan, &context)
+        })
+        .await;
+        self.record_step(start_time, "Planning".to_owned());
+        planned.map_err(classify_error)
+    }
+}

@@ -1,0 +1,123 @@
+//! Bounds the damage of a wrong estimate: the sizes at which the executor stops a plan, and the refusal
+//! of a plan that is known to be too slow.
+
+use cutwise_algebra::Plan;
+use cutwise_types::{Error, Result, SqlState};
+
+use crate::candidate::Candidate;
+use crate::cost::Cost;
+use crate::cost::network::Transfer;
+use crate::output::routing::{RoutedExchange, RoutedPlan, find_bottleneck};
+use crate::planner::Planner;
+
+/// An operator may delay a plan by this many times the plan's predicted time. A new attempt would
+/// cost about as much: it repeats the work so far, and its plan is no cheaper than this one seemed.
+const MAX_DELAY_RATIO: f64 = 2.0;
+/// Aborting, a sizing pass and planning again take about this long beside that.
+const REPLANNING_SECONDS: f64 = 0.05;
+/// The least and the greatest CPU time for one pair of a join, with the operators that read it.
+const PAIR_SECONDS: (f64, f64) = (4e-9, 50e-9);
+
+fn compute_max_delay_seconds(plan_cost: Cost) -> f64 {
+    MAX_DELAY_RATIO * plan_cost.get_elapsed_seconds() + REPLANNING_SECONDS
+}
+
+/// Keeps three significant bits, so that the plans of similar queries compress each other.
+fn round_limit(limit: f64) -> u64 {
+    let limit = limit.clamp(8.0, 1e18) as u64;
+    limit.next_multiple_of(1 << (limit.ilog2() - 2))
+}
+
+/// Returns the most bytes that one rank may send in the exchange of `input`.
+pub fn choose_byte_limit(
+    planner: &Planner,
+    plan_cost: Cost,
+    transfer: &Transfer,
+    input: &Candidate,
+) -> u64 {
+    let budget_seconds = planner.context.time_budget.as_secs_f64();
+    let max_seconds = (transfer.busy_seconds + compute_max_delay_seconds(plan_cost))
+        .min(budget_seconds / transfer.get_time_share());
+    let link_bytes = max_seconds * planner.network.link_rate;
+    let total_bytes = match transfer.busy_seconds > 0.0 {
+        true => max_seconds * transfer.total_bytes / transfer.busy_seconds,
+        false => link_bytes,
+    };
+    let is_affordable = transfer.busy_seconds <= max_seconds;
+    let limit = match transfer.collective {
+        // A single sender checks its size before it sends.
+        _ if input.nodes.len() == 1 => total_bytes,
+        Some(_) if is_affordable => total_bytes,
+        // The senders report their true sizes instead of flooding a cut for the whole budget.
+        Some(_) => 0.0,
+        // No rank sees the sum of routed messages, so each sender gets twice the largest share.
+        None if is_affordable => total_bytes * (2.0 * input.profile.largest_share).min(1.0),
+        None => total_bytes / input.nodes.len() as f64,
+    };
+    round_limit(
+        limit.max((REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate),
+    )
+}
+
+/// Returns the most pairs that a join of `root`, lowered to `plan`, may enumerate on one rank.
+pub fn choose_max_pair_count(planner: &Planner, root: &Candidate, plan: &Plan) -> Option<u64> {
+    let stops_join = |plan: &Plan| matches!(plan, Plan::Sort { input, limit: Some(_), .. } if streams_join(input));
+    if plan.contains_operator(&stops_join) {
+        return None;
+    }
+    let budget_seconds = planner.context.time_budget.as_secs_f64().max(REPLANNING_SECONDS);
+    let compute_seconds = root.cost.get_elapsed_compute_seconds();
+    let pair_seconds = match compute_seconds > budget_seconds {
+        // The prediction may be twice too high.
+        true => {
+            (compute_seconds / 2.0 / count_largest_join(root)).clamp(PAIR_SECONDS.0, PAIR_SECONDS.1)
+        }
+        false => PAIR_SECONDS.0,
+    };
+    // No further plan follows a conservative one.
+    let max_seconds = match planner.context.options.is_conservative {
+        true => budget_seconds,
+        false => budget_seconds.min(compute_seconds + compute_max_delay_seconds(root.cost)),
+    };
+    Some(round_limit(max_seconds / pair_seconds))
+}
+
+/// Whether a consumer of `plan` that needs no more rows stops a join.
+fn streams_join(plan: &Plan) -> bool {
+    match plan {
+        Plan::Join(_) => true,
+        Plan::Aggregate(aggregate) if !aggregate.is_optional => false,
+        Plan::Window(_) => false,
+        _ => plan.list_children().into_iter().any(streams_join),
+    }
+}
+
+fn count_largest_join(candidate: &Candidate) -> f64 {
+    let is_join = matches!(candidate.operator, Plan::Join(_));
+    let row_count = if is_join { candidate.profile.get_largest_row_count() } else { 1.0 };
+    candidate.inputs.iter().map(|input| count_largest_join(input)).fold(row_count, f64::max)
+}
+
+/// Refuses a plan whose known bytes cannot cross their cuts within the budget.
+pub fn check_time_budget(planner: &Planner, routed: &RoutedPlan) -> Result<()> {
+    let exchanges = &routed.exchanges;
+    let get_known_seconds = |RoutedExchange { transfer, .. }: &RoutedExchange| {
+        transfer.busy_seconds * transfer.known_share * transfer.get_time_share()
+    };
+    let known_seconds: f64 = exchanges.iter().map(get_known_seconds).sum();
+    let budget_seconds = planner.context.time_budget.as_secs_f64();
+    let slowest = exchanges
+        .iter()
+        .max_by(|left, right| get_known_seconds(left).total_cmp(&get_known_seconds(right)));
+    let Some(exchange) = slowest.filter(|_| known_seconds > budget_seconds) else { return Ok(()) };
+    let (cut, bytes) = find_bottleneck(planner, exchange);
+    let describe_join = |join| routed.column_names.insert_qualified_names(&format!(" for {join}"));
+    let purpose = exchange.join.as_ref().map(describe_join).unwrap_or_default();
+    let message = format!(
+        "the cheapest plan must move {:.0} bytes across the {}{purpose}, and needs {known_seconds:.3} s; \
+         cutwise.max_query_time is {budget_seconds} s",
+        bytes * exchange.transfer.known_share,
+        cut.format_description(planner.context.topology),
+    );
+    Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
+}
