@@ -13,8 +13,9 @@ use crate::database::{Answer, Database, format_node_name};
 /// and prevents that rewrite. To the cluster, the marker is a comment.
 const OPAQUE_MARKER: &str = "/* opaque */";
 /// Enclose an ordered query. PostgreSQL would otherwise drop an unused window with its sort, or merge
-/// the query's joins with those around it and reorder them.
-const MATERIALIZATION_MARKERS: [&str; 2] = ["/* materialize */", "/* end */"];
+/// the query's joins with those around it and reorder them. `OFFSET 0` and a test of the whole row
+/// prevent both.
+const ISOLATION_MARKERS: [&str; 2] = ["/* isolate */", "/* end */"];
 
 pub struct Postgres {
     runtime: Runtime,
@@ -50,8 +51,11 @@ impl Postgres {
         let mut sql = sql
             .replace("current_node()", &node_name)
             .replace(OPAQUE_MARKER, "AND now() IS NOT NULL")
-            .replace(MATERIALIZATION_MARKERS[0], "WITH ordered AS MATERIALIZED (")
-            .replace(MATERIALIZATION_MARKERS[1], ") SELECT * FROM ordered");
+            .replace(ISOLATION_MARKERS[0], "SELECT * FROM (SELECT * FROM (")
+            .replace(
+                ISOLATION_MARKERS[1],
+                ") ordered OFFSET 0) isolated WHERE isolated::text <> '' OFFSET 0",
+            );
         let mut answer = Answer::default();
         if let Some((table, _)) =
             sql.strip_prefix("CREATE TABLE ").and_then(|rest| rest.split_once(' '))

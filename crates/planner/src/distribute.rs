@@ -5,11 +5,11 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Combine, Marginals, Plan, RelationId};
 use cutwise_expression::{Expr, Field};
-use cutwise_types::{Error, NodeSet, Result};
+use cutwise_types::{Error, Result};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
-use crate::estimation::profile::{ColumnEstimate, Origin, Profile};
+use crate::estimation::profile::{ColumnEstimate, Origin};
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::plan_join_rows;
 use crate::planner::Planner;
@@ -17,6 +17,7 @@ use crate::strategies::aggregate::plan_aggregate;
 use crate::strategies::join_placement::{create_join, join_elsewhere};
 use crate::strategies::recursion::plan_recursive;
 use crate::strategies::sort::plan_sort;
+use crate::strategies::union::plan_union;
 use crate::strategies::window::plan_window;
 
 /// The body of a `Let` is planned once for each placement of its value, so only this many
@@ -72,7 +73,7 @@ impl Planner<'_> {
             Plan::Sort { input, keys, offset, limit } => {
                 vec![plan_sort(self, input, keys, *offset, *limit)?]
             }
-            Plan::UnionAll { inputs, fields } => self.plan_union(inputs, fields)?,
+            Plan::UnionAll { inputs, fields } => plan_union(self, inputs, fields)?,
             Plan::Let { id, value, body } => self.plan_let(*id, value, body)?,
             Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
             Plan::Recursive(recursive) => plan_recursive(self, recursive)?,
@@ -103,32 +104,6 @@ impl Planner<'_> {
     ) -> Candidates {
         let partitioned = inputs.iter().flat_map(|input| self.colocate_rows(input, keys));
         partitioned.map(|input| self.apply_operator(operator.clone(), &input)).collect()
-    }
-
-    fn plan_union(&self, inputs: &[Plan], fields: &[Field]) -> Result<Candidates> {
-        let inputs: Vec<Candidates> =
-            inputs.iter().map(|input| self.distribute_plan(input)).try_collect()?;
-        let cheapest = inputs.iter().map(|candidates| candidates[0].clone()).collect();
-        let gathered =
-            inputs.iter().map(|candidates| self.gather_cheapest(candidates)).try_collect()?;
-        Ok(vec![self.create_union(cheapest, fields), self.create_union(gathered, fields)])
-    }
-
-    pub fn create_union(&self, inputs: Candidates, fields: &[Field]) -> Rc<Candidate> {
-        let nodes = inputs.iter().fold(NodeSet::new(), |nodes, input| nodes.union(&input.nodes));
-        if nodes.is_empty() {
-            return self.create_leaf(Plan::empty(fields.to_vec()), 0.0);
-        }
-        let profiles = inputs.iter().map(|input| &input.profile).collect_vec();
-        let profile = Profile::union(&profiles, fields, nodes.len() as f64);
-        let operator =
-            Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields: fields.to_vec() };
-        self.estimator.apply_feedback(self.create_candidate(
-            operator,
-            inputs,
-            Rc::new(nodes),
-            profile,
-        ))
     }
 
     fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<Candidates> {

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use cutwise_algebra::{AggregateFunction, JoinKind, Plan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Function};
-use cutwise_types::TableId;
+use cutwise_types::{Result, TableId};
 
+use crate::parser::create_limit_error;
 use crate::predicate::{ColumnSet, count_nodes, references_any};
+
+const MAX_PLAN_DEPTH: usize = 400;
 
 /// The stored columns that are declared `NOT NULL`.
 pub type NotNullColumns = BTreeSet<(TableId, usize)>;
@@ -98,7 +101,14 @@ pub fn measure_size(plan: &Plan) -> usize {
     size
 }
 
-pub fn measure_depth(plan: &Plan) -> usize {
+pub fn check_depth(plan: Plan) -> Result<Plan> {
+    if measure_depth(&plan) > MAX_PLAN_DEPTH {
+        return Err(create_limit_error("nested plan operators", MAX_PLAN_DEPTH));
+    }
+    Ok(plan)
+}
+
+fn measure_depth(plan: &Plan) -> usize {
     1 + plan.list_children().into_iter().map(measure_depth).max().unwrap_or(0)
 }
 

@@ -112,8 +112,12 @@ impl QueryGenerator<'_> {
                 }
                 Some(family) => list_aggregate_templates(family),
             };
-            let call =
+            let mut call =
                 generator.expand_template(templates, &scope, family.unwrap_or(Family::Integer), 1);
+            if call == "count(*)@" && generator.choices.draw_boolean(30) {
+                let column = generator.choices.draw_item(&scope.unique_key);
+                call = format!("count({}.*)@", column.split('.').next().unwrap_or_default());
+            }
             let filter = generator.generate_optional(12, |generator| {
                 format!(
                     " FILTER (WHERE {})",

@@ -168,6 +168,17 @@ impl QueryGenerator<'_> {
             .map_or("true".into(), |(left, right)| format!("{} = {}", left.sql, right.sql))
     }
 
+    fn draw_band_width(&mut self, family: Family) -> Option<&'static str> {
+        let widths = match family {
+            Family::Integer | Family::Date => ["1", "3", "9"],
+            Family::Timestamp => {
+                ["INTERVAL '227 hours'", "INTERVAL '9 days'", "INTERVAL '1 month'"]
+            }
+            _ => return None,
+        };
+        Some(self.choices.draw_item(&widths))
+    }
+
     /// Returns a join or correlation condition, which is usually an equality.
     fn generate_link(&mut self, left_columns: &[Column], right_columns: &[Column]) -> String {
         let Some((left, right)) = self.draw_column_pair(left_columns, right_columns) else {
@@ -177,6 +188,21 @@ impl QueryGenerator<'_> {
         let mut distinguishable = right_columns.iter().chain(left_columns).collect_vec();
         distinguishable.retain(|column| Family::DISTINGUISHABLE.contains(&column.family));
         match self.choices.draw_index(20) {
+            12 if let Some(width) = self.draw_band_width(family) => {
+                (match self.choices.draw_index(3) {
+                    0 => format!("{left} BETWEEN {right} AND {right} + {width}"),
+                    1 => format!("{left} - {width} {} {right}", self.draw_comparison()),
+                    _ => format!("{left} - {right} {} {width}", self.draw_comparison()),
+                }) + &format!(
+                    " AND {} {} {}",
+                    self.choices.draw_item(&[&left, &right]),
+                    self.draw_comparison(),
+                    family.format_literal(self.choices.draw_index(8))
+                )
+            }
+            13 if let Some(other) = self.draw_column(right_columns, family) => {
+                format!("{left} IN ({right}, {other})")
+            }
             14 | 15 if family == Family::Integer && !distinguishable.is_empty() => {
                 let column = &self.choices.draw_item(&distinguishable).sql;
                 format!("{left} = {right} AND (length({column}::text) + {left}) % 3 > 0")

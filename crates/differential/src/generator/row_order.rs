@@ -111,8 +111,13 @@ impl QueryGenerator<'_> {
             if max_stage_count == 0 || !generator.choices.draw_boolean(75) {
                 return generator.generate_ordered_source(outer_columns);
             }
-            let rows = generator.generate_ordered_query(outer_columns, max_stage_count - 1);
-            generator.expand_stage(STAGES, &rows, outer_columns)
+            let stage = generator.choices.draw_item(STAGES);
+            // In a materialized CTE, PostgreSQL 15.18 keeps the first value of a scalar subquery that
+            // references only an enclosing query.
+            let is_correlated_cte = stage.starts_with("WITH") && !outer_columns.is_empty();
+            let stage_count = if is_correlated_cte { 0 } else { max_stage_count - 1 };
+            let rows = generator.generate_ordered_query(outer_columns, stage_count);
+            generator.expand_stage(&[stage], &rows, outer_columns)
         })
     }
 
@@ -139,13 +144,13 @@ impl QueryGenerator<'_> {
         let sql = self
             .expand_template(templates, &scope, Family::Integer, 1)
             .replace("{sorted}", "(SELECT * FROM {rows} ORDER BY c0, c1 DESC) {r}")
-            .replace("{rows}", "(/* materialize */ {rows} /* end */) {r} (c0, c1)")
+            .replace("{rows}", "(/* isolate */ {rows} /* end */) {r} (c0, c1)")
             .replace("{r}", &alias)
             .replace("{rows}", rows);
         if !sql.contains("{other}") {
             return sql;
         }
         let other = self.generate_ordered_query(outer_columns, 0);
-        sql.replace("{other}", &format!("/* materialize */ {other} /* end */"))
+        sql.replace("{other}", &format!("/* isolate */ {other} /* end */"))
     }
 }

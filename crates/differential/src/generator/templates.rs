@@ -82,6 +82,8 @@ pub fn list_scalar_templates(family: Family) -> &'static [&'static str] {
             "($i $o $n)",
             "($i $o $f)",
             "($d $o $s)",
+            "(($s, $s) OVERLAPS ($d, $s))",
+            "(($d, $v) OVERLAPS ($d, $d))",
             "($b AND $b)",
             "($b OR $b)",
             "($b OR $b)",

@@ -117,3 +117,65 @@ async fn locality_through_a_pinned_table_moves_only_remote_rows() {
         FROM readings LEFT JOIN meters USING (meter) GROUP BY feeder, slot) t GROUP BY 1 ORDER BY 1";
     check_gain(&cluster, "key_directory", groups).await;
 }
+
+/// Asserts that `query` has the rows of `equivalent`, and moves about as few bytes.
+async fn check_equivalent_cost(cluster: &TestCluster, query: &str, equivalent: &str) {
+    let (expected, cheapest) = run_query(cluster, "placement_search = on", equivalent).await;
+    let (actual, measurements) = run_query(cluster, "placement_search = on", query).await;
+    assert!(!expected.is_empty());
+    assert_eq!(actual, expected, "{query}");
+    let (byte_count, max_byte_count) = (measurements.total_bytes, 2 * cheapest.total_bytes + 5000);
+    assert!(byte_count <= max_byte_count, "{byte_count} > {max_byte_count} bytes: {query}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn equivalent_forms_leave_fragmented_rows_in_place() {
+    let cluster = start_loaded_cluster().await;
+    let condition = "r.meter = m.meter AND r.amount < 2000 * m.feeder";
+    let counts = format!(
+        "meters LEFT JOIN (SELECT m.meter, count(*) AS n FROM meters m JOIN readings r ON {condition}
+         GROUP BY 1) c USING (meter)"
+    );
+    let halves = ["r.slot % 2 = 0", "r.slot % 2 = 1"]
+        .map(|filter| format!("(SELECT * FROM readings r WHERE {filter})"));
+    let [even, odd] = &halves;
+    let pairs = [
+        (
+            format!(
+                "SELECT feeder, count(*) FROM meters m LEFT JOIN readings r ON {condition} GROUP BY 1 ORDER BY 1"
+            ),
+            format!("SELECT feeder, sum(coalesce(n, 1)) FROM {counts} GROUP BY 1 ORDER BY 1"),
+        ),
+        (
+            format!(
+                "SELECT meter FROM meters m WHERE NOT EXISTS (SELECT FROM readings r WHERE {condition}) ORDER BY 1"
+            ),
+            format!("SELECT meter FROM {counts} WHERE n IS NULL ORDER BY 1"),
+        ),
+        (
+            "SELECT g, count(DISTINCT meter), max(slot) FROM generate_series(1, 900001, 300000) g
+             LEFT JOIN readings ON amount < g GROUP BY 1 ORDER BY 1"
+                .into(),
+            "SELECT g, count(DISTINCT meter), max(slot) FROM generate_series(1, 900001, 300000) g
+             JOIN readings ON amount < g GROUP BY 1 ORDER BY 1"
+                .into(),
+        ),
+        (
+            format!(
+                "SELECT count(a.part), sum(a.part - b.part) FROM {even} a FULL JOIN {odd} b USING (meter, amount)"
+            ),
+            format!(
+                "SELECT count(a.part), sum(a.part - b.part) FROM {even} a LEFT JOIN {odd} b USING (meter, amount)"
+            ),
+        ),
+        (
+            format!(
+                "SELECT count(*) FROM ({even} UNION ALL {odd}) u JOIN readings USING (meter, amount)"
+            ),
+            "SELECT count(*) FROM readings u JOIN readings USING (meter, amount)".into(),
+        ),
+    ];
+    for (query, equivalent) in pairs {
+        check_equivalent_cost(&cluster, &query, &equivalent).await;
+    }
+}

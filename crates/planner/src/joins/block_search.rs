@@ -26,6 +26,7 @@ use crate::output::explain::{BlockDescription, BlockTrace, JoinTrace};
 use crate::planner::Planner;
 use crate::sharing::join_input_costs;
 use crate::strategies::join_placement::{create_join, join_at_left, join_elsewhere, swap_sides};
+use crate::strategies::outer_join::relocate_rows;
 use crate::strategies::prefix_join::plan_prefix_join;
 
 /// A node aggregates this many rows in a few milliseconds.
@@ -169,6 +170,7 @@ impl<'a> BlockSearch<'a> {
                 let filtered = passes.list_variants(atom)?.into_iter();
                 variants.extend(filtered.filter(|variant| !Rc::ptr_eq(variant, &rows[0])));
             }
+            variants.extend(self.relocate_atom(atom, &variants, &atom_rows));
             let leaves = self.create_leaves(atom, variants);
             summaries.push(AtomSummary {
                 row_count: leaves[0].candidate.profile.row_count,
@@ -206,6 +208,27 @@ impl<'a> BlockSearch<'a> {
             }
         }
         Ok(sub_plans.remove(&block.get_all_atoms()).unwrap_or_default())
+    }
+
+    /// Moves the `variants` of `atom` to their matches in dependent atoms, before any other join
+    /// multiplies their rows.
+    fn relocate_atom(
+        &self,
+        atom: usize,
+        variants: &[Rc<Candidate>],
+        atom_rows: &[Candidates],
+    ) -> Candidates {
+        let (block, atoms) = (&self.block, AtomSet::single(atom));
+        if block.atoms.len() == 2 || block.get_dependency(atoms).is_some() {
+            return Vec::new();
+        }
+        let relocate = |(key, rows): (&JoinKey, _)| {
+            let matches = &atom_rows[block.find_atoms(&key.right).get_only_atom()?][0];
+            relocate_rows(self.planner, rows, matches, key)
+        };
+        let keys =
+            block.iterate_dependent_keys().filter(|key| block.find_atoms(&key.left) == atoms);
+        keys.cartesian_product(variants).filter_map(relocate).collect()
     }
 
     /// Unless the set `is_required`, it gets no sub-plan that cannot improve the best plan.

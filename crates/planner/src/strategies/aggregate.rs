@@ -13,6 +13,7 @@ use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
 use crate::joins::measure::coalesce_count;
 use crate::planner::Planner;
+use crate::strategies::group_join::defer_unmatched_groups;
 use crate::strategies::percentile::narrow_percentiles;
 
 type NamedCall = (ColumnId, AggregateCall);
@@ -52,11 +53,22 @@ fn find_histogram_value(call: &AggregateCall) -> Option<Expr> {
     ))
 }
 
-fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
+pub fn list_key_fields(group_by: &[(ColumnId, Expr)]) -> Vec<Field> {
     group_by.iter().map(|(id, key)| Field::new(*id, key.get_type().clone())).collect()
 }
 
 pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
+    let mut candidates = Vec::new();
+    if planner.has_search_budget()
+        && let Some(plan) = defer_unmatched_groups(planner, aggregate)
+    {
+        candidates = planner.distribute_plan(&plan)?;
+    }
+    candidates.extend(plan_calls(planner, aggregate)?);
+    Ok(candidates)
+}
+
+fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
     let (mergeable, holistic): (Vec<_>, Vec<_>) =
         aggregate.calls.iter().cloned().partition(|(_, call)| call.is_mergeable());
     if holistic.is_empty() {
@@ -78,8 +90,9 @@ pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candid
         aggregate.input.clone().aggregate(aggregate.group_by.clone(), calls)
     });
     let keys = list_key_fields(&aggregate.group_by);
-    let joined =
-        stages.reduce(|left, right| join_groups(planner, left, right, &keys)).unwrap_or_default();
+    let joined = stages
+        .reduce(|left, right| join_groups(planner, JoinKind::Inner, left, right, &keys))
+        .unwrap_or_default();
     let results = aggregate.calls.iter().map(|(id, call)| Field::new(*id, call.data_type.clone()));
     planner.distribute_plan(&joined.select_fields(keys.iter().cloned().chain(results).collect()))
 }
@@ -212,8 +225,14 @@ fn build_histogram_stages(
     HistogramStages { inner_keys, inner_calls, outer_keys, outer_calls, results }
 }
 
-/// Joins two aggregates that have the same groups, and start with the same `keys`.
-fn join_groups(planner: &Planner, left: Plan, right: Plan, keys: &[Field]) -> Plan {
+/// Joins two aggregates that start with the same `keys`.
+pub fn join_groups(
+    planner: &Planner,
+    kind: JoinKind,
+    left: Plan,
+    right: Plan,
+    keys: &[Field],
+) -> Plan {
     let mut columns = pass_fields(right.get_fields());
     let rename_key = |((id, _), key): (&mut (ColumnId, Expr), &Field)| {
         let renamed = planner.allocate_field(key.data_type.clone());
@@ -221,5 +240,5 @@ fn join_groups(planner: &Planner, left: Plan, right: Plan, keys: &[Field]) -> Pl
         JoinKey { left: key.to_expr(), right: renamed.to_expr(), nulls_equal: true }
     };
     let join_keys = columns.iter_mut().zip(keys).map(rename_key).collect();
-    left.join(JoinKind::Inner, right.project(columns), join_keys, None)
+    left.join(kind, right.project(columns), join_keys, None)
 }

@@ -15,7 +15,9 @@ use crate::strategies::duplex_join::join_at_both_homes;
 use crate::strategies::holder_exchange::send_to_holders;
 use crate::strategies::key_filter::{apply_key_filter, is_selective};
 use crate::strategies::lookup::join_by_lookup;
+use crate::strategies::outer_join::join_at_right;
 use crate::strategies::partitioning::join_in_partitions;
+use crate::strategies::union::{deliver_union_inputs, join_union_inputs};
 
 /// A strategy that adds exchanges cannot pay for a message that a link carries in this many rounds.
 const SMALL_MESSAGE_ROUNDS: f64 = 3.2;
@@ -51,6 +53,7 @@ pub fn join_at_left(
     }
     if left.nodes.len() > 1 {
         candidates.extend(join_in_partitions(planner, join, left, right));
+        candidates.extend(join_union_inputs(planner, join, left, right));
     }
     if planner.options.lookup && left.nodes.len() > 1 {
         candidates.extend(join_by_lookup(planner, join, left, right));
@@ -66,7 +69,7 @@ pub fn join_at_left(
     candidates
 }
 
-/// Lists the joins in which both inputs move.
+/// Lists the joins in which the left rows move.
 pub fn join_elsewhere(
     planner: &Planner,
     join: &Join,
@@ -94,6 +97,7 @@ pub fn join_elsewhere(
         .chain(homes)
         .unique();
     let mut candidates: Candidates = sinks.map(join_at).collect();
+    candidates.extend(join_at_right(planner, join, left, right));
     if planner.options.placement_search && planner.options.duplex_join {
         candidates.extend(join_at_both_homes(planner, join, left, right));
     }
@@ -147,6 +151,7 @@ pub fn deliver_matches(
     let mut deliveries = planner.broadcast_rows(right, &left.nodes);
     if left.nodes.len() > 1 && right.nodes.len() > 1 {
         deliveries.extend(send_to_holders(planner, left, right, &join.keys));
+        deliveries.extend(deliver_union_inputs(planner, join, left, right));
     }
     planner.prune_candidates(deliveries)
 }

@@ -3,14 +3,17 @@
 pub mod aggregate;
 pub mod directory;
 pub mod duplex_join;
+pub mod group_join;
 pub mod holder_exchange;
 pub mod join_placement;
 pub mod key_filter;
 pub mod lookup;
+pub mod outer_join;
 pub mod partitioning;
 pub mod percentile;
 pub mod prefix_join;
 pub mod recursion;
 pub mod sort;
 pub mod top_groups;
+pub mod union;
 pub mod window;

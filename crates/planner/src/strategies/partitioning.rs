@@ -3,13 +3,15 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind};
+use cutwise_expression::ColumnId;
 use cutwise_types::NodeSet;
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates};
+use crate::estimation::profile::Origin;
 use crate::planner::Planner;
 use crate::strategies::directory::{Directory, move_remote_rows, partition_by_directory};
-use crate::strategies::holder_exchange::list_key_subsets;
+use crate::strategies::holder_exchange::{list_key_subsets, send_to_holders};
 use crate::strategies::join_placement::{has_large_message, swap_sides};
 
 /// A function from keys to nodes.
@@ -17,11 +19,20 @@ use crate::strategies::join_placement::{has_large_message, swap_sides};
 pub enum Partitioner {
     Hash(Rc<NodeSet>),
     Directory(Rc<Directory>),
+    /// Each key that `column` of another input has is on a node where `origin` holds for it.
+    Matches {
+        column: ColumnId,
+        origin: Origin,
+    },
 }
 
 impl std::fmt::Debug for Partitioner {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(if matches!(self, Self::Hash(_)) { "Hash" } else { "Directory" })
+        formatter.write_str(match self {
+            Self::Hash(_) => "Hash",
+            Self::Directory(_) => "Directory",
+            Self::Matches { .. } => "Matches",
+        })
     }
 }
 
@@ -55,14 +66,19 @@ fn align_inputs(
     let follow = |keys: &[JoinKey], partitioner: &Partitioner| {
         let exprs = keys.iter().map(|key| key.right.clone()).collect_vec();
         match partitioner {
-            Partitioner::Hash(receivers) => planner.shuffle_rows(second, &exprs, receivers),
-            Partitioner::Directory(directory) => move_remote_rows(
-                planner,
-                second,
-                &exprs,
-                directory,
-                keys.iter().any(|key| key.nulls_equal),
-            ),
+            Partitioner::Hash(receivers) => Some(planner.shuffle_rows(second, &exprs, receivers)),
+            Partitioner::Directory(directory) => {
+                let moves_nulls = keys.iter().any(|key| key.nulls_equal);
+                Some(move_remote_rows(planner, second, &exprs, directory, moves_nulls))
+            }
+            Partitioner::Matches { column, origin }
+                if keys[0].right.as_column() == Some(*column) =>
+            {
+                let mut matches = Candidate::clone(first);
+                matches.profile.find_column_mut(&keys[0].left)?.origin = origin.clone();
+                send_to_holders(planner, &matches, second, keys).pop()
+            }
+            Partitioner::Matches { .. } => None,
         }
     };
     if !has_large_message(planner, second) {
@@ -72,14 +88,15 @@ fn align_inputs(
     if let (Some(ids), Some(partitioner)) =
         (&first.profile.partition_keys, &first.profile.partitioner)
         && let Some(keys) = ids.iter().copied().map(find_key).collect::<Option<Vec<_>>>()
+        && let Some(second) = follow(&keys, partitioner)
     {
-        return vec![[first.clone(), follow(&keys, partitioner)]];
+        return vec![[first.clone(), second]];
     }
     let align_by_directory = |keys: &[JoinKey]| {
         let exprs = keys.iter().map(|key| key.left.clone()).collect_vec();
         let moves_nulls = !removes_nulls || keys.iter().any(|key| key.nulls_equal);
         let first = partition_by_directory(planner, first, &exprs, moves_nulls)?;
-        let second = follow(keys, first.profile.partitioner.as_ref()?);
+        let second = follow(keys, first.profile.partitioner.as_ref()?)?;
         Some([first, second])
     };
     list_key_subsets(keys)

@@ -158,6 +158,14 @@ impl Binder<'_> {
         let has_window = call.syntax.over.is_some();
         reject_features(&[(is_ordered_set && has_window, "OVER for an ordered-set aggregate")])?;
         let mut template = AggregateCall::count_rows();
+        if let Some(name) = &call.counted_relation {
+            let marker = self.find_relation_scope(name)?.find_row_marker(name);
+            reject_features(&[(
+                !self.get_level().scope.has_relation(name),
+                "counting the rows of an outer query",
+            )])?;
+            template.arguments.push(marker.unwrap_or(Expr::boolean(true)));
+        }
         for argument in &call.arguments {
             let operand = match &list_row_elements(argument)[..] {
                 elements @ [_, _, ..] if call.name == "count" => self.encode_row(elements)?.into(),

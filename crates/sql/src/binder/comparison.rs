@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator};
 use super::expression::{get_operator_name, strip_parentheses};
 use super::precedence::check_precedence;
 use super::unsupported::classify_function_error;
-use super::{Binder, create_syntax_error, reject_features};
+use super::{Binder, create_syntax_error};
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::predicate::{build_is_null, build_is_true, build_not, negate_if};
 
@@ -68,7 +68,9 @@ impl Binder<'_> {
         operator: &BinaryOperator,
         right: &ast::Expr,
     ) -> Result<Expr> {
-        reject_features(&[(*operator == BinaryOperator::Overlaps, "OVERLAPS")])?;
+        if *operator == BinaryOperator::Overlaps {
+            return self.bind_overlaps(left, right);
+        }
         check_precedence(left, operator, right)?;
         self.bind_operator(left, &get_operator_name(operator), right)
     }

@@ -11,11 +11,10 @@ use super::recursion::reject_recursion;
 use super::scope::{Clause, Relation, Scope};
 use super::table_function::TableCall;
 use super::unsupported::classify_function_error;
-use super::{Binder, check_depth, create_syntax_error, reject_features};
-use crate::decorrelate::build_dependent_join;
+use super::{Binder, create_syntax_error, reject_features};
 use crate::predicate::{build_coalesce, simplify_predicate};
 use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
-use crate::row_order::{OrderDemand, concatenate_keys, declare_order};
+use crate::row_order::{OrderDemand, concatenate_keys, join_in_order};
 
 impl Binder<'_> {
     /// Returns the cross product of `first` and `items`.
@@ -59,8 +58,7 @@ impl Binder<'_> {
                 if right_keys.is_empty() { OrderDemand::Partial } else { OrderDemand::Total };
             keys = concatenate_keys(self.factory.expose_order(&mut left, demand), right_keys);
         }
-        let join = build_dependent_join(&mut self.factory, kind, left, right, conditions)?;
-        check_depth(declare_order(join, keys))
+        join_in_order(kind, [left, right], conditions, keys)
     }
 
     /// `preceding` are the items that `LATERAL` makes visible.
@@ -131,8 +129,8 @@ impl Binder<'_> {
 
     fn bind_join(
         &mut self,
-        left: Relation,
-        right: Relation,
+        mut left: Relation,
+        mut right: Relation,
         operator: &JoinOperator,
     ) -> Result<Relation> {
         use JoinOperator::*;
@@ -152,6 +150,11 @@ impl Binder<'_> {
             }
         };
         let is_swapped = matches!(operator, Right(_) | RightOuter(_));
+        for (side, is_nullable) in [(&mut left, is_swapped), (&mut right, !is_swapped)] {
+            if kind == JoinKind::Full || kind == JoinKind::Left && is_nullable {
+                side.add_row_marker(self.factory.columns.allocate_id());
+            }
+        }
         let (first, second) =
             if is_swapped { (right.plan, left.plan) } else { (left.plan, right.plan) };
         let is_lateral = is_swapped && plan_references(&first, &get_column_set(&second));

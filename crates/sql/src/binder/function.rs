@@ -17,6 +17,8 @@ pub struct Call<'a> {
     pub arguments: Vec<&'a ast::Expr>,
     /// Whether the argument list is `(*)`.
     pub has_wildcard: bool,
+    /// The relation of `count(relation.*)`.
+    pub counted_relation: Option<String>,
     pub is_distinct: bool,
     pub order_by: &'a [ast::OrderByExpr],
     pub syntax: &'a ast::Function,
@@ -32,6 +34,7 @@ impl<'a> Call<'a> {
             name: get_unqualified_name(&syntax.name)?,
             arguments: Vec::new(),
             has_wildcard: false,
+            counted_relation: None,
             is_distinct: false,
             order_by: &[],
             syntax,
@@ -40,6 +43,11 @@ impl<'a> Call<'a> {
         call.is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         match &list.args[..] {
             [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)] => call.has_wildcard = true,
+            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(name))]
+                if call.name == "count" && !call.is_distinct =>
+            {
+                call.counted_relation = Some(get_unqualified_name(name)?);
+            }
             arguments if call.name == "make_interval" => {
                 call.arguments = order_interval_arguments(arguments)?;
             }

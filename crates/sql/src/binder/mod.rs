@@ -17,6 +17,7 @@ mod literal;
 mod modification;
 mod naming;
 mod node_list;
+mod overlaps;
 mod precedence;
 mod prepared;
 mod query;
@@ -44,7 +45,7 @@ use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
 use crate::normalize::normalize_plan;
 use crate::parser::{MAX_NESTING_DEPTH, create_limit_error};
 use crate::plan_factory::PlanFactory;
-use crate::properties::{NotNullColumns, measure_depth};
+use crate::properties::{NotNullColumns, check_depth};
 use crate::{BindContext, Description, Parameter, ParsedStatement, Statement};
 pub use catalog_type::{build_lookup, get_json_type};
 use cte::Cte;
@@ -54,7 +55,6 @@ use scope::Level;
 pub use table::{HOME_COLUMN_NAME, create_home_column};
 use view_barrier::{ViewBarrier, bind_with_barriers};
 
-const MAX_PLAN_DEPTH: usize = 400;
 /// The stack that a pass over a plan and an expression of the maximum depths may need.
 const STACK_RESERVE_BYTES: usize = 1 << 20;
 const STACK_SEGMENT_BYTES: usize = 8 << 20;
@@ -173,13 +173,6 @@ impl<'a> Binder<'a> {
         }
         normalize_plan(check_depth(plan)?, &mut self.factory, &self.not_null, self.context)
     }
-}
-
-fn check_depth(plan: Plan) -> Result<Plan> {
-    if measure_depth(&plan) > MAX_PLAN_DEPTH {
-        return Err(create_limit_error("nested plan operators", MAX_PLAN_DEPTH));
-    }
-    Ok(plan)
 }
 
 fn create_syntax_error(message: impl Into<String>) -> Error {

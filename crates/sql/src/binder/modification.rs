@@ -1,7 +1,7 @@
 //! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only one fragment.
 
-use cutwise_algebra::{Plan, ScanColumn};
-use cutwise_expression::{Expr, fold_constants};
+use cutwise_algebra::{Plan, Scan, ScanColumn};
+use cutwise_expression::{ColumnId, Expr, fold_constants};
 use cutwise_types::{DataType, Error, NodeId, Result, SqlState, TableSchema};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -246,10 +246,8 @@ impl Binder<'_> {
 
 /// Returns the homes that pruning left in the scan that yields row ids.
 fn list_modified_homes(plan: &Plan) -> Vec<NodeId> {
-    let scans = plan.list_scans().into_iter();
-    let targets =
-        scans.filter(|scan| scan.columns.iter().any(|(column, _)| *column == ScanColumn::RowId));
-    targets.flat_map(|scan| scan.homes.iter()).unique().collect()
+    let scans = list_source_scans(plan, plan, plan.get_column_ids()[0]).into_iter();
+    scans.flat_map(|scan| scan.homes.iter()).unique().collect()
 }
 
 fn list_targets(assignment: &ast::Assignment) -> &[ast::ObjectName] {
@@ -257,4 +255,32 @@ fn list_targets(assignment: &ast::Assignment) -> &[ast::ObjectName] {
         ast::AssignmentTarget::ColumnName(name) => std::slice::from_ref(name),
         ast::AssignmentTarget::Tuple(names) => names,
     }
+}
+
+/// Lists the scans that produce the column `id` of `plan`, which is a part of `root`.
+fn list_source_scans<'a>(root: &'a Plan, plan: &'a Plan, id: ColumnId) -> Vec<&'a Scan> {
+    let Some(index) = plan.get_column_ids().iter().position(|&own_id| own_id == id) else {
+        return Vec::new();
+    };
+    let mut inputs = plan.list_children();
+    match plan {
+        Plan::Scan(scan) => return vec![scan],
+        Plan::Reference { id: relation, .. } => root.visit_operators(&mut |operator| {
+            if let Plan::Let { id, value, .. } = operator
+                && id == relation
+            {
+                inputs.push(value);
+            }
+        }),
+        _ => {}
+    }
+    let find_source = |input: &'a Plan| match plan {
+        Plan::Project { columns, .. } => Some((input, columns[index].1.as_column()?)),
+        Plan::UnionAll { .. } | Plan::Reference { .. } => {
+            Some((input, input.get_column_ids()[index]))
+        }
+        _ => Some((input, id)),
+    };
+    let sources = inputs.into_iter().filter_map(find_source);
+    sources.flat_map(|(input, id)| list_source_scans(root, input, id)).collect()
 }

@@ -43,6 +43,7 @@ fn find_own_name(expr: &ast::Expr) -> Option<String> {
         Case { else_result, .. } => return find_own_name(else_result.as_deref()?),
         Subquery(query) => return find_first_column_name(&query.body),
         Exists { negated: false, .. } => "exists",
+        BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
         Array(_) => "array",
         Extract { .. } => "extract",
         Ceil { .. } => "ceil",

@@ -1,10 +1,11 @@
 //! The columns that names can refer to, and the state of one query level.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use cutwise_algebra::{AggregateCall, Plan};
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{Error, Result, SqlState};
+use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::Binder;
@@ -13,6 +14,9 @@ use super::unsupported::create_column_error;
 use crate::parser::fold_identifier;
 use crate::predicate::{ColumnSet, references_any};
 use crate::properties::measure_size;
+
+/// No identifier contains this character.
+const ROW_MARKER_NAME: &str = "\0";
 
 #[derive(Clone)]
 pub struct ScopeColumn {
@@ -47,7 +51,7 @@ impl Scope {
         Self { columns: columns.collect() }
     }
 
-    fn has_relation(&self, name: &str) -> bool {
+    pub fn has_relation(&self, name: &str) -> bool {
         self.columns.iter().any(|column| column.relation.as_deref() == Some(name))
     }
 
@@ -73,6 +77,12 @@ impl Scope {
                 format!("column reference \"{name}\" is ambiguous"),
             )),
         }
+    }
+
+    /// Returns `None` if no outer join NULL-extends `relation`.
+    pub fn find_row_marker(&self, relation: &str) -> Option<Expr> {
+        let mut columns = self.list_columns(Some(relation));
+        columns.find(|column| &*column.name == ROW_MARKER_NAME).map(|column| column.expr.clone())
     }
 
     /// Returns the qualified name of a column, for error messages.
@@ -129,6 +139,24 @@ impl Relation {
     ) -> Self {
         let exprs = plan.get_fields().into_iter().map(Expr::Column);
         Self { scope: Scope::new(name, column_names.into_iter().zip(exprs)), plan }
+    }
+
+    /// Adds the column `id`, which is NULL only in the rows that an outer join adds. It becomes the
+    /// row marker of each relation that has none.
+    pub fn add_row_marker(&mut self, id: ColumnId) {
+        self.plan = std::mem::take(&mut self.plan).append_columns(vec![(id, Expr::boolean(true))]);
+        let names = self.scope.columns.iter().filter_map(|column| column.relation.clone());
+        for name in names.collect::<BTreeSet<_>>() {
+            if self.scope.find_row_marker(&name).is_none() {
+                self.scope.columns.push(ScopeColumn {
+                    relation: Some(name),
+                    name: ROW_MARKER_NAME.into(),
+                    expr: Expr::column(id, DataType::Boolean),
+                    is_hidden: true,
+                    requires_qualifier: true,
+                });
+            }
+        }
     }
 }
 

@@ -7,8 +7,7 @@ use sqlparser::ast;
 
 use super::comparison::Row;
 use super::recursion::reject_recursion;
-use super::{Binder, check_depth, create_syntax_error};
-use crate::decorrelate::build_dependent_join;
+use super::{Binder, create_syntax_error};
 use crate::predicate::{
     ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, negate_if,
     references_any, simplify_predicate,
@@ -16,7 +15,7 @@ use crate::predicate::{
 use crate::properties::{
     find_non_null_columns, is_correlated, is_never_null, list_outer_columns, plan_references,
 };
-use crate::row_order::{OrderDemand, declare_order};
+use crate::row_order::{OrderDemand, join_in_order};
 
 pub struct Subquery {
     pub kind: JoinKind,
@@ -54,8 +53,7 @@ impl Binder<'_> {
                 self.get_level().subqueries.remove(index);
             let mut left = self.attach_subqueries(plan, conditions.as_slice())?;
             let keys = self.factory.expose_order(&mut left, OrderDemand::Partial);
-            let join = build_dependent_join(&mut self.factory, kind, left, right, conditions)?;
-            plan = check_depth(declare_order(join, keys))?;
+            plan = join_in_order(kind, [left, right], conditions, keys)?;
         }
         Ok(plan)
     }

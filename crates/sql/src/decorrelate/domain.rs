@@ -16,7 +16,10 @@ use cutwise_types::{Error, Result};
 
 use super::replace_counts;
 use crate::plan_factory::{PlanFactory, Ranking};
-use crate::predicate::{ColumnSet, build_coalesce, build_conjunction, build_null_safe_keys};
+use crate::predicate::{
+    ColumnSet, apply_filters, build_coalesce, build_conjunction, build_null_safe_keys,
+    references_only,
+};
 use crate::properties::{
     depends_on_row_order, get_column_set, is_correlated, list_referenced_columns,
     operator_references,
@@ -28,23 +31,33 @@ pub fn join_rows(
     left: Plan,
     right: Plan,
     conditions: Vec<Expr>,
+    filters: &[Expr],
 ) -> Result<Plan> {
-    join_on_domain(factory, kind, left, right, conditions, |domain, right| domain.push(right))
+    join_on_domain(factory, kind, left, right, conditions, filters, |domain, right| {
+        domain.push(right)
+    })
 }
 
 /// Left-joins the ungrouped aggregate `right`, which has no row for an empty input afterwards.
-pub fn join_groups(factory: &mut PlanFactory, left: Plan, right: Plan) -> Result<Plan> {
-    join_on_domain(factory, JoinKind::Left, left, right, Vec::new(), |domain, right| {
+pub fn join_groups(
+    factory: &mut PlanFactory,
+    left: Plan,
+    right: Plan,
+    filters: &[Expr],
+) -> Result<Plan> {
+    join_on_domain(factory, JoinKind::Left, left, right, Vec::new(), filters, |domain, right| {
         domain.push_into_input(right)
     })
 }
 
+/// The result may be wrong for the rows of `left` that fail one of `filters`.
 fn join_on_domain(
     factory: &mut PlanFactory,
     kind: JoinKind,
     mut left: Plan,
     right: Plan,
     conditions: Vec<Expr>,
+    filters: &[Expr],
     push: impl FnOnce(&mut Domain, Plan) -> Result<Pushed>,
 ) -> Result<Plan> {
     let outer_columns = &list_referenced_columns(&right) & &get_column_set(&left);
@@ -64,7 +77,10 @@ fn join_on_domain(
         shared_source = Some((id, Box::new(factory.copy_plan(source)?)));
         *source = Plan::Reference { id, fields: source.get_fields() };
     }
-    let plan = source.clone().aggregate(group_by.clone(), Vec::new());
+    let source_columns = get_column_set(source);
+    let filters = filters.iter().filter(|filter| references_only(filter, &source_columns));
+    let plan = apply_filters(source.clone(), filters.cloned().collect())
+        .aggregate(group_by.clone(), Vec::new());
     let mut domain = Domain { factory, plan, outer_columns, extended_relations: Vec::new() };
     let (right, domain_fields) = push(&mut domain, right)?;
     let keys = group_by.into_iter().zip(&domain_fields);

@@ -11,29 +11,65 @@ use cutwise_algebra::{Aggregate, AggregateFunction, JoinKind, Plan};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Error, Result};
 
+use crate::normalize::extract_substituted;
 use crate::plan_factory::PlanFactory;
-use crate::predicate::{apply_filters, build_coalesce, build_conjunction, count_nodes};
-use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
-use crate::row_order::remove_declarations;
+use crate::predicate::{
+    apply_filters, build_coalesce, build_conjunction, count_nodes, references_only,
+};
+use crate::properties::{check_depth, get_column_set, has_exactly_one_row, plan_references};
 
-/// The result may output additional columns. It keeps references to enclosing queries, and has no
-/// order.
-pub fn build_dependent_join(
+/// Replaces the dependent joins of `plan`, innermost first. A join may output additional columns.
+///
+/// The consumer discards the rows that fail one of `filters`, so no subquery is evaluated for those.
+pub fn decorrelate_plan(
     factory: &mut PlanFactory,
-    kind: JoinKind,
-    left: Plan,
-    right: Plan,
-    conditions: Vec<Expr>,
+    plan: Plan,
+    mut filters: Vec<Expr>,
 ) -> Result<Plan> {
-    join_unordered(factory, kind, remove_declarations(left), remove_declarations(right), conditions)
+    let columns = get_column_set(&plan);
+    filters.retain(|filter| references_only(filter, &columns));
+    let list_conjuncts = |predicate: Option<&Expr>| {
+        predicate.cloned().map(Expr::split_conjuncts).unwrap_or_default()
+    };
+    let mut input_filters = match &plan {
+        Plan::Filter { predicate, .. } => {
+            vec![[list_conjuncts(Some(predicate)), filters.clone()].concat()]
+        }
+        Plan::Project { columns, .. } => vec![extract_substituted(&mut filters, columns)],
+        Plan::Aggregate(aggregate) if !aggregate.group_by.is_empty() => {
+            vec![extract_substituted(&mut filters, &aggregate.group_by)]
+        }
+        Plan::Unnest { .. } => vec![filters.clone()],
+        Plan::Let { .. } => vec![Vec::new(), filters.clone()],
+        Plan::Join(join) if join.kind == JoinKind::Inner => {
+            filters.splice(0..0, list_conjuncts(join.residual.as_ref()));
+            vec![filters.clone(); 2]
+        }
+        Plan::Join(join) if join.kind != JoinKind::Full => vec![filters.clone()],
+        _ => Vec::new(),
+    }
+    .into_iter();
+    let plan = plan.try_map_children(|child| {
+        decorrelate_plan(factory, child, input_filters.next().unwrap_or_default())
+    })?;
+    match plan {
+        Plan::Join(join) if join.keys.is_empty() => {
+            let conditions = list_conjuncts(join.residual.as_ref());
+            check_depth(lower_join(
+                factory, join.kind, join.left, join.right, conditions, &filters,
+            )?)
+        }
+        _ => Ok(plan),
+    }
 }
 
-fn join_unordered(
+fn lower_join(
     factory: &mut PlanFactory,
     kind: JoinKind,
     left: Plan,
     right: Plan,
     mut conditions: Vec<Expr>,
+    filters: &[Expr],
 ) -> Result<Plan> {
     let always_matches = conditions.is_empty() && has_exactly_one_row(&right);
     let kind = match kind {
@@ -51,10 +87,10 @@ fn join_unordered(
         }
         Plan::Filter { input, predicate } => {
             conditions.splice(0..0, predicate.split_conjuncts());
-            join_unordered(factory, kind, left, *input, conditions)
+            lower_join(factory, kind, left, *input, conditions, filters)
         }
         Plan::Project { input, columns } if is_inner => {
-            let join = join_unordered(factory, kind, left, *input, Vec::new())?;
+            let join = lower_join(factory, kind, left, *input, Vec::new(), filters)?;
             let passed_columns = get_column_set(&join);
             let computed = columns.into_iter().filter(|(id, _)| !passed_columns.contains(id));
             Ok(apply_filters(join.append_columns(computed.collect()), conditions))
@@ -64,15 +100,15 @@ fn join_unordered(
                 |id| columns.iter().find(|column| column.0 == id).map(|column| column.1.clone());
             let condition = Expr::join_conjuncts(conditions).substitute_columns(&find_definition);
             factory.record_copy(count_nodes(&condition))?;
-            join_unordered(factory, kind, left, *input, condition.split_conjuncts())
+            lower_join(factory, kind, left, *input, condition.split_conjuncts(), filters)
         }
         Plan::Sort { input, offset: 0, limit: None | Some(1..), .. }
             if is_existential && conditions.is_empty() =>
         {
-            join_unordered(factory, kind, left, *input, conditions)
+            lower_join(factory, kind, left, *input, conditions, filters)
         }
         Plan::Unnest { input, arrays, ordinality } if is_inner => {
-            let input = Box::new(join_unordered(factory, kind, left, *input, Vec::new())?);
+            let input = Box::new(lower_join(factory, kind, left, *input, Vec::new(), filters)?);
             Ok(apply_filters(Plan::Unnest { input, arrays, ordinality }, conditions))
         }
         Plan::Aggregate(mut aggregate) if is_inner && aggregate.group_by.is_empty() => {
@@ -82,7 +118,7 @@ fn join_unordered(
                 Some((groups, keys)) => {
                     left.join(JoinKind::Left, groups, Vec::new(), build_conjunction(keys))
                 }
-                None => domain::join_groups(factory, left, right)?,
+                None => domain::join_groups(factory, left, right, filters)?,
             };
             Ok(apply_filters(join.append_columns(counts), conditions))
         }
@@ -91,7 +127,7 @@ fn join_unordered(
                 predicates.extend(conditions);
                 Ok(left.join(kind, right, Vec::new(), build_conjunction(predicates)))
             }
-            None => domain::join_rows(factory, kind, left, right, conditions),
+            None => domain::join_rows(factory, kind, left, right, conditions, filters),
         },
     }
 }

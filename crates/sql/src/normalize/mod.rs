@@ -6,7 +6,9 @@
 //! NULL-extend a computed value, or where inlining would copy a large expression. Join order and
 //! the placement of aggregates are left to the planner.
 
+mod bounds;
 mod constraints;
+mod disjunctive_joins;
 mod exact_product;
 mod inline_projections;
 mod node_lists;
@@ -19,12 +21,14 @@ use cutwise_algebra::Plan;
 use cutwise_types::Result;
 
 use crate::BindContext;
+use crate::decorrelate::decorrelate_plan;
 use crate::plan_factory::PlanFactory;
 use crate::properties::{NotNullColumns, get_column_set};
 use crate::row_order::remove_inner_declarations;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
+pub use push_filters::extract_substituted;
 
 /// Preserves the output columns and their order.
 pub fn normalize_plan(
@@ -34,14 +38,17 @@ pub fn normalize_plan(
     context: &dyn BindContext,
 ) -> Result<Plan> {
     let (fields, columns) = (plan.get_fields(), get_column_set(&plan));
+    plan = decorrelate_plan(factory, remove_inner_declarations(plan), Vec::new())?;
     // An error in an unused expression is not raised.
-    plan = prune_columns(remove_inner_declarations(plan), &columns);
+    plan = prune_columns(plan, &columns);
     // The second pass transfers the predicates that the first one placed, and merges the
     // projections below outer joins that the first one made inner.
     for pass_index in 0..2 {
         plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
         if pass_index == 1 {
             plan = node_lists::filter_joined_homes(plan, context);
+            plan = disjunctive_joins::expand_disjunctive_joins(factory, plan)?;
+            plan = bounds::derive_bounds(plan);
         }
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }

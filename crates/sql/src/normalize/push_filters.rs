@@ -1,6 +1,6 @@
 //! Moves predicates toward the scans, and derives the keys and the strictest kind of each join.
 
-use cutwise_algebra::{ColumnAllocator, Join, JoinKind, Plan, rename_columns};
+use cutwise_algebra::{ColumnAllocator, Join, JoinKind, Plan, RelationId, rename_columns};
 use cutwise_expression::{ColumnId, Expr, Field, Function, fold_constants};
 
 use super::constraints::transfer_constraints;
@@ -22,8 +22,10 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
         }
         Plan::Join(join) => return push_into_join(*join, predicates, ids),
         Plan::Let { id, value, body } => {
-            let value = Box::new(push_filters(*value, Vec::new(), ids));
-            return Plan::Let { id, value, body: Box::new(push_filters(*body, predicates, ids)) };
+            let mut body = push_filters(*body, predicates, ids);
+            let common = extract_common_filters(&mut body, id, &value.get_column_ids());
+            let value = Box::new(push_filters(*value, common, ids));
+            return Plan::Let { id, value, body: Box::new(body) };
         }
         Plan::UnionAll { .. } => {
             let column_ids = plan.get_column_ids();
@@ -51,6 +53,44 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
     apply_filters(plan.map_children(|child| push_filters(child, pushed.clone(), ids)), predicates)
 }
 
+/// Removes the conjuncts that filter every reference to `relation` in `body`, and returns them over
+/// the relation's columns `value_ids`. One that can fail stays, so it sees only the relation's rows.
+fn extract_common_filters(
+    body: &mut Plan,
+    relation: RelationId,
+    value_ids: &[ColumnId],
+) -> Vec<Expr> {
+    let is_reference = |plan: &Plan| matches!(plan, Plan::Reference { id, .. } if *id == relation);
+    let translate_conjunct = |reference: &Plan, mut conjunct: Expr| {
+        let new_ids = reference.get_column_ids().into_iter().zip(value_ids.iter().copied());
+        rename_columns(&mut conjunct, &new_ids.collect());
+        conjunct
+    };
+    let (mut reference_count, mut filters) = (0, Vec::<Vec<Expr>>::new());
+    body.visit_operators(&mut |operator| match operator {
+        Plan::Filter { input, predicate } if is_reference(input) => {
+            let conjuncts = predicate.clone().split_conjuncts().into_iter();
+            filters.push(conjuncts.map(|conjunct| translate_conjunct(input, conjunct)).collect());
+        }
+        _ => reference_count += usize::from(is_reference(operator)),
+    });
+    filters.resize(reference_count, Vec::new());
+    let mut common = filters.pop().unwrap_or_default();
+    common.retain(|conjunct| {
+        !conjunct.can_fail() && filters.iter().all(|other| other.contains(conjunct))
+    });
+    *body = std::mem::take(body).rewrite_bottom_up(&mut |operator| match operator {
+        Plan::Filter { input, predicate } if is_reference(&input) => {
+            let mut conjuncts = predicate.split_conjuncts();
+            conjuncts
+                .retain(|conjunct| !common.contains(&translate_conjunct(&input, conjunct.clone())));
+            apply_filters(*input, conjuncts)
+        }
+        _ => operator,
+    });
+    common
+}
+
 fn extract_predicates(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<Expr> {
     predicates.extract_if(.., |predicate| references_only(predicate, columns)).collect()
 }
@@ -64,7 +104,7 @@ fn extract_with_implied(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<
 }
 
 /// Removes the predicates over `columns`, and returns them over the columns' definitions.
-fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
+pub fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
     let find_definition = |id| columns.iter().find(|column| column.0 == id).map(|column| &column.1);
     let mut extracted = Vec::new();
     predicates.retain(|predicate| {

@@ -22,6 +22,7 @@ impl PlanFactory {
             Plan::Filter { input, .. } | Plan::Let { body: input, .. } => {
                 self.expose_order(input, demand)
             }
+            Plan::Sort { limit: Some(0 | 1), .. } => Vec::new(),
             Plan::Sort { input, keys, .. } if is_total => {
                 concatenate_keys(keys.clone(), self.expose_order(input, demand))
             }

@@ -12,15 +12,16 @@ mod expose;
 mod iteration;
 
 use cutwise_algebra::{
-    AggregateCall, FrameUnit, Plan, SortKey, Window, WindowCall, WindowFunction,
+    AggregateCall, FrameUnit, JoinKind, Plan, SortKey, Window, WindowCall, WindowFunction,
     build_representation_key,
 };
 use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::Result;
 use itertools::Itertools;
 
 use crate::plan_factory::PlanFactory;
-use crate::predicate::ColumnSet;
-use crate::properties::is_order_sensitive;
+use crate::predicate::{ColumnSet, build_conjunction};
+use crate::properties::{check_depth, is_order_sensitive};
 
 /// What a consumer needs to know about the order of its input.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,8 +138,22 @@ pub fn declare_order(plan: Plan, keys: Vec<SortKey>) -> Plan {
     if keys.is_empty() { plan } else { plan.sort(keys, 0, None) }
 }
 
+/// Returns a join with the order `keys`. `right` may reference the columns of `left`.
+pub fn join_in_order(
+    kind: JoinKind,
+    [left, right]: [Plan; 2],
+    conditions: Vec<Expr>,
+    keys: Vec<SortKey>,
+) -> Result<Plan> {
+    let [left, right] = [left, right].map(remove_declarations);
+    check_depth(declare_order(
+        left.join(kind, right, Vec::new(), build_conjunction(conditions)),
+        keys,
+    ))
+}
+
 /// Removes every `Sort` that only declares an order.
-pub fn remove_declarations(plan: Plan) -> Plan {
+fn remove_declarations(plan: Plan) -> Plan {
     plan.rewrite_bottom_up(&mut |operator| match operator {
         Plan::Sort { input, offset: 0, limit: None, .. } => *input,
         _ => operator,

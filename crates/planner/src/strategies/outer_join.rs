@@ -1,0 +1,179 @@
+//! Outer, semi and anti joins in which the rows of the right input stay on their nodes.
+//!
+//! No single node knows that a left row has no match. So each strategy finds the matches first, and
+//! returns their keys to the left input, where an anti join gives the unmatched rows.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, JoinKind, build_representation_key};
+use cutwise_expression::{Expr, Field};
+
+use crate::candidate::{Candidate, Candidates};
+use crate::estimation::profile::{Origin, Profile};
+use crate::planner::Planner;
+use crate::strategies::holder_exchange::send_to_owners;
+use crate::strategies::join_placement::{
+    create_join, deliver_matches, has_large_message, join_at_left, swap_sides,
+};
+use crate::strategies::key_filter::prepare_semijoin;
+use crate::strategies::partitioning::{Partitioner, join_in_partitions};
+
+fn should_keep_in_place(planner: &Planner, input: &Candidate) -> bool {
+    planner.options.placement_search
+        && planner.has_search_budget()
+        && input.nodes.len() > 1
+        && has_large_message(planner, input)
+}
+
+/// Lists the joins in which only the left rows move, for a `join` that is not inner.
+pub fn join_at_right(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    if join.kind == JoinKind::Full {
+        return join_full_in_place(planner, join, left, right);
+    }
+    if join.kind == JoinKind::Inner || !should_keep_in_place(planner, right) {
+        return Vec::new();
+    }
+    let relocated = join.keys.iter().filter_map(|key| relocate_rows(planner, left, right, key));
+    let mut candidates: Candidates =
+        relocated.flat_map(|left| join_in_partitions(planner, join, &left, right)).collect();
+    // Without a residual, a key filter on the right input has the same effect for an existence test.
+    if join.kind == JoinKind::Left || !join.kind.outputs_right_columns() && join.residual.is_some()
+    {
+        candidates.push(join_with_copies(planner, join, left, right));
+    }
+    candidates
+}
+
+/// Moves each row of `left` to one node on which `right` has its key. The other rows stay, so the
+/// result is partitioned by `key.left`. Returns `None` unless only `right` has that key in place.
+pub fn relocate_rows(
+    planner: &Planner,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+    key: &JoinKey,
+) -> Option<Rc<Candidate>> {
+    let (left_column, column) = (key.left.as_column()?, key.right.as_column()?);
+    let origin = right.profile.get_origin(&key.right);
+    let is_in_place = left.nodes.len() > 1
+        && (left.profile.get_origin(&key.left) != Origin::Unknown
+            || left.profile.partitioner.is_some());
+    if key.nulls_equal
+        || is_in_place
+        || !matches!(origin, Origin::Stored { .. })
+        || !should_keep_in_place(planner, right)
+    {
+        return None;
+    }
+    let (semijoin, key_set) = prepare_semijoin(planner, vec![key.clone()], right);
+    let owned_keys = send_to_owners(planner, &key_set, &key_set.list_merge_keys()).pop()?;
+    let (left, fields) = (&planner.share_rows(left), left.profile.list_fields());
+    let join = Join { kind: JoinKind::Inner, ..swap_sides(&semijoin) };
+    let moved_rows = join_cheapest(planner, &join, &owned_keys, left);
+    let moved_rows = planner.share_rows(&planner.select_fields(&moved_rows, fields));
+    let own_key = JoinKey { right: key.left.clone(), ..key.clone() };
+    let other_rows = test_matches(planner, JoinKind::Anti, vec![own_key], left, &moved_rows);
+    let mut profile = left.profile.clone();
+    profile.redistribute(right.profile.node_count);
+    profile.partition_keys = Some(vec![left_column]);
+    profile.partitioner = Some(Partitioner::Matches { column, origin: origin.restrict_to_code() });
+    Some(planner.unite_parts(vec![moved_rows, other_rows], profile, left.lineage))
+}
+
+/// Copies each left row to all nodes that may have a match, as an inner join does.
+fn join_with_copies(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Rc<Candidate> {
+    let left = &planner.share_rows(left);
+    let inner_join = Join { kind: JoinKind::Inner, ..swap_sides(join) };
+    let matches = join_cheapest(planner, &inner_join, right, left);
+    let keys = list_condition_keys(join, &left.profile);
+    let mut profile = left.profile.join(&right.profile, join);
+    let lineage = left.lineage.wrapping_add(right.lineage);
+    if join.kind != JoinKind::Left {
+        let rows = Rc::unwrap_or_clone(test_matches(planner, join.kind, keys, left, &matches));
+        return planner.estimator.apply_feedback(Candidate { profile, lineage, ..rows });
+    }
+    let matches = planner.share_rows(&matches);
+    let unmatched_rows = test_matches(planner, JoinKind::Anti, keys, left, &matches);
+    profile.redistribute(right.profile.node_count);
+    planner.unite_parts(vec![matches, unmatched_rows], profile, lineage)
+}
+
+/// A full join is a left join, plus the right rows that an anti join finds.
+fn join_full_in_place(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Candidates {
+    if !should_keep_in_place(planner, left) && !should_keep_in_place(planner, right) {
+        return Vec::new();
+    }
+    let mut profile = left.profile.join(&right.profile, join);
+    profile.redistribute(left.profile.node_count.max(right.profile.node_count));
+    let (left, right) = (&planner.share_rows(left), &planner.share_rows(right));
+    let join_at_first = |(join, first, second): (Join, &Rc<Candidate>, &Rc<Candidate>)| {
+        let Join { keys, residual, .. } = swap_sides(&join);
+        let (anti_join, matches) = match residual {
+            None => prepare_semijoin(planner, keys, first),
+            Some(_) => (create_join(JoinKind::Anti, keys, residual), first.clone()),
+        };
+        let parts = vec![
+            join_cheapest(planner, &Join { kind: JoinKind::Left, ..join }, first, second),
+            join_cheapest(planner, &Join { kind: JoinKind::Anti, ..anti_join }, second, &matches),
+        ];
+        planner.unite_parts(parts, profile.clone(), left.lineage.wrapping_add(right.lineage))
+    };
+    let orientations = [(join.clone(), left, right), (swap_sides(join), right, left)];
+    orientations.into_iter().filter(|_| !join.keys.is_empty()).map(join_at_first).collect()
+}
+
+fn join_cheapest(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Rc<Candidate> {
+    planner.prune_candidates(join_at_left(planner, join, left, right)).swap_remove(0)
+}
+
+/// Returns keys that equate two rows of `left` only if the condition of `join` cannot tell them apart.
+fn list_condition_keys(join: &Join, left: &Profile) -> Vec<JoinKey> {
+    let columns: BTreeSet<_> = join.residual.iter().flat_map(Expr::get_columns).collect();
+    let fields = left.list_fields().into_iter().filter(|field| columns.contains(&field.id));
+    let list_values = |field: Field| {
+        [field.to_expr()].into_iter().chain(build_representation_key(&field.to_expr()))
+    };
+    let mut keys: Vec<_> =
+        join.keys.iter().map(|key| (key.left.clone(), key.nulls_equal)).collect();
+    keys.extend(fields.flat_map(list_values).map(|value| (value, true)));
+    if keys.is_empty() {
+        // An aggregate without keys would have a row for no matches.
+        keys.push((Expr::boolean(true), false));
+    }
+    let create_key =
+        |(left, nulls_equal): (Expr, _)| JoinKey { right: left.clone(), left, nulls_equal };
+    keys.into_iter().map(create_key).collect()
+}
+
+/// Joins `rows` with the distinct `keys` of `matches`, by a semi, anti or mark join.
+fn test_matches(
+    planner: &Planner,
+    kind: JoinKind,
+    keys: Vec<JoinKey>,
+    rows: &Rc<Candidate>,
+    matches: &Rc<Candidate>,
+) -> Rc<Candidate> {
+    let (semijoin, key_set) = prepare_semijoin(planner, keys, matches);
+    let join = Join { kind, ..semijoin };
+    planner.apply_join(&join, rows, &deliver_matches(planner, &join, rows, &key_set)[0])
+}
