@@ -115,6 +115,10 @@ pub enum CatalogChange {
     ExtendVoters,
     /// The first of these gives the cluster its identifier, which is not part of a snapshot.
     AssignClusterId(cutwise_transport::ClusterId),
+    /// Makes queries read a joining node. It takes writes only once every node has stored this change.
+    MarkStarted {
+        node: NodeId,
+    },
     /// Moves one vote, if the mesh has room for a wider spacing of the voters.
     SpreadVoters,
 }
@@ -212,7 +216,12 @@ impl CatalogSnapshot {
                 self.seals.remove(home);
                 Ok(())
             }
+            MarkStarted { node } => {
+                self.unstarted_nodes.remove(*node);
+                Ok(())
+            }
             SetRetired { node, is_retired } => {
+                self.unstarted_nodes.remove(*node);
                 self.retired_nodes.remove(*node);
                 self.retired_nodes.extend(is_retired.then_some(*node));
                 self.replace_voters()
@@ -374,6 +383,8 @@ impl CatalogSnapshot {
             Arc::make_mut(&mut self.candidates),
         );
         self.retired_nodes.extend(added_nodes.iter());
+        self.unstarted_nodes =
+            self.unstarted_nodes.intersection(&topology.list_nodes()).union(&added_nodes);
         self.replace_voters()
     }
 

@@ -48,6 +48,7 @@ impl CatalogSnapshot {
             retired_nodes: no_nodes,
             next_table_id: TableId(1),
             access: AccessControl::default(),
+            unstarted_nodes: NodeSet::new(),
             leaving_nodes: NodeSet::new(),
             dropped_tables: BTreeMap::new(),
             confirmed_retentions: BTreeSet::new(),

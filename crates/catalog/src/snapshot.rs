@@ -47,6 +47,9 @@ pub struct CatalogSnapshot {
     pub access: AccessControl,
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]
     pub recovery: crate::RecoveryState,
+    /// The joining nodes that have not yet been readable. They have no rows, so queries leave them out.
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    pub unstarted_nodes: NodeSet,
     /// The hops that a new voter keeps from the others, if it can.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub voter_spacing: usize,
@@ -99,7 +102,11 @@ impl CatalogSnapshot {
     }
 
     pub fn list_homes(&self, table: &TableSchema) -> NodeSet {
-        table.pinned_nodes.clone().unwrap_or_else(|| self.topology.list_nodes())
+        table.pinned_nodes.clone().unwrap_or_else(|| self.list_started_nodes())
+    }
+
+    pub fn list_started_nodes(&self) -> NodeSet {
+        self.topology.list_nodes().difference(&self.unstarted_nodes)
     }
 
     /// A joining node takes no writes, because a coordinator may not know of it yet.

@@ -116,7 +116,16 @@ impl BindContext for SessionContext {
     }
 
     fn get_nodes(&self) -> NodeSet {
-        self.catalog.topology.list_nodes()
+        // A node with an old disk may not know that it has started.
+        let mut nodes = self.catalog.list_started_nodes();
+        nodes.extend(
+            self.node.iter().map(Node::get_id).filter(|&id| self.catalog.topology.contains(id)),
+        );
+        nodes
+    }
+
+    fn list_unstarted_nodes(&self) -> NodeSet {
+        self.catalog.unstarted_nodes.clone()
     }
 
     fn get_node_name(&self, node: NodeId) -> &str {

@@ -136,9 +136,8 @@ impl Session {
     async fn evaluate_source(&mut self, plan: Plan) -> Result<Batch> {
         let has_scan = !plan.list_scans().is_empty();
         let rows = self.evaluate_plan(plan).await?;
-        let current_topology = self.node.catalog.get_snapshot().topology.clone();
-        let bound_index_count = self.bound_catalog.topology.get_index_count();
-        if has_scan && current_topology.get_index_count() != bound_index_count {
+        let list_current_nodes = || self.node.catalog.get_snapshot().list_started_nodes();
+        if has_scan && !list_current_nodes().is_subset(&self.bound_catalog.list_started_nodes()) {
             let message = "a node was added to the cluster during the statement";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }

@@ -118,6 +118,11 @@ impl TestCluster {
     /// Starts a node that `ALTER CLUSTER` has added, with the topology that node 0 has.
     pub async fn start_joining_node(&self, node: NodeId) -> Result<()> {
         let topology = self.get_node(NodeId(0)).expect("node 0 is running").mesh.get_topology();
+        self.start_new_node(node, topology).await
+    }
+
+    /// Starts a node that the initial topology lacks, with `topology` as its file.
+    pub async fn start_new_node(&self, node: NodeId, topology: Arc<Topology>) -> Result<()> {
         let genesis = create_genesis(topology, Vec::new(), "")?;
         self.access_machine(node, |machine| machine.genesis = Some(genesis));
         self.start_node(node).await

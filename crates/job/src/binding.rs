@@ -16,5 +16,5 @@ pub fn is_binding_valid(
             .iter()
             .all(|&table| bound.get_table_by_id(table) == current.get_table_by_id(table))
             && view_names.iter().all(|name| bound.views.get(name) == current.views.get(name))
-            && bound.topology.list_nodes() == current.topology.list_nodes())
+            && bound.list_started_nodes() == current.list_started_nodes())
 }

@@ -269,7 +269,6 @@ fn list_homes(catalog: &CatalogSnapshot, subject: &Subject) -> Result<NodeSet> {
                 format!("table {} is not in the leader's catalog", table.0),
             )
         })?;
-        Ok(homes
-            .union(&schema.pinned_nodes.clone().unwrap_or_else(|| catalog.topology.list_nodes())))
+        Ok(homes.union(&catalog.list_homes(schema)))
     })
 }

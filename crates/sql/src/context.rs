@@ -24,6 +24,11 @@ pub trait BindContext {
     /// Returns every node of the topology, reachable or not.
     fn get_nodes(&self) -> NodeSet;
 
+    /// The added nodes that [`Self::get_nodes`] lacks, because they have never run.
+    fn list_unstarted_nodes(&self) -> NodeSet {
+        NodeSet::new()
+    }
+
     fn get_node_name(&self, node: NodeId) -> &str;
 
     /// Fails unless it is certain that the catalog has every node. `description` names a missing one.

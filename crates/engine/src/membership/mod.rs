@@ -86,6 +86,8 @@ impl Session {
             return Ok(());
         };
         for node in joining_nodes {
+            let started = self.node.catalog.propose(CatalogChange::MarkStarted { node }).await?;
+            run_catalog_barrier(&self.node, started.version).await;
             self.node
                 .catalog
                 .propose(CatalogChange::SetRetired { node, is_retired: false })
@@ -159,6 +161,10 @@ pub(crate) async fn finish_joining(
     if let Some(home) = homes.iter().find(|&home| !node.mesh.is_reachable(home)) {
         let message = format!("node {} is unreachable", catalog.topology.get_name(home));
         return Err(Error::new(SqlState::UNAVAILABLE, message));
+    }
+    if catalog.unstarted_nodes.contains(new_node) {
+        node.store.pin(new_node, &[], None).await?;
+        node.catalog.propose(CatalogChange::MarkStarted { node: new_node }).await?;
     }
     // A reply is lost if its sender has no route to this node yet, so the timeout is short.
     let timeout = node.store.get_max_lease();

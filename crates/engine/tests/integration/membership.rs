@@ -1,6 +1,7 @@
 //! Restarts, replacements and topology changes on a running cluster.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_engine::{StatementResult, TestCluster};
@@ -226,4 +227,31 @@ async fn a_new_node_waits_for_a_sealed_node_unless_the_change_is_forced() {
 
     apply_links(&cluster, &links, "FORCE").await.unwrap();
     cluster.run_sql(NodeId(6), insert).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn adding_a_node_refuses_no_query_in_either_order() {
+    let links = [&RING[..], &[(0, 6), (3, 6)]].concat();
+    for starts_first in [false, true] {
+        let cluster = start_ring().await;
+        let history = Mutex::default();
+        let add_node = async {
+            let topology = Arc::new(Topology::from_pairs(7, &links).unwrap());
+            for is_start in [starts_first, !starts_first] {
+                match is_start {
+                    true => cluster.start_new_node(NodeId(6), topology.clone()).await.unwrap(),
+                    false => drop(apply_links(&cluster, &links, "").await.unwrap()),
+                }
+                sleep(12 * SECOND).await;
+                cluster.run_sql(NodeId(1), "ANALYZE").await.unwrap();
+            }
+            let _ = tokio::time::timeout(2 * SECOND, generate_load(&cluster, NodeId(6), &history))
+                .await;
+        };
+        let load = join_all([0, 4].map(|index| generate_load(&cluster, NodeId(index), &history)));
+        tokio::select! { biased; _ = load => {}, () = add_node => {} }
+        let history = history.lock();
+        assert!(history.acknowledged.contains("6-0"));
+        assert_eq!(history.refusal_count, 0, "starts_first is {starts_first}");
+    }
 }

@@ -259,7 +259,7 @@ impl Binder<'_> {
     }
 
     fn parse_node_list(&self, text: &str) -> Result<NodeSet> {
-        let nodes = self.context.get_nodes();
+        let nodes = self.context.get_nodes().union(&self.context.list_unstarted_nodes());
         let find_node = |name: &str| {
             nodes.iter().find(|&node| self.context.get_node_name(node) == name).ok_or_else(|| {
                 Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"))
