@@ -191,11 +191,11 @@ impl TableWrites {
 fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &RoaringTreemap) -> u64 {
     let mut marked_count = 0;
     for part in &mut snapshot.parts {
-        let (mut later_ids, end) = (row_ids.iter(), part.next_row_id());
-        later_ids.advance_to(part.first_row_id);
-        for row_id in later_ids.take_while(|&row_id| row_id < end) {
+        let rows = part.find_rows_by_id(row_ids);
+        if !rows.is_empty() {
             let deleted = Arc::make_mut(part.deleted.get_or_insert_default());
-            marked_count += u64::from(deleted.insert((row_id - part.first_row_id) as u32));
+            marked_count += rows.difference_len(deleted);
+            *deleted |= rows;
         }
     }
     marked_count
@@ -203,6 +203,6 @@ fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &RoaringTreemap) -> 
 
 fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {
     let part = &snapshot.parts[snapshot.parts.partition_point(|part| part.next_row_id() <= row_id)];
-    let offset = (row_id - part.first_row_id) as usize;
+    let offset = part.count_rows_before(row_id);
     Ok(part.read(columns, offset..offset + 1)?.get_row(0))
 }

@@ -50,9 +50,10 @@ impl ModelFragment<'_> {
                 }
                 check_cancellation()?;
                 let batch = part.read(&self.column_indexes, rows.clone())?;
+                let row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));
                 let live_rows = part.find_live_rows(rows);
                 let live_rows = live_rows.unwrap_or_else(|| (0..batch.row_count as u32).collect());
-                visit_block(&batch, part.first_row_id + start as u64, &live_rows, &mut visit)?;
+                visit_block(&batch, &row_ids, &live_rows, &mut visit)?;
             }
         }
         Ok(())
@@ -61,14 +62,14 @@ impl ModelFragment<'_> {
 
 fn visit_block(
     batch: &Batch,
-    first_row_id: u64,
+    row_ids: &[u64],
     rows: &[u32],
     visit: &mut impl FnMut(&Run<'_>) -> Result<()>,
 ) -> Result<()> {
     let [ids, names, states, weights] = std::array::from_fn(|index| &*batch.columns[index]);
     let ids: Vec<Option<i64>> = ids.iter().map(|id| id.as_integer()).collect();
     let continues_run = |&previous: &u32, &row: &u32| {
-        row == previous + 1
+        row_ids[row as usize] == row_ids[previous as usize] + 1
             && ids[row as usize] == ids[previous as usize]
             && (get_array(names, row).zip(get_array(names, previous)))
                 .is_some_and(|(left, right)| Arc::ptr_eq(left, right) || left == right)
@@ -76,7 +77,7 @@ fn visit_block(
     for rows in rows.chunk_by(continues_run) {
         let factor_id = ids[rows[0] as usize]
             .ok_or_else(|| create_factor_error("NULL", "factor_id must not be NULL"))?;
-        let first_row_id = first_row_id + u64::from(rows[0]);
+        let first_row_id = row_ids[rows[0] as usize];
         let mut run = Run { first_row_id, factor_id, ..Run::default() };
         for &row in rows {
             let weight = weights.get_value(row as usize).as_float();

@@ -158,7 +158,7 @@ fn hash_part(part: &Part, columns: &[usize]) -> Result<Vec<(u64, u64)>> {
         if part.count_deleted_rows(rows.clone()) == rows.len() {
             continue;
         }
-        let row_ids = rows.clone().map(|offset| part.first_row_id + offset as u64);
+        let row_ids = part.list_row_ids(rows.clone());
         let mut block: Vec<(u64, u64)> = row_ids.map(|id| (id, mix_bits(id))).collect();
         for (&index, reader) in columns.iter().zip(&readers) {
             let column = match reader {

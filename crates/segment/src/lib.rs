@@ -10,6 +10,7 @@ mod index_set;
 mod key_index;
 mod layout;
 mod packing;
+mod row_ids;
 mod segment;
 mod shared_dictionary;
 mod sketch;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use cutwise_encoding::{decode_integer_set, encode_integer_set};
 use cutwise_types::{Batch, Column, Error, Result};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -21,6 +23,8 @@ pub const SEGMENT_ROW_COUNT: usize = 1 << 20;
 
 const MAGIC: &[u8; 4] = b"CWSG";
 const FORMAT_VERSION: u8 = 1;
+/// The version of a segment whose footer ends with the offsets of its row ids.
+const SPARSE_FORMAT_VERSION: u8 = 2;
 /// The footer's length (4 bytes), the content hash (16) and a CRC-32 of the footer and both (4).
 const TRAILER_BYTES: usize = 24;
 const HASH_OFFSET_FROM_END: usize = 20;
@@ -41,18 +45,33 @@ pub struct Segment {
     id: SegmentId,
     bytes: Bytes,
     footer: Arc<Footer>,
+    row_offsets: Option<Arc<RoaringBitmap>>,
     pub(crate) indexes: Arc<IndexSet>,
 }
 
 impl Segment {
     /// Encodes a batch of at most `u32::MAX` rows.
     pub fn encode(batch: &Batch) -> Bytes {
+        Self::encode_version(batch, FORMAT_VERSION, &[])
+    }
+
+    /// As [`Self::encode`], for rows with the ascending `row_ids`, which span under 2^32 ids.
+    pub fn encode_with_row_ids(batch: &Batch, row_ids: &[u64]) -> Bytes {
+        let offsets = Vec::from_iter(row_ids.iter().map(|row_id| (row_id - row_ids[0]) as i64));
+        if offsets.last().is_none_or(|&last| last as usize + 1 == batch.row_count) {
+            return Self::encode(batch);
+        }
+        Self::encode_version(batch, SPARSE_FORMAT_VERSION, &encode_integer_set(&offsets))
+    }
+
+    fn encode_version(batch: &Batch, version: u8, footer_suffix: &[u8]) -> Bytes {
         let row_count = u32::try_from(batch.row_count).expect("a segment has under 2^32 rows");
-        let mut output = [MAGIC.as_slice(), &[FORMAT_VERSION]].concat();
+        let mut output = [MAGIC.as_slice(), &[version]].concat();
         let columns = batch.columns.iter().map(|column| write_column(column, &mut output));
         let footer = Footer { row_count, columns: columns.collect(), is_corrupted: false.into() };
         let footer_start = output.len();
         output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
+        output.extend(footer_suffix);
         output.extend(((output.len() - footer_start) as u32).to_le_bytes());
         output.extend(xxh3_128(&output).to_le_bytes());
         output.extend(crc32fast::hash(&output[footer_start..]).to_le_bytes());
@@ -64,16 +83,18 @@ impl Segment {
         let create_error =
             |cause: &str| Error::corrupted(format!("a segment of {} bytes {cause}", bytes.len()));
         match bytes.strip_prefix(MAGIC).and_then(<[u8]>::first) {
-            Some(&FORMAT_VERSION) => {}
+            Some(&(FORMAT_VERSION | SPARSE_FORMAT_VERSION)) => {}
             Some(version) => {
-                let cause = format!("has format version {version}, expected {FORMAT_VERSION}");
+                let cause = format!(
+                    "has format version {version}, expected {FORMAT_VERSION} or {SPARSE_FORMAT_VERSION}"
+                );
                 return Err(create_error(&cause));
             }
             None => return Err(create_error("has no segment header")),
         }
-        let (id, footer) =
+        let (id, footer, row_offsets) =
             parse_footer(&bytes).ok_or_else(|| create_error("has a corrupted footer"))?;
-        Ok(Self { id, bytes, footer: Arc::new(footer), indexes: Arc::default() })
+        Ok(Self { id, bytes, footer: Arc::new(footer), row_offsets, indexes: Arc::default() })
     }
 
     /// Checks every byte against the content hash.
@@ -103,6 +124,11 @@ impl Segment {
 
     pub fn row_count(&self) -> usize {
         self.footer.row_count as usize
+    }
+
+    /// Returns the offset of each row's id from the first row's, or `None` if the ids are consecutive.
+    pub fn get_row_offsets(&self) -> Option<&RoaringBitmap> {
+        self.row_offsets.as_deref()
     }
 
     pub fn column_count(&self) -> usize {
@@ -174,7 +200,7 @@ impl std::fmt::Debug for Segment {
     }
 }
 
-fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer)> {
+fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer, Option<Arc<RoaringBitmap>>)> {
     let (checked_bytes, checksum) = bytes.split_last_chunk()?;
     let (hashed_bytes, hash) = checked_bytes.split_last_chunk()?;
     let footer_length = u32::from_le_bytes(*hashed_bytes.last_chunk()?) as usize;
@@ -182,7 +208,8 @@ fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer)> {
     if crc32fast::hash(&checked_bytes[footer_start..]) != u32::from_le_bytes(*checksum) {
         return None;
     }
-    let footer: Footer = postcard::from_bytes(&bytes[footer_start..][..footer_length]).ok()?;
+    let (footer, suffix): (Footer, _) =
+        postcard::take_from_bytes(&bytes[footer_start..][..footer_length]).ok()?;
     let row_count = u64::from(footer.row_count);
     let has_expected_blocks = |column: &ColumnLayout| {
         let first_rows = (0..row_count).step_by(BLOCK_ROW_COUNT);
@@ -190,5 +217,17 @@ fn parse_footer(bytes: &[u8]) -> Option<(SegmentId, Footer)> {
         column.blocks.iter().map(|block| block.zone.row_count).eq(lengths)
     };
     let is_valid = footer.columns.iter().all(has_expected_blocks);
-    is_valid.then_some((SegmentId(u128::from_le_bytes(*hash)), footer))
+    let row_offsets = match bytes[MAGIC.len()] {
+        SPARSE_FORMAT_VERSION => Some(Arc::new(parse_row_offsets(suffix, row_count)?)),
+        _ => None,
+    };
+    is_valid.then_some((SegmentId(u128::from_le_bytes(*hash)), footer, row_offsets))
+}
+
+fn parse_row_offsets(bytes: &[u8], row_count: u64) -> Option<RoaringBitmap> {
+    let values =
+        decode_integer_set(bytes).ok()?.into_iter().map_while(|value| u32::try_from(value).ok());
+    let mut offsets = RoaringBitmap::from_sorted_iter(values).ok()?;
+    offsets.optimize();
+    (offsets.len() == row_count && offsets.min() == Some(0)).then_some(offsets)
 }

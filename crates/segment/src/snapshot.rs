@@ -24,12 +24,12 @@ pub struct TableSnapshot {
     pub parts: Vec<Part>,
 }
 
-/// Rows with consecutive row ids. Cloning is cheap.
+/// Rows with ascending row ids. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct Part {
     pub first_row_id: u64,
     pub rows: PartRows,
-    /// The offsets of the deleted rows from `first_row_id`.
+    /// The indexes of the deleted rows.
     pub deleted: Option<Arc<RoaringBitmap>>,
 }
 
@@ -60,9 +60,12 @@ impl TableSnapshot {
     pub fn list_live_row_ids(&self) -> RoaringTreemap {
         let mut row_ids = RoaringTreemap::new();
         for part in &self.parts {
-            row_ids.insert_range(part.first_row_id..part.next_row_id());
-            for offset in part.deleted.iter().flat_map(|deleted| deleted.iter()) {
-                row_ids.remove(part.first_row_id + u64::from(offset));
+            let offsets = part.list_live_offsets();
+            let mut offsets = offsets.iter();
+            while let Some(run) = offsets.next_range() {
+                let [first, last] =
+                    [run.start(), run.end()].map(|&offset| part.first_row_id + u64::from(offset));
+                row_ids.insert_range(first..=last);
             }
         }
         row_ids
@@ -77,21 +80,15 @@ impl TableSnapshot {
     /// range keeps its version.
     pub fn select_row_range(&self, row_ids: Range<u64>) -> Self {
         self.select_offsets(|part| {
-            let [start, end] = [row_ids.start, row_ids.end].map(|row_id| {
-                (row_id.clamp(part.first_row_id, part.next_row_id()) - part.first_row_id) as u32
-            });
+            let [start, end] =
+                [row_ids.start, row_ids.end].map(|row_id| part.count_rows_before(row_id) as u32);
             create_bitmap(start..end)
         })
     }
 
     /// As [`Self::select_row_range`], for any set of row ids.
     pub fn select_row_ids(&self, row_ids: &RoaringTreemap) -> Self {
-        self.select_offsets(|part| {
-            let mut later_ids = row_ids.iter();
-            later_ids.advance_to(part.first_row_id);
-            let part_ids = later_ids.take_while(|&row_id| row_id < part.next_row_id());
-            part_ids.map(|row_id| (row_id - part.first_row_id) as u32).collect()
-        })
+        self.select_offsets(|part| part.find_rows_by_id(row_ids))
     }
 
     /// Marks the rows of each part as deleted, except those at the offsets of `list_offsets`.
@@ -131,10 +128,6 @@ impl Part {
     pub fn count_deleted_rows(&self, rows: Range<usize>) -> usize {
         let offsets = rows.start as u32..rows.end as u32;
         self.deleted.as_ref().map_or(0, |deleted| deleted.range_cardinality(offsets) as usize)
-    }
-
-    pub fn next_row_id(&self) -> u64 {
-        self.first_row_id + self.row_count() as u64
     }
 
     /// Returns the offsets from `rows.start` of the live rows, or `None` if all `rows` are live.

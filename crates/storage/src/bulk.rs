@@ -241,7 +241,8 @@ impl StagedRows {
         }
         let snapshot = table.create_snapshot();
         for part in &snapshot.parts {
-            let mut offsets = self.conflicting_row_ids.find_offsets(get_span(part));
+            let mut offsets =
+                part.find_rows_at_offsets(self.conflicting_row_ids.find_offsets(get_span(part)));
             part.deleted.iter().for_each(|deleted| offsets -= &**deleted);
             if let Some(row) = offsets.min().map(|row| row as usize..row as usize + 1) {
                 return Err(create_duplicate_key_error(

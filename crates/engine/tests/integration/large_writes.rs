@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_engine::TestCluster;
-use cutwise_storage::DiskImage;
+use cutwise_storage::{Disk, DiskImage};
 use cutwise_types::NodeId;
 use tokio::time::{Instant, sleep};
 
@@ -123,4 +123,49 @@ async fn conflicting_large_update_delays_no_other_table_and_loses_no_update() {
         _ => id - i64::from(id > 2 && compute_bucket(id) < 40),
     };
     check_all_copies(&cluster, (1..=ROW_COUNT).map(update_id)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_removes_scattered_deleted_rows() {
+    let schema =
+        "CREATE TABLE readings (id BIGINT PRIMARY KEY, value BIGINT) WITH (nodes = 's000')";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    let load = "INSERT INTO readings SELECT i, i::bigint * i * 104729 % 1000000007 FROM generate_series(1, 50000) AS series (i)";
+    cluster.run_sql(HOME, load).await.unwrap();
+    let count_file_bytes = || {
+        let disk = cluster.get_disk(HOME);
+        let names =
+            disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("fragment-0"));
+        names.map(|name| disk.read_file(&name).unwrap().unwrap().len()).sum::<usize>()
+    };
+    let loaded_bytes = count_file_bytes();
+    cluster.run_sql(HOME, &format!("DELETE FROM readings WHERE {BUCKET} > 0")).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+
+    let ids = Vec::from_iter((1..=50_000).filter(|&id| compute_bucket(id) == 0));
+    let table = cluster.genesis.get_table("readings").unwrap().id;
+    let pin = cluster.get_node(HOME).unwrap().store.pin(HOME, &[table], None).await.unwrap();
+    assert_eq!(
+        pin.snapshots[&table].parts.iter().map(|part| part.row_count()).sum::<usize>(),
+        ids.len()
+    );
+    assert!(
+        count_file_bytes() * 20 < loaded_bytes,
+        "{} of {loaded_bytes} bytes",
+        count_file_bytes()
+    );
+
+    let (updated_id, deleted_id) = (ids[100], ids[200]);
+    let script = format!(
+        "0: INSERT INTO readings VALUES ({updated_id}, 0) => 23505
+        0: BEGIN => BEGIN
+        0: DELETE FROM readings WHERE id = {deleted_id} => DELETE 1
+        0: INSERT INTO readings VALUES ({updated_id}, 0) ON CONFLICT (id) DO UPDATE SET value = -readings.id => INSERT 0 1
+        0: SELECT value FROM readings WHERE id IN ({updated_id}, {deleted_id}) => [-{updated_id}]
+        0: COMMIT => COMMIT"
+    );
+    check_script(&cluster, &script).await;
+    cluster.crash_node(HOME);
+    cluster.get_disk(HOME).restore_image(DiskImage::default());
+    check_all_copies(&cluster, ids.into_iter().filter(|&id| id != deleted_id)).await;
 }

@@ -233,7 +233,7 @@ impl<'a> BlockReader<'a> {
 
     fn decode_column(&self, column: &OpenColumn<'_>) -> Result<Arc<Column>> {
         if column.id == ROW_ID_COLUMN {
-            let row_ids = self.rows.clone().map(|row| (self.part.first_row_id + row as u64) as i64);
+            let row_ids = self.part.list_row_ids(self.rows.clone()).map(|row_id| row_id as i64);
             return Ok(Arc::new(ColumnData::Integer(row_ids.collect()).into()));
         }
         match &column.reader {

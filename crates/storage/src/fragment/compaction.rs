@@ -1,7 +1,7 @@
 //! Merging of adjacent parts: it coalesces small inserts, flushes them and compacts segments.
 //!
-//! A row's id is its offset in its part, so a merge cannot remove a deleted row between two live
-//! ones. It overwrites the row with the previous live row, which compresses well.
+//! A merged segment has only live rows, and records their ids. A part in memory has consecutive ids,
+//! so there a deleted row between two live ones is overwritten with the previous live row.
 
 use std::ops::Range;
 
@@ -23,7 +23,7 @@ const SMALL_PART_ROW_COUNT: u64 = 256;
 const MAX_FILLED_GAP: u64 = 4096;
 const MAX_MERGED_BYTES: usize = 16 << 20;
 
-pub(crate) fn should_flush(batch: &Batch) -> bool {
+fn should_flush(batch: &Batch) -> bool {
     batch.row_count >= FLUSH_ROW_COUNT || batch.estimate_bytes() >= FLUSH_BYTES
 }
 
@@ -42,15 +42,11 @@ pub(crate) fn plan_merge(table: &Table) -> Option<Range<usize>> {
 /// most about `max_bytes`.
 pub(crate) fn plan_shrink(table: &Table, max_bytes: u64) -> Option<usize> {
     table.parts.iter().position(|stored| {
-        let (live_count, stored_count) = (stored.part.count_live_rows(), count_stored_rows(stored));
+        let (live_count, stored_count) = (stored.part.count_live_rows(), stored.part.row_count());
         matches!(stored.part.rows, PartRows::Segment(_))
             && live_count * 8 < stored_count * 7
             && (count_stored_bytes(&stored.part) * live_count / stored_count) as u64 <= max_bytes
     })
-}
-
-fn count_stored_rows(stored: &StoredPart) -> usize {
-    stored.part.row_count().saturating_sub(stored.erased_row_count as usize)
 }
 
 /// Adds earlier parts while each is at most as large as the later ones together.
@@ -63,7 +59,7 @@ fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
         let gap = previous.next_row_id()..table.parts[first_index].part.first_row_id;
         let run_row_count = last.next_row_id() - gap.end;
         byte_count += count_stored_bytes(previous);
-        if previous.row_count() as u64 > run_row_count.max(SMALL_PART_ROW_COUNT) * 5 / 4
+        if gap.start - previous.first_row_id > run_row_count.max(SMALL_PART_ROW_COUNT) * 5 / 4
             || gap.end - gap.start > MAX_FILLED_GAP
             || last.next_row_id() - previous.first_row_id > SEGMENT_ROW_COUNT as u64
             || byte_count > MAX_MERGED_BYTES
@@ -79,7 +75,7 @@ fn extend_run(table: &Table, last_index: usize) -> Range<usize> {
 fn should_rewrite(stored: &StoredPart) -> bool {
     match &stored.part.rows {
         PartRows::Memory(batch) => should_flush(batch),
-        PartRows::Segment(_) => stored.part.count_live_rows() * 2 < count_stored_rows(stored),
+        PartRows::Segment(_) => stored.part.count_live_rows() * 2 < stored.part.row_count(),
     }
 }
 
@@ -90,47 +86,67 @@ pub(crate) fn count_columns(part: &Part) -> usize {
     }
 }
 
-/// Returns one in-memory part that spans the first to the last live row of `parts`.
-pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<StoredPart> {
+/// Rows and their ascending ids.
+pub(crate) struct MergedRows {
+    pub batch: Batch,
+    pub row_ids: Vec<u64>,
+}
+
+/// Returns the live rows of `parts`.
+pub(crate) fn merge_parts(parts: &[StoredPart]) -> Result<MergedRows> {
     let column_count = parts.iter().map(|stored| count_columns(&stored.part)).max().unwrap_or(0);
     let columns: Vec<usize> = (0..column_count).collect();
     let (mut batches, mut row_ids) = (Vec::new(), Vec::new());
     for StoredPart { part, .. } in parts {
-        let rows = 0..part.row_count();
-        batches.push(part.read_live(&columns, rows.clone())?);
-        let offsets = part.find_live_rows(rows.clone());
-        let offsets = offsets.unwrap_or_else(|| (0..rows.end as u32).collect());
-        row_ids.extend(offsets.iter().map(|&offset| part.first_row_id + u64::from(offset)));
+        batches.push(part.read_live(&columns, 0..part.row_count())?);
+        let offsets = part.list_live_offsets().into_iter();
+        row_ids.extend(offsets.map(|offset| part.first_row_id + u64::from(offset)));
     }
-    let first_row_id = row_ids.first().copied().unwrap_or(0);
-    let mut source_rows: Vec<u32> = Vec::new();
-    for (source_row, row_id) in (0u32..).zip(&row_ids) {
-        source_rows.resize((row_id - first_row_id) as usize, source_row.saturating_sub(1));
-        source_rows.push(source_row);
+    Ok(MergedRows { batch: Batch::concatenate(column_count, &batches), row_ids })
+}
+
+impl MergedRows {
+    /// Whether the rows belong in a segment, because the result of [`Self::fill_gaps`] would be large.
+    pub fn should_flush(&self) -> bool {
+        let id_count = self.row_ids.last().map_or(0, |last| last + 1 - self.row_ids[0]) as usize;
+        id_count >= FLUSH_ROW_COUNT
+            || matches!(&self.fill_gaps().part.rows, PartRows::Memory(batch) if should_flush(batch))
     }
 
-    let mut batch = Batch::concatenate(column_count, &batches);
-    let erased_row_count = (source_rows.len() - row_ids.len()) as u32;
-    let mut deleted = None;
-    if erased_row_count > 0 {
-        batch = batch.take(&source_rows);
-        let live: RoaringBitmap = row_ids.iter().map(|id| (id - first_row_id) as u32).collect();
-        deleted = complement_offsets(&live, batch.row_count);
+    /// Returns an in-memory part that spans the first to the last row.
+    pub fn fill_gaps(&self) -> StoredPart {
+        let (mut batch, row_ids) = (self.batch.clone(), &self.row_ids);
+        let first_row_id = row_ids.first().copied().unwrap_or(0);
+        let mut source_rows: Vec<u32> = Vec::new();
+        for (source_row, row_id) in (0u32..).zip(row_ids) {
+            source_rows.resize((row_id - first_row_id) as usize, source_row.saturating_sub(1));
+            source_rows.push(source_row);
+        }
+        let erased_row_count = (source_rows.len() - row_ids.len()) as u32;
+        let mut deleted = None;
+        if erased_row_count > 0 {
+            batch = batch.take(&source_rows);
+            let live: RoaringBitmap = row_ids.iter().map(|id| (id - first_row_id) as u32).collect();
+            deleted = complement_offsets(&live, batch.row_count);
+        }
+        let part = Part { first_row_id, rows: PartRows::Memory(batch), deleted };
+        StoredPart { part, erased_row_count }
     }
-    let part = Part { first_row_id, rows: PartRows::Memory(batch), deleted };
-    Ok(StoredPart { part, erased_row_count })
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
+    use cutwise_segment::Segment;
     use cutwise_types::Value;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::fragment::entry::ResolvedRows;
+    use crate::fragment::image::PartImage;
+    use crate::fragment::packed_ids::PackedIds;
     use crate::fragment::row_ids::RowIdSet;
 
     /// Appends rows whose only value is their row id.
@@ -148,7 +164,7 @@ mod tests {
             for row in
                 (0..part.row_count()).filter(|&row| part.count_deleted_rows(row..row + 1) == 0)
             {
-                let row_id = part.first_row_id + row as u64;
+                let row_id = part.get_row_id(row);
                 assert_eq!(batch.get_row(row), [Value::Integer(row_id as i64)]);
                 row_ids.insert(row_id);
             }
@@ -162,7 +178,8 @@ mod tests {
         let (mut table, mut expected) = (Table::default(), BTreeSet::new());
         for _ in 0..400 {
             expected.extend(append_rows(&mut table, random.random_range(1..10)));
-            let merged = plan_merge(&table).map(|run| merge_parts(&table.parts[run]).unwrap());
+            let merged =
+                plan_merge(&table).map(|run| merge_parts(&table.parts[run]).unwrap().fill_gaps());
             let start =
                 random.random_range(table.next_row_id.saturating_sub(30)..table.next_row_id);
             table.delete_rows(&RowIdSet::from_span(start..start + 4, None));
@@ -175,6 +192,40 @@ mod tests {
         }
     }
 
+    fn compact_parts(parts: &[StoredPart]) -> StoredPart {
+        let MergedRows { batch, row_ids } = merge_parts(parts).unwrap();
+        let segment = Segment::open(Segment::encode_with_row_ids(&batch, &row_ids)).unwrap();
+        let part =
+            Part { first_row_id: row_ids[0], rows: PartRows::Segment(segment), deleted: None };
+        StoredPart { part, erased_row_count: 0 }
+    }
+
+    #[test]
+    fn compacted_segments_keep_row_ids_through_deletions_and_checkpoints() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut table = Table { next_row_id: 60_000, ..Table::default() };
+        let mut expected = BTreeSet::from_iter(append_rows(&mut table, 80_000));
+        for probability in [0.0005, 0.1, 0.0005, 0.5, 0.9, 0.01, 0.99] {
+            let compacted = compact_parts(&table.parts);
+            assert_eq!(compacted.part.row_count(), expected.len());
+            let deleted = expected.extract_if(.., |_| random.random_bool(probability));
+            let deleted: RowIdSet = deleted.map(|id| id..id + 1).collect();
+            assert_eq!(PackedIds::from_set(&deleted).unpack_ids().unwrap(), deleted);
+            table.delete_rows(&deleted);
+            assert_eq!(read_checked_row_ids(&table), expected);
+
+            assert!(table.install_part(compacted));
+            let segment = table.list_segments().next().cloned();
+            let create_image = || PartImage::from_part(&table.parts[0]);
+            let missing = create_image().restore_part(&|_| None).unwrap().unwrap_err();
+            assert_eq!(missing, expected.iter().map(|&id| id..id + 1).collect());
+            table.parts = vec![create_image().restore_part(&|_| segment.clone()).unwrap().unwrap()];
+            assert_eq!(read_checked_row_ids(&table), expected);
+            let view = table.create_snapshot().select_row_range(70_000..130_000);
+            assert!(view.list_live_row_ids().iter().eq(expected.range(70_000..130_000).copied()));
+        }
+    }
+
     #[test]
     fn erased_row_is_not_supplied_to_a_copy_in_which_it_is_live() {
         let mut table = Table::default();
@@ -182,7 +233,8 @@ mod tests {
         let mut lagging_table = table.strip_rows();
         table.delete_rows(&RowIdSet::from_span(1..2, None));
 
-        assert!(!lagging_table.install_part(merge_parts(&table.parts).unwrap()));
+        assert!(!lagging_table.install_part(merge_parts(&table.parts).unwrap().fill_gaps()));
+        assert!(!lagging_table.install_part(compact_parts(&table.parts)));
         assert!(lagging_table.install_part(table.parts[0].clone()));
         assert_eq!(read_checked_row_ids(&lagging_table), BTreeSet::from([0, 1, 2]));
     }

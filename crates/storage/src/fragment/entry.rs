@@ -4,7 +4,8 @@ use bytes::Bytes;
 use cutwise_encoding::{decode_batch, encode_batch};
 use cutwise_runtime::encode_message;
 use cutwise_segment::{PartRows, Segment, SegmentId};
-use cutwise_types::{NodeId, Position, Result, TableId};
+use cutwise_types::{Error, NodeId, Position, Result, TableId};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -54,7 +55,15 @@ pub(crate) struct TableChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RowsReference {
     Inline(Bytes),
-    Segment { id: SegmentId, row_count: u32 },
+    Segment {
+        id: SegmentId,
+        row_count: u32,
+    },
+    /// A segment whose row ids are not consecutive. Only an image has one.
+    SparseSegment {
+        id: SegmentId,
+        live_offsets: RoaringBitmap,
+    },
 }
 
 pub(crate) enum ResolvedRows {
@@ -131,12 +140,15 @@ impl RowsReference {
     pub fn get_segment_id(&self) -> Option<SegmentId> {
         match self {
             Self::Inline(_) => None,
-            Self::Segment { id, .. } => Some(*id),
+            Self::Segment { id, .. } | Self::SparseSegment { id, .. } => Some(*id),
         }
     }
 
     pub fn resolve(&self, find_segment: FindSegment) -> Result<ResolvedRows> {
         Ok(match *self {
+            Self::SparseSegment { id, .. } => {
+                return Err(Error::corrupted(format!("an entry inserts the sparse segment {id}")));
+            }
             Self::Inline(ref bytes) => {
                 ResolvedRows::Present(PartRows::Memory(decode_batch(bytes)?))
             }

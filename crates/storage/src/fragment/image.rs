@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use cutwise_segment::{Part, SegmentId};
+use cutwise_segment::{Part, PartRows, SegmentId};
 use cutwise_types::{Error, NodeId, Position, Result, TableId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::Fragment;
 use super::entry::{FindSegment, ResolvedRows, RowsReference};
-use super::row_ids::RowIdSet;
-use super::table::{StoredPart, Table};
+use super::row_ids::{RowIdSet, list_id_ranges};
+use super::table::{StoredPart, Table, set_live_offsets};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FragmentImage {
@@ -88,17 +88,30 @@ impl FragmentImage {
 
 impl PartImage {
     pub fn from_part(stored: &StoredPart) -> Self {
-        Self {
-            first_row_id: stored.part.first_row_id,
-            rows: RowsReference::from_rows(&stored.part.rows),
-            deleted: stored.part.deleted.clone(),
-            erased_row_count: stored.erased_row_count,
-        }
+        let StoredPart { ref part, erased_row_count } = *stored;
+        let (rows, deleted) = match RowsReference::from_rows(&part.rows) {
+            // The live row ids must be known even if the segment is lost.
+            RowsReference::Segment { id, .. } if part.get_row_offsets().is_some() => {
+                (RowsReference::SparseSegment { id, live_offsets: part.list_live_offsets() }, None)
+            }
+            rows => (rows, part.deleted.clone()),
+        };
+        Self { first_row_id: part.first_row_id, rows, deleted, erased_row_count }
     }
 
     /// Returns the part, or the ids of its live rows if its segment is absent.
     pub fn restore_part(self, find_segment: FindSegment) -> Result<Result<StoredPart, RowIdSet>> {
         let Self { first_row_id, rows, deleted, erased_row_count } = self;
+        if let RowsReference::SparseSegment { id, live_offsets } = rows {
+            let Some(segment) = find_segment(id) else {
+                return Ok(Err(list_id_ranges(first_row_id, live_offsets).collect()));
+            };
+            let mut part = Part { first_row_id, rows: PartRows::Segment(segment), deleted };
+            if !set_live_offsets(&mut part, live_offsets) {
+                return Err(Error::corrupted(format!("segment {id} lacks a live row")));
+            }
+            return Ok(Ok(StoredPart { part, erased_row_count }));
+        }
         Ok(match rows.resolve(find_segment)? {
             ResolvedRows::Present(rows) => {
                 Ok(StoredPart { part: Part { first_row_id, rows, deleted }, erased_row_count })

@@ -164,7 +164,7 @@ impl KeySet {
             if let Some(&row) = self.distinct_rows.find(hash, has_key)
                 && part.count_deleted_rows(offset..offset + 1) == 0
             {
-                row_ids[row as usize] = Some(part.first_row_id + offset as u64);
+                row_ids[row as usize] = Some(part.get_row_id(offset));
             }
         }
         Ok(())

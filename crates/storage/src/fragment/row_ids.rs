@@ -43,7 +43,7 @@ impl FromIterator<Range<u64>> for RowIdSet {
 }
 
 /// Returns the ranges of ids in `span` whose offset from its start is not in `excluded`. Some are empty.
-pub(crate) fn split_span(
+fn split_span(
     span: Range<u64>,
     excluded: Option<&RoaringBitmap>,
 ) -> impl Iterator<Item = Range<u64>> {
@@ -54,6 +54,17 @@ pub(crate) fn split_span(
         let end = run.as_ref().map_or(span.end, |run| to_id(u64::from(*run.start())));
         Some(std::mem::replace(&mut start, run.map(|run| to_id(u64::from(*run.end()) + 1)))?..end)
     })
+}
+
+/// Returns the ranges of the ids at `offsets` from `first_id`.
+pub(crate) fn list_id_ranges(
+    first_id: u64,
+    offsets: RoaringBitmap,
+) -> impl Iterator<Item = Range<u64>> {
+    let mut offsets = offsets.into_iter();
+    let to_id = move |offset: u64| first_id.saturating_add(offset);
+    std::iter::from_fn(move || offsets.next_range())
+        .map(move |run| to_id(u64::from(*run.start()))..to_id(u64::from(*run.end()) + 1))
 }
 
 /// Converts ascending `ranges` to pairs of a gap and a length. The first gap starts at `end`.

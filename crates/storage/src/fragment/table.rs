@@ -7,7 +7,7 @@ use cutwise_segment::{Part, PartRows, Segment, SegmentId, TableSnapshot};
 use roaring::RoaringBitmap;
 
 use super::entry::ResolvedRows;
-use super::row_ids::{RowIdSet, split_span};
+use super::row_ids::{RowIdSet, list_id_ranges};
 
 /// The low bits of a row id count the rows of one incarnation.
 pub(super) const ROW_COUNTER_BITS: u32 = 40;
@@ -32,11 +32,23 @@ pub(crate) struct StoredPart {
 }
 
 pub(crate) fn get_span(part: &Part) -> Range<u64> {
-    part.first_row_id..part.first_row_id.saturating_add(part.row_count() as u64)
+    part.first_row_id..part.next_row_id()
+}
+
+fn list_live_ranges(part: &Part) -> impl Iterator<Item = Range<u64>> + use<> {
+    list_id_ranges(part.first_row_id, part.list_live_offsets())
 }
 
 fn list_live_ids(part: &Part) -> RowIdSet {
-    RowIdSet::from_span(get_span(part), part.deleted.as_deref())
+    list_live_ranges(part).collect()
+}
+
+/// Marks all other rows than those at `live_offsets` as deleted. Returns false if `part` lacks one.
+pub(crate) fn set_live_offsets(part: &mut Part, live_offsets: RoaringBitmap) -> bool {
+    let live_count = live_offsets.len();
+    let live_rows = part.find_rows_at_offsets(live_offsets);
+    part.deleted = complement_offsets(&live_rows, part.row_count());
+    live_rows.len() == live_count
 }
 
 pub(crate) fn count_stored_bytes(part: &Part) -> usize {
@@ -112,7 +124,8 @@ impl Table {
         self.parts.retain_mut(|StoredPart { part, .. }| {
             let offsets = row_ids.find_offsets(get_span(part));
             if !offsets.is_empty() {
-                *Arc::make_mut(part.deleted.get_or_insert_default()) |= offsets;
+                let rows = part.find_rows_at_offsets(offsets);
+                *Arc::make_mut(part.deleted.get_or_insert_default()) |= rows;
             }
             part.count_live_rows() > 0
         });
@@ -140,10 +153,10 @@ impl Table {
         let possibly_erased = donor.part.deleted.as_ref().filter(|_| donor.erased_row_count > 0);
         if live_offsets.is_empty()
             || possibly_erased.is_some_and(|erased| !erased.is_disjoint(&live_offsets))
+            || !set_live_offsets(&mut donor.part, live_offsets)
         {
             return false;
         }
-        donor.part.deleted = complement_offsets(&live_offsets, donor.part.row_count());
         self.parts.splice(first_index..end_index, [donor]);
         self.missing.remove_set(&RowIdSet::from_span(span, None));
         true
@@ -159,9 +172,8 @@ impl Table {
 
     /// Returns the same live rows, all of them missing.
     pub fn strip_rows(&self) -> Self {
-        let parts = self.parts.iter().map(|stored| &stored.part);
         let mut missing: RowIdSet =
-            parts.flat_map(|part| split_span(get_span(part), part.deleted.as_deref())).collect();
+            self.parts.iter().flat_map(|stored| list_live_ranges(&stored.part)).collect();
         missing.insert_set(self.missing.clone());
         Self { parts: Vec::new(), missing, ..*self }
     }

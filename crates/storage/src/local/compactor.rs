@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use cutwise_runtime::run_compute;
-use cutwise_segment::{PartRows, Segment};
+use cutwise_runtime::{run_compute, run_compute_unless};
+use cutwise_segment::{Part, PartRows, Segment};
 use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::Instant;
 
@@ -13,7 +13,7 @@ use super::LocalCopy;
 use super::scrubber::discard_corrupted_segments;
 use super::state::CopyState;
 use crate::context::Context;
-use crate::fragment::compaction::{merge_parts, plan_merge, plan_shrink, should_flush};
+use crate::fragment::compaction::{merge_parts, plan_merge, plan_shrink};
 use crate::fragment::table::{StoredPart, Table};
 use crate::monitor::Readiness;
 
@@ -96,16 +96,14 @@ async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> 
         parts.iter().any(|stored| matches!(stored.part.rows, PartRows::Segment(_)));
     let indexed_columns: Vec<_> = parts.iter().flat_map(list_indexed_columns).collect();
     let row_count: usize = parts.iter().map(|stored| stored.part.row_count()).sum();
-    let mut merged = if row_count <= MAX_INLINE_ROW_COUNT {
-        merge_parts(&parts)?
-    } else {
-        run_compute(move || merge_parts(&parts)).await?
-    };
+    let rows =
+        run_compute_unless(row_count <= MAX_INLINE_ROW_COUNT, move || merge_parts(&parts)).await?;
     let mut held_segment = None;
-    if let PartRows::Memory(batch) = merged.part.rows.clone()
-        && should_flush(&batch)
-    {
-        let bytes = run_compute(move || Ok(Segment::encode(&batch))).await?;
+    let merged = if rows.should_flush() {
+        let first_row_id = rows.row_ids[0];
+        let bytes =
+            run_compute(move || Ok(Segment::encode_with_row_ids(&rows.batch, &rows.row_ids)))
+                .await?;
         let segment = held_segment.insert(copy.segments.store_segment(bytes).await?);
         // Otherwise key lookups would scan the new segment until the indexer has reached it.
         for columns in indexed_columns {
@@ -113,8 +111,11 @@ async fn run_merge(copy: &LocalCopy, table: TableId, parts: Vec<StoredPart>) -> 
                 copy.segments.build_index(segment, &columns).await;
             }
         }
-        merged.part.rows = PartRows::Segment(Segment::clone(segment));
-    }
+        let rows = PartRows::Segment(Segment::clone(segment));
+        StoredPart { part: Part { first_row_id, rows, deleted: None }, erased_row_count: 0 }
+    } else {
+        rows.fill_gaps()
+    };
     copy.update_state(|state| {
         // This fails only if the table changed meanwhile, and then the next plan differs.
         state.fragment.get_table_mut(table).install_part(merged);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_runtime::{run_blocking, run_compute};
-use cutwise_segment::{Part, PartRows, SegmentId};
+use cutwise_segment::SegmentId;
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, Result, TableId};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,9 +18,9 @@ use super::segment_files::HeldSegment;
 use super::sources::SourceSearch;
 use super::state::CopyState;
 use crate::context::{Backoff, Context, create_refusal};
-use crate::fragment::compaction::count_columns;
+use crate::fragment::compaction::{MergedRows, count_columns};
 use crate::fragment::image::PartImage;
-use crate::fragment::table::{count_stored_bytes, get_span};
+use crate::fragment::table::{StoredPart, count_stored_bytes, get_span};
 use crate::protocol::Request;
 use crate::space::create_full_disk_error;
 
@@ -211,22 +211,25 @@ pub(crate) async fn read_rows(copy: &LocalCopy, request: RowRequest) -> Result<P
     run_compute(move || {
         let span = get_span(&stored.part);
         if span.start < gap.start || span.end > gap.end {
-            stored.part = slice_part(&stored.part, row_id..gap.end.min(span.end))?;
+            stored = slice_part(&stored, row_id..gap.end.min(span.end))?;
         }
         Ok(PartImage::from_part(&stored))
     })
     .await
 }
 
-fn slice_part(part: &Part, row_ids: Range<u64>) -> Result<Part> {
+/// Returns the first rows of `stored` in `row_ids`, with the deleted ones whose values it still has.
+fn slice_part(stored: &StoredPart, row_ids: Range<u64>) -> Result<StoredPart> {
+    let part = &stored.part;
     let max_row_count = SLICE_BYTES / count_stored_bytes(part).div_ceil(part.row_count()).max(1);
-    let start = (row_ids.start - part.first_row_id) as usize;
-    let end = start + ((row_ids.end - row_ids.start) as usize).min(max_row_count.max(1));
+    let end_id = row_ids.end.min(row_ids.start + max_row_count.max(1) as u64);
+    let rows = part.count_rows_before(row_ids.start)..part.count_rows_before(end_id);
     let columns: Vec<usize> = (0..count_columns(part)).collect();
-    let deleted = part.deleted.as_ref().map(|deleted| {
-        let offsets = deleted.range(start as u32..end as u32);
-        Arc::new(offsets.map(|offset| offset - start as u32).collect())
-    });
-    let rows = PartRows::Memory(part.read(&columns, start..end)?);
-    Ok(Part { first_row_id: row_ids.start, rows, deleted })
+    let mut batch = part.read(&columns, rows.clone())?;
+    let mut row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));
+    if let Some(live_rows) = part.find_live_rows(rows).filter(|_| stored.erased_row_count > 0) {
+        batch = batch.take(&live_rows);
+        row_ids = live_rows.iter().map(|&row| row_ids[row as usize]).collect();
+    }
+    Ok(MergedRows { batch, row_ids }.fill_gaps())
 }
