@@ -8,3 +8,4 @@ mod credentials;
 mod harness;
 mod lifecycle;
 mod protocol;
+mod wire_format;
