@@ -33,8 +33,8 @@ Only the last was built.
 | Name a set by its hash, and download it beforehand | Chosen: it is how segments travel, and the log's protocol is unchanged |
 
 Hashes of chunks alone would not converge: at 100 scattered updates a second, chunks change faster than the link carries them. So a
-manifest names a fixed base and lists the changes since. A new base is made only when those exceed 2,048 ranges, so a replica
-may never catch up while more scattered rows than that change during each download.
+manifest names a fixed base and lists the changes since. A new base is made only when those exceed 32,768 ranges, so a replica
+does not catch up while more scattered rows than that change during each download: by calculation, 2,300 a second for the table above.
 
 ## Locks
 

@@ -99,6 +99,10 @@ impl RowIdSet {
         split_span(span, excluded).collect()
     }
 
+    pub fn count_ranges(&self) -> usize {
+        self.ranges.len()
+    }
+
     pub fn is_large(&self) -> bool {
         self.ranges.len() > MAX_INLINE_RANGE_COUNT
     }

@@ -28,6 +28,9 @@ use crate::replica::handlers::STAGE_REPLY_INTERVAL;
 
 /// The sets are kept for this long after the last use of any of them.
 const RETENTION: Duration = Duration::from_secs(60);
+/// The most changes that a manifest lists beside its base. They take about as many bytes as the
+/// entries that a copy keeps for a lagging one.
+const MAX_CHANGED_RANGE_COUNT: usize = 32_768;
 /// A chunk takes about this size at most.
 const MAX_CHUNK_BYTES: usize = 10 << 10;
 const CHUNKS_PER_REQUEST: usize = 8;
@@ -164,7 +167,7 @@ fn describe_live_rows(
         yield_if_preempted();
         added.remove_set(&removed);
         removed.remove_set(&live);
-        if !added.is_large() && !removed.is_large() {
+        if added.count_ranges() + removed.count_ranges() <= MAX_CHANGED_RANGE_COUNT {
             return Ok((LiveRows { table, base, removed }, added));
         }
     }
