@@ -23,6 +23,21 @@ pub struct TableStatistics {
     pub columns: Vec<ColumnStatistics>,
 }
 
+impl TableStatistics {
+    /// Whether the values of `column` have nearly as many holders as they would if rows were placed
+    /// at random. Values with one row each give no evidence.
+    pub fn is_scattered(&self, column: &ColumnStatistics) -> bool {
+        /// Fewer holders on average are within the error of the distinct counts.
+        const MIN_HOLDER_COUNT: f64 = 1.2;
+        let fragment_count = self.fragment_row_counts.len().max(1) as f64;
+        let distinct_count = column.distinct_count.max(1) as f64;
+        let rows_per_key = self.row_count as f64 / distinct_count;
+        let random_count = fragment_count * (1.0 - (1.0 - 1.0 / fragment_count).powf(rows_per_key));
+        let holder_count = column.fragment_distinct_sum as f64 / distinct_count;
+        holder_count > random_count.midpoint(1.0).max(MIN_HOLDER_COUNT)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnStatistics {
     /// The estimated number of distinct values in the whole table.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_collective::Communicator;
 use cutwise_inference::InferenceCache;
 use cutwise_job::{JobNode, JobResult, Program, ProgramKind, ProgramRunner, Rank};
-use cutwise_metadata::{Metadata, RefreshProgram, prepare_declared_subjects};
+use cutwise_metadata::{Metadata, RefreshProgram, prepare_all_subjects};
 use cutwise_runtime::decode_message;
 use cutwise_types::{Error, Result};
 use futures::future::BoxFuture;
@@ -94,10 +94,9 @@ impl Executor {
             .await
     }
 
-    /// Gathers every table's statistics and builds the holder index of every `REFERENCES` clause,
-    /// for the whole cluster. Otherwise the first query that needs one waits for it.
+    /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.
     pub async fn prepare_metadata(&self) -> Result<()> {
-        prepare_declared_subjects(&self.state.metadata).await
+        prepare_all_subjects(&self.state.metadata).await
     }
 
     /// Returns the last 100 queries that this node coordinated, newest first.

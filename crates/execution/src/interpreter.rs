@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use cutwise_algebra::{Plan, RouteIndex};
 use cutwise_collective::Communicator;
 use cutwise_job::{ExchangeSize, JobResult, Rank};
-use cutwise_metadata::{HolderView, IndexDefinition};
+use cutwise_metadata::{HolderView, IndexDefinition, NamedIndex};
 use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::{measure_cpu_time, run_compute_unless};
 use cutwise_topology::{Route, Tree};
@@ -51,7 +51,7 @@ pub(crate) struct ProgramContext<'a> {
 /// One run of a plan.
 pub(crate) struct Interpreter<'a> {
     context: &'a ProgramContext<'a>,
-    holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
+    holder_views: Vec<(&'a NamedIndex, HolderViewFuture)>,
     /// The true sizes of the finished exchanges that have their root on this rank.
     pub observed_sizes: Mutex<Vec<(u32, ExchangeSize)>>,
     service_sender: mpsc::UnboundedSender<Service>,
@@ -75,7 +75,7 @@ impl<'a> Interpreter<'a> {
     pub async fn run_plan(
         context: &'a ProgramContext<'a>,
         graph: &StageGraph<'_>,
-        holder_views: Vec<(&'a IndexDefinition, HolderViewFuture)>,
+        holder_views: Vec<(&'a NamedIndex, HolderViewFuture)>,
         communicator: Communicator,
         validation: oneshot::Receiver<u32>,
     ) -> JobResult<()> {
@@ -323,17 +323,18 @@ impl<'a> Interpreter<'a> {
         route.ok_or_else(|| Error::internal(format!("the plan has no route {index}")))
     }
 
-    /// Advances the clock of `communicator` to the view's.
+    /// Returns the index that serves `definition`, and its view. Advances the clock of
+    /// `communicator` to the view's.
     pub async fn wait_for_holders(
         &self,
         definition: &IndexDefinition,
         communicator: &Communicator,
-    ) -> JobResult<HolderView> {
-        let entry = self.holder_views.iter().find(|(candidate, _)| *candidate == definition);
-        let (_, view) =
+    ) -> JobResult<(&IndexDefinition, HolderView)> {
+        let entry = self.holder_views.iter().find(|(index, _)| index.serves_index(definition));
+        let (index, view) =
             entry.ok_or_else(|| Error::internal("the program names no epoch for an index"))?;
         let view = view.clone().await.map_err(|_| Error::internal("an index was not loaded"))?;
         communicator.advance_clock(view.logical_time);
-        Ok(view)
+        Ok((&index.definition, view))
     }
 }

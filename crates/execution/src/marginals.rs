@@ -31,7 +31,7 @@ impl Interpreter<'_> {
                 snapshot.ok_or_else(|| Error::internal("the factor table is not pinned"))?,
             );
             if let Some(definition) = IndexDefinition::for_marginals(marginals) {
-                input.holders = self.wait_for_holders(&definition, communicator).await?.map;
+                input.holders = self.wait_for_holders(&definition, communicator).await?.1.map;
             }
         }
         Ok(compute_marginals(communicator, &rank.control_tree, input).await?)

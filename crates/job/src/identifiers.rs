@@ -3,12 +3,14 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use cutwise_transport::FIRST_BACKGROUND_FLOW;
 use cutwise_types::NodeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const TIMESTAMP_BITS: u32 = 22;
 const SEQUENCE_BITS: u32 = u64::BITS - TIMESTAMP_BITS - u16::BITS;
+const BACKGROUND_TIMESTAMP: u32 = (FIRST_BACKGROUND_FLOW >> (u64::BITS - TIMESTAMP_BITS)) as u32;
 
 /// A query's position in the order of submission anywhere in the mesh. It affects scheduling only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,13 +62,17 @@ impl JobIdGenerator {
         let (milliseconds, mut latest) = (submission_time / 1000, self.latest_milliseconds.lock());
         let is_in_use = (milliseconds..milliseconds + 1000).contains(&*latest);
         *latest = if is_in_use { *latest + 1 } else { milliseconds };
-        let timestamp = latest.rem_euclid(1 << TIMESTAMP_BITS) as u32;
+        let timestamp = latest.rem_euclid(BACKGROUND_TIMESTAMP.into()) as u32;
         Priority { timestamp, coordinator: self.coordinator }
     }
 
     /// Refresh jobs go first, because every query gets cheaper when one finishes.
     pub fn get_refresh_priority(&self) -> Priority {
         Priority { timestamp: 0, coordinator: self.coordinator }
+    }
+
+    pub fn get_background_priority(&self) -> Priority {
+        Priority { timestamp: BACKGROUND_TIMESTAMP, coordinator: self.coordinator }
     }
 
     pub fn generate_id(&self, priority: Priority) -> JobId {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_algebra::{ExchangeKind, KeySource, Marginals, Plan, ScanColumn};
-use cutwise_expression::{ColumnId, Expr};
+use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_holders::{KeySet, Side, Sides};
 use cutwise_operators::LocalContext;
 use cutwise_runtime::encode_message;
@@ -20,14 +20,23 @@ pub struct IndexDefinition {
     sources: Vec<KeySource>,
     /// Whether the keys are the elements of the source's only expression, an array.
     has_element_keys: bool,
+    /// Zero unless the index is a domain. A domain replaces those of lower generations that share a
+    /// source with it.
+    generation: u32,
 }
 
 impl IndexDefinition {
     pub fn for_pair(source: &KeySource, target: &KeySource) -> Self {
-        let mut sources = vec![source.clone(), target.clone()];
+        Self::for_domain(vec![source.clone(), target.clone()], 0)
+    }
+
+    pub(crate) fn for_domain(mut sources: Vec<KeySource>, generation: u32) -> Self {
+        for key in sources.iter_mut().flat_map(|source| &mut source.keys) {
+            *key = remove_casts(key).clone();
+        }
         sources.sort_by_cached_key(encode_message);
         sources.dedup();
-        Self { sources, has_element_keys: false }
+        Self { sources, has_element_keys: false, generation }
     }
 
     /// Returns the index of the model's variable names, or `None` if the model has a single home.
@@ -39,7 +48,7 @@ impl IndexDefinition {
 
     pub(crate) fn for_variables(table: TableId, column: usize) -> Self {
         let keys = vec![Expr::column(ColumnId(column as u32), DataType::Text.to_array())];
-        Self { sources: vec![KeySource { table, keys }], has_element_keys: true }
+        Self { sources: vec![KeySource { table, keys }], has_element_keys: true, generation: 0 }
     }
 
     /// Returns the index that the root operator of `plan` consults.
@@ -73,7 +82,40 @@ impl IndexDefinition {
     }
 
     pub fn find_side(&self, source: &KeySource) -> Option<Side> {
-        self.sources.iter().position(|other| other == source).map(Side)
+        let is_equal = |other: &KeySource| {
+            other.table == source.table
+                && other.keys.iter().eq(source.keys.iter().map(remove_casts))
+        };
+        self.sources.iter().position(is_equal).map(Side)
+    }
+
+    /// Returns `None` unless this index has every source of `other`.
+    pub(crate) fn find_sides(&self, other: &Self) -> Option<Sides> {
+        let add_side = |sides: Sides, source| Some(sides | self.find_side(source)?.into());
+        let sides = other.sources.iter().try_fold(Sides::default(), add_side);
+        sides.filter(|_| self.has_element_keys == other.has_element_keys)
+    }
+
+    pub(crate) fn shares_source(&self, other: &Self) -> bool {
+        other.sources.iter().any(|source| self.find_side(source).is_some())
+    }
+
+    pub(crate) fn is_domain(&self) -> bool {
+        self.generation > 0
+    }
+
+    pub(crate) fn get_generation(&self) -> u32 {
+        self.generation
+    }
+
+    /// Whether `other` is no longer needed once this index is built.
+    pub(crate) fn replaces_index(&self, other: &Self) -> bool {
+        self.generation > other.generation
+            && if other.is_domain() {
+                self.shares_source(other)
+            } else {
+                self.find_sides(other).is_some()
+            }
     }
 
     pub(crate) fn iterate_sources(&self, sides: Sides) -> impl Iterator<Item = (Side, &KeySource)> {
@@ -109,4 +151,13 @@ impl IndexDefinition {
         let codes = read_codes(context, source, self.has_element_keys, rows, max_count)?;
         Ok(KeySet::from_codes(side, codes))
     }
+}
+
+/// Removes the outer casts that change no value, and so no key code.
+fn remove_casts(key: &Expr) -> &Expr {
+    let Expr::Call { function: Function::Cast, arguments, data_type } = key else { return key };
+    let argument_type = arguments[0].get_type();
+    let keeps_values = (data_type.is_integer() && argument_type.is_integer())
+        || (*data_type == DataType::Text && argument_type.is_text());
+    if keeps_values { remove_casts(&arguments[0]) } else { key }
 }

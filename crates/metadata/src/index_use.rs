@@ -4,27 +4,20 @@ use std::sync::Arc;
 
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, PendingLimit, RankKeys, Sides, WidespreadKeys, compute_keys, synchronize_keys,
+    HolderMap, PendingLimit, RankKeys, WidespreadKeys, compute_keys, synchronize_keys,
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::{IndexDefinition, Metadata, SubjectId, Version, suggest_refresh};
+use crate::{Metadata, NamedIndex, SubjectId, suggest_refresh};
 
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
-
-/// The epoch that a query names for one index.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct NamedEpoch {
-    pub version: Version,
-    pub widespread_keys: WidespreadKeys,
-    /// Whether exchanges use the epoch before its pending keys are synchronized.
-    pub is_speculative: bool,
-}
+/// `max_pending_count` counts random keys. Keys that compress cost only CPU time, so more are allowed.
+const RANDOM_KEY_BYTES: usize = 6;
+const CLUSTERED_KEY_RATIO: usize = 64;
 
 /// A rank's part of one holder index.
 #[derive(Clone)]
@@ -42,9 +35,8 @@ pub struct HolderView {
 pub struct IndexUse<'a> {
     pub metadata: &'a Metadata,
     pub rank: &'a Rank,
-    pub definition: &'a IndexDefinition,
+    pub index: &'a NamedIndex,
     pub index_position: usize,
-    pub epoch: NamedEpoch,
     pub max_pending_count: usize,
 }
 
@@ -57,11 +49,11 @@ impl IndexUse<'_> {
         tree: &Tree,
         first_view: oneshot::Sender<HolderView>,
     ) -> JobResult<HolderView> {
-        let subject = self.definition.compute_id();
+        let subject = self.index.definition.compute_id();
         let keys = self.load_keys(subject).await?;
         let mut view = HolderView {
             map: keys.holders.clone(),
-            widespread_keys: self.epoch.widespread_keys.clone(),
+            widespread_keys: self.index.widespread_keys.clone(),
             is_patched: false,
             logical_time: 0,
         };
@@ -69,11 +61,12 @@ impl IndexUse<'_> {
         // A plan that has failed no longer waits for its views.
         let mut send_first_view =
             |view: &HolderView| first_view.take().map(|sender| sender.send(view.clone()).is_ok());
-        if self.epoch.is_speculative {
+        if self.index.is_speculative {
             send_first_view(&view);
         }
-        let limit = PendingLimit { key_count: self.max_pending_count, byte_count: usize::MAX };
-        let Some(outcome) = synchronize_keys(&channel, tree, &keys, Sides::ALL, limit).await?
+        let limit = self.get_limit();
+        let Some(outcome) =
+            synchronize_keys(&channel, tree, &keys, self.index.sides, limit).await?
         else {
             let failure = Stale::PendingKeys { index_position: self.index_position }.into();
             return self.rank.fail_on_coordinator(failure).await;
@@ -90,14 +83,20 @@ impl IndexUse<'_> {
         Ok(view)
     }
 
+    fn get_limit(&self) -> PendingLimit {
+        PendingLimit {
+            key_count: self.max_pending_count.saturating_mul(CLUSTERED_KEY_RATIO),
+            byte_count: self.max_pending_count.saturating_mul(RANDOM_KEY_BYTES),
+        }
+    }
+
     async fn load_keys(&self, subject: SubjectId) -> JobResult<RankKeys> {
-        let version = self.epoch.version;
-        let sides = Sides::ALL;
-        if !holds_fragment(self.rank, self.definition, sides) {
+        let NamedIndex { ref definition, version, sides, .. } = *self.index;
+        if !holds_fragment(self.rank, definition, sides) {
             return Ok(RankKeys::default());
         }
         if let Some((epoch, keys)) =
-            scan_rank_keys(self.metadata, self.rank, self.definition, sides, version).await?
+            scan_rank_keys(self.metadata, self.rank, definition, sides, version).await?
         {
             let key_count = keys.count_pending_keys(sides);
             let merge_sides = move || Ok(keys.to_rank_keys(epoch.holders.map.clone(), sides));
@@ -107,13 +106,7 @@ impl IndexUse<'_> {
         if publication.is_some_and(|publication| publication.version > version) {
             return Err(Stale::Epoch { index_position: self.index_position }.into());
         }
-        Ok(reset_rank_keys(
-            self.metadata,
-            self.rank,
-            self.definition,
-            sides,
-            self.max_pending_count,
-        )
-        .await?)
+        Ok(reset_rank_keys(self.metadata, self.rank, definition, sides, self.get_limit().key_count)
+            .await?)
     }
 }

@@ -11,7 +11,7 @@ use cutwise_topology::{Graph, Tree};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::refresh::Method;
 use crate::requests::MetadataRequest;
@@ -21,6 +21,7 @@ use crate::{Content, Metadata, Publication, RefreshProgram, Subject, SubjectId, 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const JOB_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_ATTEMPT_COUNT: usize = 20;
+const MAX_STATISTICS_JOB_COUNT: usize = 8;
 const EXTRA_TREE_COUNT: usize = 7;
 /// A filter's two round trips take as long as sending this many keys for each hop of depth.
 const DIRECT_KEYS_PER_HOP: u64 = 600;
@@ -34,15 +35,33 @@ pub struct RefreshRequest {
     pub subject: Subject,
     /// The result must be newer than this version.
     pub stale: Option<Version>,
-    /// Whether a query waits for the result. Otherwise the refresh is skipped while a home is
-    /// unavailable: if both sides of a partition moved to new epochs, its end would need a build.
-    pub is_awaited: bool,
+    pub urgency: Urgency,
 }
 
-type RefreshOutcome = watch::Receiver<Option<Result<Publication>>>;
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A statement waits for the result.
+    Awaited,
+    /// A build uses only the capacity that queries leave. The refresh is skipped while a home is
+    /// unavailable: if both sides of a partition moved to new epochs, its end would need a build.
+    Background,
+}
 
-#[derive(Default)]
-pub(crate) struct RunningRefreshes(Mutex<BTreeMap<SubjectId, RefreshOutcome>>);
+type RefreshOutcome = watch::Receiver<Option<Result<Version>>>;
+
+pub(crate) struct RunningRefreshes {
+    outcomes: Mutex<BTreeMap<SubjectId, RefreshOutcome>>,
+    statistics_slots: Semaphore,
+}
+
+impl Default for RunningRefreshes {
+    fn default() -> Self {
+        Self {
+            outcomes: Mutex::default(),
+            statistics_slots: Semaphore::new(MAX_STATISTICS_JOB_COUNT),
+        }
+    }
+}
 
 impl Metadata {
     /// Returns the reachable node nearest to the topology's centre. It coordinates the jobs that
@@ -65,10 +84,11 @@ impl Metadata {
 
 /// Makes this node's version of `subject` newer than `stale`, or any version if that is `None`.
 /// Fails with 57P03 if the leader is lost.
-pub async fn request_publication(
+pub async fn obtain_publication(
     metadata: &Arc<Metadata>,
     subject: &Subject,
     stale: Option<Version>,
+    urgency: Urgency,
 ) -> Result<()> {
     let node = &metadata.node;
     let get_version = || metadata.get_version(subject);
@@ -76,23 +96,37 @@ pub async fn request_publication(
     if get_version().is_none() {
         adopt_publication(metadata, subject, None).await;
     }
-    let request = MetadataRequest::Refresh(RefreshRequest {
-        subject: subject.clone(),
-        stale,
-        is_awaited: true,
-    });
-    while get_version().is_none_or(|version| Some(version) == stale) {
+    let request =
+        MetadataRequest::Refresh(RefreshRequest { subject: subject.clone(), stale, urgency });
+    let is_missing = || get_version().is_none_or(|version| Some(version) == stale);
+    let timeout = POLL_INTERVAL + node.store.get_max_lease();
+    let poll_leader = || async {
         let leader = metadata.find_leader();
         let mut link_states = node.mesh.watch_link_state();
-        let reply: Option<Result<Publication>> = tokio::select! {
+        let reply: Option<Result<Version>> = tokio::select! {
             biased;
-            reply = node.call(leader, &request, POLL_INTERVAL + node.store.get_max_lease()) => reply?,
+            reply = node.call(leader, &request, timeout) => reply?,
             Ok(_) = link_states.wait_for(|state| !state.get_reachable_nodes().contains(leader)) => None,
         };
-        if let Some(publication) = reply.transpose()?
-            && get_version().is_none_or(|version| Some(version) == stale)
+        // The job itself brings the publication, unless this node took no part in it.
+        let fetch = MetadataRequest::FetchPublication(subject.compute_id());
+        if reply.transpose()?.is_some()
+            && let Some(publication) = node.call(leader, &fetch, timeout).await?
+            && is_missing()
         {
             metadata.store_publication(subject, publication, None);
+        }
+        Ok::<_, Error>(())
+    };
+    let wait_until_stored = || async {
+        let mut publications = metadata.publications.subscribe();
+        while is_missing() && publications.changed().await.is_ok() {}
+    };
+    while is_missing() {
+        tokio::select! {
+            biased;
+            () = wait_until_stored() => {}
+            result = poll_leader() => result?,
         }
     }
     Ok(())
@@ -100,7 +134,7 @@ pub async fn request_publication(
 
 /// Takes a neighbour's version of `subject` if it is newer than `stale` and than this node's. A node
 /// misses versions while it is down or cut off.
-pub(crate) async fn adopt_publication(
+async fn adopt_publication(
     metadata: &Metadata,
     subject: &Subject,
     stale: Option<Version>,
@@ -119,10 +153,10 @@ pub(crate) async fn adopt_publication(
 pub async fn refresh_as_leader(
     metadata: &Arc<Metadata>,
     request: RefreshRequest,
-) -> Option<Result<Publication>> {
+) -> Option<Result<Version>> {
     let current = metadata.get_publication(&request.subject);
     if let Some(current) = current.filter(|current| Some(current.version) > request.stale) {
-        return Some(Ok(current));
+        return Some(Ok(current.version));
     }
     let id = request.subject.compute_id();
     let start_refresh = || {
@@ -130,12 +164,13 @@ pub async fn refresh_as_leader(
         let leader = metadata.clone();
         metadata.node.spawn_task(async move {
             let result = catch_panic(refresh_subject(&leader, &request)).await.flatten();
-            leader.refreshes.0.lock().remove(&id);
-            sender.send_replace(Some(result));
+            leader.refreshes.outcomes.lock().remove(&id);
+            sender.send_replace(Some(result.map(|publication| publication.version)));
         });
         receiver
     };
-    let mut outcome = metadata.refreshes.0.lock().entry(id).or_insert_with(start_refresh).clone();
+    let mut outcome =
+        metadata.refreshes.outcomes.lock().entry(id).or_insert_with(start_refresh).clone();
     let finished = tokio::time::timeout(POLL_INTERVAL, outcome.wait_for(Option::is_some)).await;
     finished.ok()?.ok()?.clone()
 }
@@ -155,8 +190,19 @@ async fn refresh_subject(
     let node = &metadata.node;
     let limits =
         RetryLimits { unavailable_timeout: Duration::ZERO, max_attempt_count: MAX_ATTEMPT_COUNT };
-    let priority = node.job_ids.get_refresh_priority();
-    let mut retrier = Retrier::new(node.clone(), priority, limits, Default::default());
+    let is_index = matches!(subject, Subject::Index(_));
+    let _slot =
+        if is_index { None } else { Some(metadata.refreshes.statistics_slots.acquire().await) };
+    let create_retrier = |base: Option<Version>| {
+        let priority = match request.urgency {
+            Urgency::Background if is_index && base.is_none() => {
+                node.job_ids.get_background_priority()
+            }
+            _ => node.job_ids.get_refresh_priority(),
+        };
+        Retrier::new(node.clone(), priority, limits, Default::default())
+    };
+    let mut retrier = create_retrier(base);
     loop {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
         let result = run_refresh_job(metadata, request, version, base, &mut retrier).await;
@@ -169,7 +215,10 @@ async fn refresh_subject(
             Err(failure) => failure,
         };
         match retrier.prepare_retry(failure).await {
-            Ok(Some(Stale::PendingKeys { .. })) => base = next_base.take(),
+            Ok(Some(Stale::PendingKeys { .. })) => {
+                base = next_base.take();
+                retrier = create_retrier(base);
+            }
             Ok(_) => {}
             Err(error) if error.state == SqlState::OUT_OF_MEMORY && stale.is_none() => {
                 let publication = Publication { version, content: Content::OversizeIndex };
@@ -194,7 +243,7 @@ async fn run_refresh_job(
     let tables = subject.list_tables();
     let homes = list_homes(&catalog, subject)?;
     let (hosts, unavailable_homes) = retrier.choose_hosts(&catalog, &homes, &tables).await;
-    if !request.is_awaited && !unavailable_homes.is_empty() {
+    if request.urgency == Urgency::Background && !unavailable_homes.is_empty() {
         let message = format!("{} homes are unavailable for a refresh", unavailable_homes.len());
         return Err(Error::new(SqlState::UNAVAILABLE, message).into());
     }

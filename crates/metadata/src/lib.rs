@@ -4,18 +4,21 @@
 //! Each node saves its latest versions. A node that lacks one asks its neighbours and then the
 //! leader, which costs time only.
 
+mod catch_up;
 mod coverage;
-mod declared;
+mod domains;
 mod epoch;
 mod epoch_copy;
 mod epochs;
 mod files;
+mod index_choice;
 mod index_definition;
 mod index_use;
 mod key_reader;
 mod leader;
 mod monitor;
 mod persistence;
+mod preparation;
 mod rank_keys;
 mod refresh;
 mod requests;
@@ -32,18 +35,20 @@ use cutwise_runtime::encode_message;
 use cutwise_types::{NodeId, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::declared::prepare_declared_subjects;
 use self::epochs::EpochStore;
 use self::files::MetadataFiles;
+pub use self::index_choice::NamedIndex;
 pub use self::index_definition::IndexDefinition;
-pub use self::index_use::{HolderView, IndexUse, NamedEpoch};
-pub use self::leader::request_publication;
+pub use self::index_use::{HolderView, IndexUse};
 use self::leader::{RefreshRequest, refresh_as_leader};
+pub use self::leader::{Urgency, obtain_publication};
 use self::monitor::{monitor_changes, suggest_refresh};
 use self::persistence::{Persistence, persist_metadata};
+pub use self::preparation::prepare_all_subjects;
 pub use self::refresh::RefreshProgram;
 pub use self::statistics::{IndexPolicy, StatisticsView};
 
@@ -102,8 +107,6 @@ struct Entry {
     consecutive_patch_count: u32,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
-    /// Whether the version is from the disk, and has not been compared with a neighbour's.
-    is_restored: bool,
 }
 
 impl Entry {
@@ -115,7 +118,6 @@ impl Entry {
             last_use_time: Instant::now(),
             consecutive_patch_count: 0,
             last_refresh_time: Instant::now(),
-            is_restored: false,
         }
     }
 }
@@ -123,6 +125,8 @@ impl Entry {
 pub struct Metadata {
     node: Arc<JobNode>,
     entries: Mutex<BTreeMap<SubjectId, Entry>>,
+    /// Changes with each stored publication.
+    publications: watch::Sender<()>,
     epochs: Arc<EpochStore>,
     files: MetadataFiles,
     persistence: Persistence,
@@ -134,12 +138,13 @@ pub struct Metadata {
 impl Metadata {
     /// Starts to answer other nodes and to watch this node's writes.
     pub fn start(node: Arc<JobNode>) -> Arc<Self> {
-        let (entries, persistence, refreshes, leader_order) = Default::default();
+        let (entries, publications, persistence, refreshes, leader_order) = Default::default();
         let epochs = EpochStore::new(&node.resources.memory);
         let files = MetadataFiles::new(node.store.get_disk(), node.id);
         let metadata = Arc::new(Self {
             node: node.clone(),
             entries,
+            publications,
             epochs,
             files,
             persistence,
@@ -148,6 +153,7 @@ impl Metadata {
         });
         node.spawn_task(persist_metadata(metadata.clone()));
         node.spawn_task(monitor_changes(metadata.clone()));
+        node.spawn_task(preparation::maintain_indexes(metadata.clone()));
         let server = metadata.clone();
         node.serve_requests(move |request| requests::handle_request(server.clone(), request));
         metadata
@@ -186,14 +192,6 @@ impl Metadata {
         }
     }
 
-    /// Whether a speculative run on `index` would probably be discarded.
-    pub fn expects_patch(&self, index: &Subject) -> bool {
-        self.entries
-            .lock()
-            .get(&index.compute_id())
-            .is_some_and(|entry| entry.consecutive_patch_count >= 2)
-    }
-
     fn store_publication(
         &self,
         subject: &Subject,
@@ -209,5 +207,6 @@ impl Metadata {
         }
         entries.insert(id, entry);
         self.persistence.schedule_save(id);
+        self.publications.send_replace(());
     }
 }

@@ -8,19 +8,23 @@ use cutwise_operators::LocalContext;
 use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::declared::Preparation;
-use crate::leader::adopt_publication;
+use crate::catch_up::adopt_newer_publications;
+use crate::preparation::StatisticsRequester;
 use crate::requests::MetadataRequest;
 use crate::{
-    Content, Entry, IndexDefinition, Metadata, RefreshRequest, Subject, SubjectId, Version,
+    Content, Entry, IndexDefinition, Metadata, RefreshRequest, Subject, SubjectId, Urgency, Version,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A query asks for a refresh at most this often; otherwise a node asks once per check.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const INDEX_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// Queries that were planned before its replacement may still name an index.
+const REPLACED_RETENTION: Duration = Duration::from_secs(60);
 /// After this long, an index that was too large is tried again.
 const OVERSIZE_RETENTION: Duration = Duration::from_secs(600);
+/// A node compares its versions with one neighbour at every this many checks.
+const CATCH_UP_CHECK_COUNT: u64 = 6;
 const MAX_INDEX_COUNT: usize = 256;
 /// The keys of a smaller replica are read within milliseconds of a failover.
 const MIN_SCANNED_REPLICA_ROW_COUNT: u64 = 200_000;
@@ -33,7 +37,7 @@ pub fn suggest_refresh(metadata: &Metadata, subject: SubjectId) {
             MetadataRequest::Refresh(RefreshRequest {
                 subject: (*entry.subject).clone(),
                 stale: Some(entry.publication.version),
-                is_awaited: false,
+                urgency: Urgency::Background,
             })
         }
         _ => return,
@@ -46,17 +50,25 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
     let phase = CHECK_INTERVAL.mul_f64(metadata.node.draw_random() as f64 / u64::MAX as f64);
     let mut interval = tokio::time::interval_at(Instant::now() + phase, CHECK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut preparation = Preparation::default();
+    let mut requester = StatisticsRequester::default();
     metadata.persistence.wait_until_restored().await;
-    loop {
+    for check_index in 0u64.. {
         interval.tick().await;
-        preparation.request_missing_subjects(&metadata).await;
+        let topology = metadata.node.mesh.get_topology();
+        let neighbours = topology.get_neighbours(metadata.node.id);
+        if (check_index < CATCH_UP_CHECK_COUNT || check_index % CATCH_UP_CHECK_COUNT == 0)
+            && let Some(index) =
+                (metadata.node.draw_random() as usize).checked_rem(neighbours.len())
+        {
+            let (follower, neighbour) = (metadata.clone(), neighbours[index]);
+            metadata.node.spawn_task(async move {
+                if let Err(error) = adopt_newer_publications(&follower, neighbour).await {
+                    tracing::debug!(%error, ?neighbour, "cannot compare metadata versions");
+                }
+            });
+        }
+        requester.request_missing_statistics(&metadata);
         for (id, entry) in evict_entries(&metadata) {
-            if entry.is_restored && *metadata.node.store.watch_readable().borrow() {
-                adopt_publication(&metadata, &entry.subject, None).await;
-                metadata.entries.lock().entry(id).and_modify(|entry| entry.is_restored = false);
-                continue;
-            }
             // An unreadable fragment has nothing new to publish.
             if entry.last_refresh_time.elapsed() >= CHECK_INTERVAL
                 && is_stale(&metadata, id, &entry).await == Ok(true)
@@ -67,7 +79,7 @@ pub async fn monitor_changes(metadata: Arc<Metadata>) {
     }
 }
 
-/// Removes the subjects of dropped tables and the least recently used indexes. Returns the rest.
+/// Removes the subjects of dropped tables, and replaced or unused indexes. Returns the rest.
 fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
     let catalog = metadata.node.catalog.get_snapshot();
     let is_dropped =
@@ -75,6 +87,8 @@ fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
     let mut entries = metadata.entries.lock();
     let mut retained: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.clone())).collect();
     retained.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.last_use_time));
+    let built_indexes = entries.values().filter_map(|entry| Some(entry.get_index()?.0));
+    let domains = Vec::from_iter(built_indexes.filter(|index| index.is_domain()).cloned());
     let mut index_count = 0;
     retained.retain(|(id, entry)| {
         let is_expired = match entry.publication.content {
@@ -82,7 +96,14 @@ fn evict_entries(metadata: &Metadata) -> Vec<(SubjectId, Entry)> {
             Content::OversizeIndex => entry.last_refresh_time.elapsed() > OVERSIZE_RETENTION,
             Content::Index(_) => {
                 index_count += 1;
-                index_count > MAX_INDEX_COUNT || entry.last_use_time.elapsed() > INDEX_RETENTION
+                let retention = match entry.get_definition() {
+                    Some(index) if domains.iter().any(|domain| domain.replaces_index(index)) => {
+                        REPLACED_RETENTION
+                    }
+                    Some(index) if index.is_domain() => Duration::MAX,
+                    _ => INDEX_RETENTION,
+                };
+                index_count > MAX_INDEX_COUNT || entry.last_use_time.elapsed() > retention
             }
         };
         let is_evicted = is_expired || entry.subject.list_tables().into_iter().any(is_dropped);
@@ -104,7 +125,9 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
             let row_count = pin.snapshots[table].count_live_rows();
             let described_count =
                 entry.own_row_count.unwrap_or(row_count.min(statistics.row_count));
-            Ok(row_count.abs_diff(described_count) > (described_count / 2).max(256))
+            let mean_count =
+                statistics.row_count / statistics.fragment_row_counts.len().max(1) as u64;
+            Ok(row_count.abs_diff(described_count) > described_count.max(mean_count.min(512)) / 2)
         }
         (Subject::Index(definition), Content::Index(_)) => {
             scan_index(metadata, id, definition, entry.publication.version).await

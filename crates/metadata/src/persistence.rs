@@ -61,7 +61,7 @@ fn restore_subject(metadata: &Metadata, manifest: Manifest) {
         store.insert_epoch(id, rank, epoch);
     }
     let Manifest { subject, publication, own_row_count, .. } = manifest;
-    let entry = Entry { is_restored: true, ..Entry::new(subject, publication, own_row_count) };
+    let entry = Entry::new(subject, publication, own_row_count);
     metadata.entries.lock().entry(id).or_insert(entry);
 }
 

@@ -1,5 +1,6 @@
 //! The calls that request, copy and fetch metadata.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,12 +9,14 @@ use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, Service};
 use serde::{Deserialize, Serialize};
 
+use crate::catch_up::list_newer_publications;
+use crate::domains::{KeyColumn, measure_overlaps};
 use crate::epoch_copy::{CopyPiece, CopyRequest, serve_copy, store_piece};
-use crate::{Metadata, RefreshRequest, SubjectId, refresh_as_leader};
+use crate::{Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MetadataRequest {
-    /// Sent to the leader. The reply is `Option<Result<Publication>>`: a newer version, or
+    /// Sent to the leader. The reply is `Option<Result<Version>>`: a newer version, or
     /// `None` if the refresh is still running.
     Refresh(RefreshRequest),
     /// The reply is `Result<bool>`: whether the receiver has the copy's base and earlier pieces.
@@ -22,13 +25,22 @@ pub(crate) enum MetadataRequest {
     FetchEpochCopy(CopyRequest),
     /// The reply is `Option<Publication>`: the receiver's version, which may be stale.
     FetchPublication(SubjectId),
+    /// Has the sender's versions. The reply is `Vec<(Subject, Publication)>`.
+    FetchNewerPublications(BTreeMap<SubjectId, Version>),
+    /// The reply is `Result<Overlaps>`.
+    MeasureOverlaps(Vec<KeyColumn>),
 }
 
 impl Request for MetadataRequest {
     const SERVICE: Service = Service::METADATA;
 
     fn get_class(&self) -> Class {
-        if matches!(self, Self::StoreEpochCopy(_)) { Class::Background } else { Class::Write }
+        match self {
+            Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
+            Self::StoreEpochCopy(_)
+            | Self::FetchNewerPublications(_)
+            | Self::MeasureOverlaps(_) => Class::Background,
+        }
     }
 }
 
@@ -43,6 +55,12 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         }
         MetadataRequest::FetchEpochCopy(request) => {
             encode_message(&serve_copy(&metadata, request).await)
+        }
+        MetadataRequest::FetchNewerPublications(versions) => {
+            encode_message(&list_newer_publications(&metadata, &versions))
+        }
+        MetadataRequest::MeasureOverlaps(columns) => {
+            encode_message(&measure_overlaps(&metadata, columns).await)
         }
         MetadataRequest::FetchPublication(subject) => {
             encode_message(&metadata.find_publication(subject))

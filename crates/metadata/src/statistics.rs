@@ -5,14 +5,16 @@ use std::sync::Arc;
 use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
 use cutwise_types::TableId;
 
-use crate::{Content, IndexDefinition, Metadata, Subject};
+use crate::{Entry, IndexDefinition, Metadata, Subject, SubjectId};
 
 /// Which holder indexes a plan may use.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IndexPolicy {
     Any,
-    /// A missing index is priced like one that is too large.
-    Built,
+    /// A missing or stale index is priced like one that is too large.
+    Built {
+        stale: Option<SubjectId>,
+    },
 }
 
 pub struct StatisticsView {
@@ -26,18 +28,23 @@ impl Statistics for StatisticsView {
     }
 
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
-        let definition = IndexDefinition::for_pair(source, target);
-        let sides = (definition.find_side(source)?, definition.find_side(target)?);
-        let publication = self.metadata.get_publication(&Subject::Index(definition));
-        match publication.map(|publication| publication.content) {
-            Some(Content::Index(summary)) => Some(summary.get_statistics(sides.0, sides.1)),
-            None if self.index_policy == IndexPolicy::Any => None,
-            _ => Some(HolderStatistics {
+        let required = IndexDefinition::for_pair(source, target);
+        let entry = self.metadata.find_index(&required).filter(|entry| match self.index_policy {
+            IndexPolicy::Built { stale: Some(stale) } => entry.subject.compute_id() != stale,
+            _ => true,
+        });
+        if let Some((definition, summary)) = entry.as_ref().and_then(Entry::get_index) {
+            let sides = (definition.find_side(source)?, definition.find_side(target)?);
+            return Some(summary.get_statistics(sides.0, sides.1));
+        }
+        let is_oversize = self.metadata.get_publication(&Subject::Index(required)).is_some();
+        (is_oversize || matches!(self.index_policy, IndexPolicy::Built { .. })).then_some(
+            HolderStatistics {
                 key_count: 1,
                 transfer_count: u64::MAX / 4,
                 pair_count: u64::MAX / 4,
                 ..HolderStatistics::default()
-            }),
-        }
+            },
+        )
     }
 }

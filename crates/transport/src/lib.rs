@@ -41,7 +41,9 @@ pub use link::LinkStatistics;
 pub use link_state::LinkState;
 pub use memory::MemoryNetwork;
 pub use mesh::{Mesh, MeshConfig};
-pub use message::{Class, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service};
+pub use message::{
+    Class, FIRST_BACKGROUND_FLOW, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service,
+};
 pub use scheduler::MAX_QUEUED_BYTES;
 pub use socket::bind_listener;
 pub use tcp::TcpConnector;

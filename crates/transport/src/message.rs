@@ -25,6 +25,10 @@ impl Service {
     pub const ROUTED_WRITES: Self = Self(9);
 }
 
+/// A query flow from this number on is scheduled as if it had already sent 2 MiB. Unlike a message of
+/// [`Class::Background`], it can be cancelled, and its losses are reported.
+pub const FIRST_BACKGROUND_FLOW: u64 = u64::MAX << 42;
+
 /// The scheduling class of a message, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Class {

@@ -29,6 +29,7 @@ const LOSS_WINDOW: Duration = Duration::from_secs(30);
 /// times as many.
 const FIRST_LEVEL_BYTES: u64 = 512;
 const LEVEL_GROWTH: u64 = 8;
+const BACKGROUND_FLOW_BYTES: u64 = 2 << 20;
 /// How long the byte count of an idle flow is kept.
 const FLOW_RETENTION: Duration = Duration::from_secs(150);
 
@@ -73,8 +74,10 @@ struct Flow {
 }
 
 impl Flow {
-    fn get_level(&self) -> u64 {
-        (self.sent_bytes / FIRST_LEVEL_BYTES)
+    fn get_level(&self, flow: u64) -> u64 {
+        let initial_bytes =
+            if flow >= crate::FIRST_BACKGROUND_FLOW { BACKGROUND_FLOW_BYTES } else { 0 };
+        ((self.sent_bytes + initial_bytes) / FIRST_LEVEL_BYTES)
             .checked_ilog(LEVEL_GROWTH)
             .map_or(0, |exponent| u64::from(exponent) + 1)
     }
@@ -142,7 +145,7 @@ impl Scheduler {
                 state.is_routed |= frame.route.is_some();
                 state.is_cancelled = false;
                 state.queue.push_frame(frame);
-                self.ready_flows.insert((state.get_level(), flow));
+                self.ready_flows.insert((state.get_level(flow), flow));
             }
         }
         Ok(())
@@ -185,7 +188,7 @@ impl Scheduler {
             // The record outlives the flow, so it must not keep a buffer.
             state.queue = Queue::default();
         } else {
-            self.ready_flows.insert((state.get_level(), flow));
+            self.ready_flows.insert((state.get_level(flow), flow));
         }
         Some(charged_bytes)
     }
@@ -193,7 +196,7 @@ impl Scheduler {
     pub fn cancel_flow(&mut self, flow: u64) {
         if let Some(state) = self.flows.get_mut(&flow) {
             self.memory.shrink(std::mem::take(&mut state.queue).get_memory_bytes());
-            self.ready_flows.remove(&(state.get_level(), flow));
+            self.ready_flows.remove(&(state.get_level(flow), flow));
             state.is_cancelled = true;
         }
     }

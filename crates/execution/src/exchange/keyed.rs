@@ -81,10 +81,10 @@ impl ExchangeRun<'_> {
         communicator: &Communicator,
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
-        let definition = IndexDefinition::for_pair(source, target);
+        let required = IndexDefinition::for_pair(source, target);
+        let (definition, view) = self.interpreter.wait_for_holders(&required, communicator).await?;
         let (source_side, target_side) =
-            (find_side(&definition, source)?, find_side(&definition, target)?);
-        let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
+            (find_side(definition, source)?, find_side(definition, target)?);
         let mut partners = Partners::default();
         if self.senders.contains(rank) {
             partners.receivers =
@@ -159,9 +159,9 @@ impl ExchangeRun<'_> {
         communicator: &Communicator,
     ) -> JobResult<Batch> {
         let rank = communicator.rank();
-        let definition = IndexDefinition::for_pair(source, source);
-        let side = find_side(&definition, source)?;
-        let view = self.interpreter.wait_for_holders(&definition, communicator).await?;
+        let required = IndexDefinition::for_pair(source, source);
+        let (definition, view) = self.interpreter.wait_for_holders(&required, communicator).await?;
+        let side = find_side(definition, source)?;
         let mut others = NodeSet::new();
         if self.senders.contains(rank) {
             others = view.map.find_partners(rank, side, side);

@@ -39,7 +39,7 @@ impl Interpreter<'_> {
             }
             _ => return Ok(input),
         };
-        let holders = self.wait_for_holders(&definition, communicator).await?.map;
+        let holders = self.wait_for_holders(&definition, communicator).await?.1.map;
         let split_rows = move |context: &LocalContext| {
             let shared_rows = select_shared_rows(&pipeline, &keys, &holders, context)?;
             let private_rows = exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;

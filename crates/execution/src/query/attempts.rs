@@ -8,7 +8,7 @@ use cutwise_job::{
     CostClass, Failure, Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program,
     ProgramKind, ReplicaHosts, Retrier, RetryLimits, Stale,
 };
-use cutwise_metadata::{Metadata, Subject, Version};
+use cutwise_metadata::{Metadata, NamedIndex, Subject, Version};
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
@@ -50,8 +50,8 @@ pub(crate) struct QueryRun<'a> {
     steps: Mutex<Vec<(Duration, String)>>,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
-    /// The holder indexes of the latest job, each with the epoch that the job named.
-    named_epochs: Vec<(Subject, Version)>,
+    /// The holder indexes of the latest job.
+    named_indexes: Vec<NamedIndex>,
     attempt_count: u32,
     /// Held if the query was admitted beyond the guaranteed rate.
     excess_load: Option<LoadGuard>,
@@ -98,7 +98,7 @@ impl<'a> QueryRun<'a> {
             steps: Mutex::default(),
             query_log: &executor.query_log,
             shape_costs: &executor.shape_costs,
-            named_epochs: Vec::new(),
+            named_indexes: Vec::new(),
             attempt_count: 0,
             excess_load: None,
         }
@@ -197,8 +197,7 @@ impl<'a> QueryRun<'a> {
         }
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
-        let versions = attempt.epochs.iter().map(|epoch| epoch.version);
-        self.named_epochs = attempt.indexes.iter().cloned().zip(versions).collect();
+        self.named_indexes.clone_from(&attempt.indexes);
         let job = self.build_job(&attempt, mode, cost)?;
         let mut result = self.retrier.run_job(job).await;
         if let Err(Failure::Error(error)) = &mut result
@@ -267,7 +266,7 @@ impl<'a> QueryRun<'a> {
             root: plan.root.clone(),
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
             central_tree: central_tree.map(encode_tree).transpose()?,
-            epochs: attempt.epochs.clone(),
+            indexes: attempt.indexes.clone(),
             max_pending_count: feedback.max_pending_count,
             size_check: match feedback.replan_count {
                 0 | 1 if options.forces_replanning => {
@@ -322,8 +321,8 @@ impl<'a> QueryRun<'a> {
                 Some((subject, version))
             }
             Stale::Epoch { index_position } | Stale::PendingKeys { index_position } => {
-                let epoch = self.named_epochs.get(index_position);
-                epoch.map(|(subject, version)| (subject.clone(), Some(*version)))
+                let index = self.named_indexes.get(index_position);
+                index.map(|index| (Subject::Index(index.definition.clone()), Some(index.version)))
             }
             Stale::Catalog(_) | Stale::Dictionary => None,
         };

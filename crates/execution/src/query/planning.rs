@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{Failure, JobResult, MeshView, ReplicaHosts};
-use cutwise_metadata::{
-    Content, IndexDefinition, IndexPolicy, NamedEpoch, Subject, Version, request_publication,
-};
+use cutwise_metadata::{IndexPolicy, NamedIndex, Subject, Urgency, Version, obtain_publication};
 use cutwise_planner::PlannedQuery;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
@@ -26,9 +24,7 @@ pub(super) struct PlannedAttempt {
     pub view: Arc<MeshView>,
     pub hosts: ReplicaHosts,
     pub planned: Arc<PlannedQuery>,
-    /// The holder indexes of the plan, and the current epoch of each.
-    pub indexes: Vec<Subject>,
-    pub epochs: Vec<NamedEpoch>,
+    pub indexes: Vec<NamedIndex>,
 }
 
 impl QueryRun<'_> {
@@ -49,7 +45,7 @@ impl QueryRun<'_> {
                 &hosts,
             );
             let planned = self.call_planner(&catalog, &view, IndexPolicy::Any).await?;
-            let indexes = list_indexes(&planned);
+            let indexes = self.metadata.name_indexes(&planned.plan.root).err().unwrap_or_default();
             let planned = Arc::new(tokio::select! {
                 biased;
                 was_missing = self.request_missing_subjects(&indexes) => {
@@ -57,10 +53,8 @@ impl QueryRun<'_> {
                 }
                 planned = self.plan_without_builds(&catalog, &view), if mode == Mode::Run => planned,
             });
-            let indexes = list_indexes(&planned);
-            let epochs =
-                indexes.iter().map(|index| self.find_epoch(index)).collect::<Result<_>>()?;
-            return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes, epochs });
+            let indexes = self.name_indexes(&planned)?;
+            return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes });
         }
         Err(Error::new(
             SqlState::LIMIT_EXCEEDED,
@@ -78,10 +72,8 @@ impl QueryRun<'_> {
     ) -> PlannedQuery {
         let wait_until_age = |age: Duration| sleep(age.saturating_sub(self.start_time.elapsed()));
         wait_until_age(MIN_BUILD_WAIT).await;
-        match self.call_planner(catalog, view, IndexPolicy::Built).await {
-            Ok(planned)
-                if list_indexes(&planned).iter().all(|index| self.find_epoch(index).is_ok()) =>
-            {
+        match self.call_planner(catalog, view, IndexPolicy::Built { stale: None }).await {
+            Ok(planned) if self.name_indexes(&planned).is_ok() => {
                 let age = Duration::try_from_secs_f64(planned.prediction.seconds / 2.0);
                 wait_until_age(age.unwrap_or(Duration::MAX)).await;
                 planned
@@ -101,7 +93,9 @@ impl QueryRun<'_> {
         subject: &Subject,
         stale: Option<Version>,
     ) -> JobResult<()> {
-        request_publication(self.metadata, subject, stale).await.map_err(classify_error)
+        obtain_publication(self.metadata, subject, stale, Urgency::Awaited)
+            .await
+            .map_err(classify_error)
     }
 
     /// Returns whether any of `subjects` was missing.
@@ -115,27 +109,14 @@ impl QueryRun<'_> {
         Ok(request_count > 0)
     }
 
-    fn find_epoch(&self, index: &Subject) -> Result<NamedEpoch> {
-        match self
-            .metadata
-            .get_publication(index)
-            .map(|publication| (publication.version, publication.content))
-        {
-            Some((version, Content::Index(summary))) => Ok(NamedEpoch {
-                version,
-                widespread_keys: summary.widespread_keys.clone(),
-                is_speculative: !self.metadata.expects_patch(index),
-            }),
-            _ => Err(Error::new(
+    fn name_indexes(&self, planned: &PlannedQuery) -> Result<Vec<NamedIndex>> {
+        self.metadata.name_indexes(&planned.plan.root).map_err(|_| {
+            Error::new(
                 SqlState::LIMIT_EXCEEDED,
                 "the query's keys exceed a node's memory, or the holder index's limit of 40 million distinct or 6 million shared values",
-            )),
-        }
+            )
+        })
     }
-}
-
-fn list_indexes(planned: &PlannedQuery) -> Vec<Subject> {
-    IndexDefinition::list_for_plan(&planned.plan.root).into_iter().map(Subject::Index).collect()
 }
 
 /// An unreachable leader or home means that the link state changed during the attempt.

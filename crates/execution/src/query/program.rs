@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
-use cutwise_metadata::{IndexDefinition, IndexUse, NamedEpoch};
+use cutwise_metadata::{IndexDefinition, IndexUse, NamedIndex};
 use cutwise_runtime::encode_message;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
@@ -39,8 +39,7 @@ pub(crate) struct QueryProgram {
     pub routes: Vec<Vec<(Bytes, u8)>>,
     /// Has the members of the control tree and less depth. `None` selects the control tree.
     pub central_tree: Option<Bytes>,
-    /// One for each index of `IndexDefinition::list_for_plan`.
-    pub epochs: Vec<NamedEpoch>,
+    pub indexes: Vec<NamedIndex>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
     /// See `LocalContext::max_pair_count`.
@@ -99,7 +98,6 @@ impl QueryProgram {
         let central_tree = self.central_tree.as_ref().map(decode_tree).transpose()?;
         let central_tree = central_tree.as_ref().unwrap_or(&rank.control_tree);
 
-        let definitions = IndexDefinition::list_for_plan(&self.root);
         let context = ProgramContext {
             executor,
             rank,
@@ -111,25 +109,20 @@ impl QueryProgram {
         };
         let graph = StageGraph::new(&self.root, rank.id(), rank.id() == rank.control_tree.root);
         let run_plan = |views: Vec<HolderViewFuture>, channel, validation| {
-            let views = definitions.iter().zip(views).collect();
+            let views = self.indexes.iter().zip(views).collect();
             Interpreter::run_plan(&context, &graph, views, channel, validation)
         };
-        let start_synchronization = |(index_position, (definition, epoch))| {
+        let start_synchronization = |(index_position, index)| {
             let (sender, first_view) = oneshot::channel();
             let max_pending_count = self.max_pending_count;
             let channel =
                 communicator.detach_clock().open_channel(FIRST_INDEX_CHANNEL + index_position);
             let metadata = &executor.metadata;
-            let index =
-                IndexUse { metadata, rank, definition, index_position, epoch, max_pending_count };
+            let index = IndexUse { metadata, rank, index, index_position, max_pending_count };
             (index.synchronize_view(channel, central_tree, sender), first_view.shared())
         };
-        let (synchronizations, first_views): (Vec<_>, _) = definitions
-            .iter()
-            .zip(self.epochs.clone())
-            .enumerate()
-            .map(start_synchronization)
-            .unzip();
+        let (synchronizations, first_views): (Vec<_>, _) =
+            self.indexes.iter().enumerate().map(start_synchronization).unzip();
 
         let views = {
             let channel = communicator.detach_clock().open_channel(FIRST_RUN_CHANNEL);
@@ -140,8 +133,8 @@ impl QueryProgram {
                 Either::Left((views, run)) => (views?, run),
                 Either::Right((result, _)) => return result,
             };
-            let mut uses = self.epochs.iter().zip(&views);
-            if !uses.any(|(epoch, view)| epoch.is_speculative && view.is_patched) {
+            let mut uses = self.indexes.iter().zip(&views);
+            if !uses.any(|(index, view)| index.is_speculative && view.is_patched) {
                 validation.send(views.iter().map(|view| view.logical_time).max().unwrap_or(0)).ok();
                 return run.await;
             }

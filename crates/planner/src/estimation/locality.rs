@@ -75,20 +75,10 @@ impl Estimator<'_> {
         (holders, build_bytes)
     }
 
-    /// Whether keys have nearly as many holders as they would if rows were placed at random. Keys
-    /// with one row each give no evidence.
     fn is_scattered(&self, source: &KeySource) -> bool {
         let Some(table) = self.statistics.get_table(source.table) else { return false };
-        let fragment_count = table.fragment_row_counts.len().max(1) as f64;
         let is_column_scattered = |id: ColumnId| {
-            table.columns.get(id.0 as usize).is_some_and(|column| {
-                let distinct_count = column.distinct_count.max(1) as f64;
-                let rows_per_key = table.row_count as f64 / distinct_count;
-                let random_count =
-                    fragment_count * (1.0 - (1.0 - 1.0 / fragment_count).powf(rows_per_key));
-                let holder_count = column.fragment_distinct_sum as f64 / distinct_count;
-                holder_count > random_count.midpoint(1.0).max(MAX_STREAMED_HOLDER_COUNT)
-            })
+            table.columns.get(id.0 as usize).is_some_and(|column| table.is_scattered(column))
         };
         source.keys.iter().flat_map(Expr::get_columns).all(is_column_scattered)
     }

@@ -1,0 +1,147 @@
+//! Computes statistics and holder indexes before a query needs them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::{KeySource, Marginals};
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_types::{Result, TableId, TableSchema};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, sleep};
+
+use crate::domains::find_domains;
+use crate::leader::{Urgency, obtain_publication};
+use crate::requests::MetadataRequest;
+use crate::{IndexDefinition, Metadata, RefreshRequest, Subject, Version};
+
+/// Indexes are prepared once no statistics have changed for this long, or for `MAX_DELAY` if they
+/// keep changing.
+const QUIET_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DELAY: Duration = Duration::from_secs(60);
+/// Preparation is repeated no sooner than this multiple of the time that it took.
+const IDLE_TIME_RATIO: u32 = 4;
+const CONCURRENT_TABLE_COUNT: usize = 8;
+
+/// Refreshes every table's statistics, and builds the missing indexes of domains and declarations.
+pub async fn prepare_all_subjects(metadata: &Arc<Metadata>) -> Result<()> {
+    metadata.persistence.wait_until_restored().await;
+    let catalog = metadata.node.catalog.get_snapshot();
+    let subjects = Vec::from_iter(catalog.tables.values().map(|schema| Subject::Table(schema.id)));
+    let refresh_table = |subject: Subject| async move {
+        obtain_publication(metadata, &subject, metadata.get_version(&subject), Urgency::Awaited)
+            .await
+    };
+    let subjects = futures::stream::iter(subjects).map(Ok);
+    subjects.try_for_each_concurrent(CONCURRENT_TABLE_COUNT, refresh_table).await?;
+    prepare_indexes(metadata, Urgency::Awaited).await
+}
+
+/// On the leader, prepares the indexes again whenever statistics have changed.
+pub(crate) async fn maintain_indexes(metadata: Arc<Metadata>) {
+    metadata.persistence.wait_until_restored().await;
+    let list_versions = || -> Vec<(TableId, Version)> {
+        let catalog = metadata.node.catalog.get_snapshot();
+        let tables = catalog.tables.values().map(|schema| schema.id);
+        tables.filter_map(|id| Some((id, metadata.get_version(&Subject::Table(id))?))).collect()
+    };
+    let (mut prepared_versions, mut previous_versions) = (Vec::new(), Vec::new());
+    let mut current_time = Instant::now();
+    loop {
+        sleep(QUIET_INTERVAL).await;
+        if metadata.find_leader() != metadata.node.id {
+            continue;
+        }
+        let versions = list_versions();
+        let is_quiet = std::mem::replace(&mut previous_versions, versions.clone()) == versions;
+        if versions == prepared_versions {
+            current_time = Instant::now();
+        } else if is_quiet || current_time.elapsed() > MAX_DELAY {
+            let start_time = Instant::now();
+            match prepare_indexes(&metadata, Urgency::Background).await {
+                Ok(()) => prepared_versions = versions,
+                Err(error) => tracing::debug!(%error, "cannot prepare the holder indexes"),
+            }
+            sleep(start_time.elapsed() * IDLE_TIME_RATIO).await;
+            current_time = Instant::now();
+        }
+    }
+}
+
+/// Builds one index at a time, domains first.
+async fn prepare_indexes(metadata: &Arc<Metadata>, urgency: Urgency) -> Result<()> {
+    let catalog = metadata.node.catalog.get_snapshot();
+    let build_index = |definition| async move {
+        obtain_publication(metadata, &Subject::Index(definition), None, urgency).await
+    };
+    for sources in find_domains(metadata, &catalog).await? {
+        if let Some(definition) = metadata.define_domain(sources) {
+            build_index(definition).await?;
+        }
+    }
+    for (source, target) in list_references(&catalog) {
+        if !metadata.has_index_of_any_key(&source, &target) {
+            build_index(IndexDefinition::for_pair(&source, &target)).await?;
+        }
+    }
+    for schema in catalog.tables.values() {
+        if let Some([_, variables, ..]) = Marginals::find_model_columns(schema)
+            && define_key_source(schema, &[variables]).is_some()
+        {
+            build_index(IndexDefinition::for_variables(schema.id, variables)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Lists both sides of each `REFERENCES` clause between tables with several homes.
+fn list_references(catalog: &CatalogSnapshot) -> Vec<(KeySource, KeySource)> {
+    let references = catalog.tables.values().flat_map(|schema| {
+        schema.foreign_keys.iter().filter_map(|key| {
+            let target_schema = catalog.get_table(&key.referenced_table)?;
+            define_key_source(schema, &key.columns)
+                .zip(define_key_source(target_schema, &key.referenced_columns))
+        })
+    });
+    references.collect()
+}
+
+fn define_key_source(schema: &TableSchema, columns: &[usize]) -> Option<KeySource> {
+    let define_key = |&index: &usize| {
+        Some(Expr::column(ColumnId(index as u32), schema.columns.get(index)?.data_type.clone()))
+    };
+    let keys = columns.iter().map(define_key).collect::<Option<Vec<_>>>()?;
+    let has_several_homes = schema.pinned_nodes.as_ref().is_none_or(|nodes| nodes.len() > 1);
+    (has_several_homes && !keys.is_empty()).then_some(KeySource { table: schema.id, keys })
+}
+
+/// Asks the leader for the missing statistics of the tables that this node has rows of.
+#[derive(Default)]
+pub(crate) struct StatisticsRequester {
+    /// The sizes of those fragments at the previous check.
+    row_counts: BTreeMap<TableId, u64>,
+}
+
+impl StatisticsRequester {
+    pub fn request_missing_statistics(&mut self, metadata: &Metadata) {
+        let (node, catalog) = (&metadata.node, metadata.node.catalog.get_snapshot());
+        let previous_counts = std::mem::take(&mut self.row_counts);
+        for schema in
+            catalog.tables.values().filter(|schema| metadata.get_table(schema.id).is_none())
+        {
+            let snapshot = node.store.get_local_snapshot(node.id, schema.id).unwrap_or_default();
+            let row_count = snapshot.count_live_rows();
+            self.row_counts.extend((row_count > 0).then_some((schema.id, row_count)));
+            // During a load, the result would be stale at once.
+            if previous_counts
+                .get(&schema.id)
+                .is_some_and(|count| count.abs_diff(row_count) <= row_count / 8)
+            {
+                let subject = Subject::Table(schema.id);
+                let request = RefreshRequest { subject, stale: None, urgency: Urgency::Background };
+                node.notify(metadata.find_leader(), &MetadataRequest::Refresh(request));
+            }
+        }
+    }
+}
