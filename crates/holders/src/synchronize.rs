@@ -5,6 +5,7 @@
 //! true holders, the maps are valid as they are. Otherwise each entry comes down toward its holders.
 
 use std::hash::BuildHasher;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use cutwise_collective::Communicator;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, Result};
+use futures::future::{Either, maybe_done, select};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
@@ -44,7 +46,9 @@ pub struct Synchronization {
     pub holders: Arc<HolderMap>,
     /// Whether the map of any rank had to be corrected.
     pub is_patched: bool,
-    /// Of the corrected entries of all ranks.
+    /// Whether any changed key has several holders.
+    pub has_shared_keys: bool,
+    /// Among the changed keys of all ranks.
     pub widespread_keys: WidespreadKeys,
     /// Over all ranks.
     pub pending_count: usize,
@@ -64,6 +68,9 @@ struct Report {
 
 #[derive(Serialize, Deserialize)]
 struct Patch {
+    /// False if every holder of each changed key already has its true entry.
+    is_needed: bool,
+    has_shared_keys: bool,
     reset_ranks: NodeSet,
     /// The shared ones of the changed keys that the receiver's subtree holds.
     entries: HolderMap,
@@ -79,36 +86,40 @@ enum Announcement {
 
 /// Returns `None` on every member of `tree` if the changes exceed `limit`. The root has the outcome
 /// after one pass over the tree if no key has changed, and otherwise after three.
+///
+/// `guess` runs meanwhile, and yields the map to check. That may differ from `keys.holders` in the
+/// entries of held keys that are pending on some rank.
 pub async fn synchronize_keys(
     communicator: &Communicator,
     tree: &Tree,
     keys: &RankKeys,
     sides: Sides,
     limit: PendingLimit,
+    guess: impl Future<Output = Result<Arc<HolderMap>>>,
 ) -> Result<Option<Synchronization>> {
     let rank = communicator.rank();
     let mut outcome = Synchronization {
         holders: keys.holders.clone(),
         is_patched: false,
+        has_shared_keys: false,
         widespread_keys: WidespreadKeys::default(),
         pending_count: 0,
     };
-    let (own_keys, own_count) = (keys.clone(), keys.pending.len() + keys.deleted.len());
-    let changes = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
-    let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
-    let (changes, mut announcement) = (Arc::new(changes), None);
-    if rank == tree.root {
-        let changes = changes.clone();
-        let key_count = changes.entries.len();
-        announcement =
-            Some(compute_keys(key_count, move || Ok(changes.announce_codes(sides))).await?);
-    }
-    let codes = match communicator.broadcast(tree, announcement).await? {
+    let mut guess = pin!(maybe_done(guess));
+    let announcement = pin!(announce_changes(communicator, tree, keys, sides, limit));
+    let (announcement, changes, child_changes) = match select(guess.as_mut(), announcement).await {
+        Either::Left(((), announcement)) => announcement.await?,
+        Either::Right((announcement, _)) => announcement?,
+    };
+    let codes = match announcement {
         Announcement::Unchanged => return Ok(Some(outcome)),
         Announcement::Oversize => return Ok(None),
         Announcement::ChangedCodes(codes) => codes,
     };
     outcome.pending_count = codes.key_count;
+    guess.as_mut().await;
+    outcome.holders = guess.take_output().expect("the guess has finished")?;
+    let keys = &RankKeys { holders: outcome.holders.clone(), ..keys.clone() };
 
     let own_keys = keys.clone();
     let (holdings, codes) = compute_keys(codes.key_count, move || {
@@ -122,13 +133,13 @@ pub async fn synchronize_keys(
         None => None,
     };
     let (patch, child_patches) = compute_keys(codes.len(), move || {
-        let patch = match parent_patch {
+        let patch: Patch = match parent_patch {
             Some(patch) => decode_message(&patch)?,
             None => create_patch(&changes, &holdings),
         };
-        let encode_patch = |(changes, holdings): (&Report, &Report)| {
-            let reported_keys = || changes.entries.merge(&holdings.entries);
-            encode_message(&patch.as_ref().map(|patch| patch.select_keys(&reported_keys())))
+        let encode_patch = |(changes, holdings): (&Report, &Report)| match patch.is_needed {
+            true => encode_message(&patch.select_keys(&changes.entries.merge(&holdings.entries))),
+            false => encode_message(&patch),
         };
         let patches: Vec<_> = child_changes.iter().zip(&child_holdings).map(encode_patch).collect();
         Ok((patch, patches))
@@ -137,12 +148,37 @@ pub async fn synchronize_keys(
     for (child, patch) in tree.list_children(rank).into_iter().zip(child_patches) {
         communicator.send_bytes(child, patch);
     }
-    let Some(patch) = patch else { return Ok(Some(outcome)) };
-    (outcome.is_patched, outcome.widespread_keys) = (true, patch.widespread_keys.clone());
+    (outcome.is_patched, outcome.has_shared_keys) = (patch.is_needed, patch.has_shared_keys);
+    outcome.widespread_keys = patch.widespread_keys.clone();
+    if !patch.is_needed {
+        return Ok(Some(outcome));
+    }
     let (keys, key_count) = (keys.clone(), keys.holders.len() / 4 + codes.len());
     outcome.holders =
         compute_keys(key_count, move || Ok(keys.apply_patch(rank, &codes, &patch))).await?;
     Ok(Some(outcome))
+}
+
+/// Returns the announcement of all changes, and those of this rank's subtree and of each child's.
+async fn announce_changes(
+    communicator: &Communicator,
+    tree: &Tree,
+    keys: &RankKeys,
+    sides: Sides,
+    limit: PendingLimit,
+) -> Result<(Announcement, Arc<Report>, Vec<Report>)> {
+    let rank = communicator.rank();
+    let (own_keys, own_count) = (keys.clone(), keys.pending.len() + keys.deleted.len());
+    let changes = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
+    let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
+    let (changes, mut announcement) = (Arc::new(changes), None);
+    if rank == tree.root {
+        let changes = changes.clone();
+        let key_count = changes.entries.len();
+        announcement =
+            Some(compute_keys(key_count, move || Ok(changes.announce_codes(sides))).await?);
+    }
+    Ok((communicator.broadcast(tree, announcement).await?, changes, child_changes))
 }
 
 /// Returns the report of this rank's subtree, which it sends to its parent, and those of its children.
@@ -193,18 +229,20 @@ impl Report {
     }
 }
 
-/// Returns `None` if every holder of each changed key already has its true entry.
-fn create_patch(changes: &Report, holdings: &Report) -> Option<Patch> {
+fn create_patch(changes: &Report, holdings: &Report) -> Patch {
     let entries = HolderMap::default().apply_changes(&changes.entries.merge(&holdings.entries));
     let expected_checksum = entries.iter().fold(0u64, |sum, (code, holders)| {
         sum.wrapping_add(hash_entry(code, holders).wrapping_mul(holders.count_holders() as u64))
     });
     let has_void_entries = changes.has_deleted_keys || !changes.reset_ranks.is_empty();
-    (expected_checksum != holdings.checksum || has_void_entries).then(|| Patch {
+    let is_needed = expected_checksum != holdings.checksum || has_void_entries;
+    Patch {
+        is_needed,
+        has_shared_keys: !entries.is_empty(),
         reset_ranks: changes.reset_ranks.clone(),
         widespread_keys: WidespreadKeys::from_map(&entries),
-        entries,
-    })
+        entries: if is_needed { entries } else { HolderMap::default() },
+    }
 }
 
 fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
@@ -218,6 +256,7 @@ impl Patch {
             reset_ranks: self.reset_ranks.clone(),
             entries: self.entries.combine_entries(keys, |entry, key| key.and(entry).cloned()),
             widespread_keys: self.widespread_keys.clone(),
+            ..*self
         }
     }
 }

@@ -11,7 +11,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_holders::{KeyCode, MAX_SIDE_COUNT, NULL_CODE};
 use cutwise_runtime::run_compute;
-use cutwise_types::{NodeId, Result, TableId, TableSchema, mix_bits};
+use cutwise_types::{Result, TableId, TableSchema, mix_bits};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -72,18 +72,17 @@ pub(crate) async fn find_domains(
         homes.extend(table_homes);
         columns.extend(keys);
     }
-    let request = MetadataRequest::MeasureOverlaps(columns.clone());
-    let measure_home = async |home: NodeId| -> Result<Overlaps> {
-        metadata.node.call(home, &request, MEASUREMENT_TIMEOUT).await?
+    let request = &MetadataRequest::MeasureOverlaps(columns.clone());
+    let measure_home = |home| async move {
+        metadata.node.call::<Result<Overlaps>, _>(home, request, MEASUREMENT_TIMEOUT).await?
     };
-    let measurements =
-        try_join_all(Vec::from_iter(homes.into_iter().map(|home| measure_home(home)))).await?;
+    let measurements = try_join_all(Vec::from_iter(homes.into_iter().map(measure_home))).await?;
     let is_contained = |sampled: usize, searched: usize| {
         let overlaps = measurements.iter().map(|overlaps| overlaps[sampled][searched]);
         exceeds_chance(overlaps, has_hint(catalog, [&columns[sampled], &columns[searched]]))
     };
     let mut labels = Vec::from_iter(0..columns.len());
-    for (first, second) in (0..columns.len()).tuple_combinations() {
+    for [first, second] in (0..columns.len()).array_combinations() {
         let (kept, replaced) = (labels[first], labels[second]);
         if kept != replaced && (is_contained(first, second) || is_contained(second, first)) {
             labels.iter_mut().filter(|label| **label == replaced).for_each(|label| *label = kept);

@@ -1,12 +1,16 @@
 //! Chooses the published index that serves each pair of key sources.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cutwise_algebra::{KeySource, Plan};
 use cutwise_holders::{IndexSummary, Sides, WidespreadKeys};
 use serde::{Deserialize, Serialize};
 
 use crate::{Content, Entry, IndexDefinition, Metadata, Subject, Version};
+
+/// For this long after a pending key proved shared, ranks search their neighbourhood for holders.
+const SEARCH_PERIOD: Duration = Duration::from_secs(30);
 
 /// One index of a query, and the epoch that the query names.
 #[derive(Clone, Serialize, Deserialize)]
@@ -16,7 +20,9 @@ pub struct NamedIndex {
     /// Those that the query consults.
     pub(crate) sides: Sides,
     pub(crate) widespread_keys: WidespreadKeys,
-    /// Whether exchanges use the epoch before its pending keys are synchronized.
+    /// Whether ranks guess the holders of pending keys from those nearby. Otherwise they guess none.
+    pub(crate) searches_nearby: bool,
+    /// Whether exchanges use the guess before it is checked.
     pub is_speculative: bool,
 }
 
@@ -83,6 +89,9 @@ impl Metadata {
                 version: entry.publication.version,
                 sides,
                 widespread_keys: summary.widespread_keys.select_sides(sides),
+                searches_nearby: entry
+                    .last_sharing_time
+                    .is_some_and(|time| time.elapsed() < SEARCH_PERIOD),
                 is_speculative: entry.consecutive_patch_count < 2,
             });
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, PendingLimit, RankKeys, WidespreadKeys, compute_keys, synchronize_keys,
+    HolderMap, PendingLimit, RankKeys, WidespreadKeys, compute_keys, guess_holders,
+    synchronize_keys,
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
@@ -13,6 +14,8 @@ use tokio::sync::oneshot;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
 use crate::{Metadata, NamedIndex, SubjectId, suggest_refresh};
 
+const TREE_CHANNEL: usize = 0;
+const NEIGHBOUR_CHANNEL: usize = 1;
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
 /// `max_pending_count` counts random keys. Keys that compress cost only CPU time, so more are allowed.
@@ -25,7 +28,7 @@ pub struct HolderView {
     pub map: Arc<HolderMap>,
     /// Equal on all ranks.
     pub widespread_keys: WidespreadKeys,
-    /// Whether the view of any rank differs from the epoch's. Equal on all ranks.
+    /// Whether the view of any rank differs from its guess. Equal on all ranks.
     pub is_patched: bool,
     /// When the view became known.
     pub logical_time: u32,
@@ -41,7 +44,7 @@ pub struct IndexUse<'a> {
 }
 
 impl IndexUse<'_> {
-    /// Returns the view that is valid for the snapshot. Sends `first_view` the epoch's view if the
+    /// Returns the view that is valid for the snapshot. Sends `first_view` the guessed view if the
     /// use is speculative, and otherwise the valid one.
     pub async fn synchronize_view(
         self,
@@ -61,19 +64,36 @@ impl IndexUse<'_> {
         // A plan that has failed no longer waits for its views.
         let mut send_first_view =
             |view: &HolderView| first_view.take().map(|sender| sender.send(view.clone()).is_ok());
-        if self.index.is_speculative {
-            send_first_view(&view);
-        }
-        let limit = self.get_limit();
+        let neighbour_channel = channel.fork_clock().open_channel(NEIGHBOUR_CHANNEL);
+        let (channel, sides) = (channel.open_channel(TREE_CHANNEL), self.index.sides);
+        let guess = async {
+            let mut view = view.clone();
+            if self.index.searches_nearby {
+                let mut neighbours =
+                    self.rank.catalog.topology.get_neighbours(self.rank.id()).to_vec();
+                neighbours.retain(|&neighbour| tree.contains(neighbour));
+                view.map = guess_holders(&neighbour_channel, &neighbours, &keys, sides).await?;
+                view.logical_time = neighbour_channel.get_logical_time();
+            }
+            if self.index.is_speculative {
+                send_first_view(&view);
+            }
+            Ok(view.map)
+        };
         let Some(outcome) =
-            synchronize_keys(&channel, tree, &keys, self.index.sides, limit).await?
+            synchronize_keys(&channel, tree, &keys, sides, self.get_limit(), guess).await?
         else {
             let failure = Stale::PendingKeys { index_position: self.index_position }.into();
             return self.rank.fail_on_coordinator(failure).await;
         };
-        let needs_refresh = outcome.is_patched || outcome.pending_count > REFRESH_PENDING_COUNT;
+        if outcome.has_shared_keys {
+            self.metadata.record_shared_keys(subject);
+        }
+        view.map = outcome.holders;
         view.widespread_keys.merge(&outcome.widespread_keys);
-        (view.map, view.is_patched) = (outcome.holders, outcome.is_patched);
+        // Exchanges skip the tree for a kind of widespread key that the epoch lacks.
+        view.is_patched = outcome.is_patched || view.widespread_keys != self.index.widespread_keys;
+        let needs_refresh = view.is_patched || outcome.pending_count > REFRESH_PENDING_COUNT;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
         self.metadata.record_use(subject, view.is_patched);

@@ -103,8 +103,10 @@ struct Entry {
     /// The rows of this node's fragments that the publication describes.
     own_row_count: Option<u64>,
     last_use_time: Instant,
-    /// How many of the latest queries, without a gap, found a shared pending key.
+    /// How many of the latest queries, without a gap, guessed the holders of a key wrongly.
     consecutive_patch_count: u32,
+    /// When a query or a refresh last found a pending key with several holders.
+    last_sharing_time: Option<Instant>,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
 }
@@ -117,6 +119,7 @@ impl Entry {
             own_row_count,
             last_use_time: Instant::now(),
             consecutive_patch_count: 0,
+            last_sharing_time: None,
             last_refresh_time: Instant::now(),
         }
     }
@@ -192,6 +195,11 @@ impl Metadata {
         }
     }
 
+    fn record_shared_keys(&self, subject: SubjectId) {
+        let record_time = |entry: &mut Entry| entry.last_sharing_time = Some(Instant::now());
+        self.entries.lock().entry(subject).and_modify(record_time);
+    }
+
     fn store_publication(
         &self,
         subject: &Subject,
@@ -203,6 +211,7 @@ impl Metadata {
         let mut entries = self.entries.lock();
         if let Some(previous) = entries.get(&id) {
             entry.last_use_time = previous.last_use_time;
+            entry.last_sharing_time = previous.last_sharing_time;
             entry.consecutive_patch_count = previous.consecutive_patch_count;
         }
         entries.insert(id, entry);

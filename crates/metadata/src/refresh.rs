@@ -80,8 +80,15 @@ impl RefreshProgram {
             Method::Fold { max_bytes, .. } => {
                 let limit =
                     PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: *max_bytes };
-                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
-                    Some(outcome) => keys.holders = outcome.holders,
+                let holders = std::future::ready(Ok(keys.holders.clone()));
+                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit, holders).await?
+                {
+                    Some(outcome) => {
+                        if outcome.has_shared_keys {
+                            metadata.record_shared_keys(definition.compute_id());
+                        }
+                        keys.holders = outcome.holders;
+                    }
                     None => {
                         let failure = Stale::PendingKeys { index_position: 0 }.into();
                         return rank.fail_on_coordinator(failure).await;

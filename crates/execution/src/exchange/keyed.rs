@@ -14,6 +14,7 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, mix_bits};
 
 use super::chunks::{decode_rows, encode_rows};
 use super::{ExchangeRun, evaluate_keys};
+use crate::query::QueryProgram;
 
 const DIRECT_CHANNEL: usize = 0;
 const UPWARD_CHANNEL: usize = 1;
@@ -50,21 +51,30 @@ struct Partners {
 
 /// Whether the output of the `ToOwner` `exchange` may reach a `ToHolders` over another index. An
 /// index still lists a holder whose rows were deleted, and the other index may not list that rank.
-pub(super) fn precedes_other_index(exchange: &Exchange, owned: &KeySource, root: &Plan) -> bool {
+pub(super) fn precedes_other_index(
+    exchange: &Exchange,
+    owned: &KeySource,
+    program: &QueryProgram,
+) -> bool {
+    let find_index = |source: &KeySource, target: &KeySource| {
+        let required = IndexDefinition::for_pair(source, target);
+        program.indexes.iter().position(|index| index.serves_index(&required))
+    };
     let count_uses = |plan: &Plan| {
         let mut count = 0;
         plan.visit_operators(&mut |operator| {
             if let Plan::Exchange(other) = operator
                 && let ExchangeKind::ToHolders { source, target, .. } = &other.kind
+                && [source, target].contains(&owned)
             {
-                count += usize::from((source == owned) != (target == owned));
+                count += usize::from(find_index(source, target) != find_index(owned, owned));
             }
         });
         count
     };
     // In a recursive step, the input reads the previous iteration's output.
     let may_loop = exchange.input.contains_operator(&|plan| matches!(plan, Plan::Reference { .. }));
-    count_uses(root) > if may_loop { 0 } else { count_uses(&exchange.input) }
+    count_uses(&program.root) > if may_loop { 0 } else { count_uses(&exchange.input) }
 }
 
 fn find_side(definition: &IndexDefinition, source: &KeySource) -> Result<Side> {

@@ -122,8 +122,7 @@ impl Interpreter<'_> {
                 run.send_to_holders(rows, keys, [source, target], receivers, communicator).await
             }
             ExchangeKind::ToOwner { keys, source, combine } => {
-                let needs_live_owner =
-                    keyed::precedes_other_index(exchange, source, &self.program.root);
+                let needs_live_owner = keyed::precedes_other_index(exchange, source, self.program);
                 run.send_to_owners(rows, keys, source, combine, needs_live_owner, communicator)
                     .await
             }

@@ -1,7 +1,7 @@
 //! The program that evaluates a distributed plan.
 //!
 //! The plan starts at once, while the pending keys of its indexes are synchronized. An exchange
-//! either waits for that, or speculates that no pending key is shared. If one is, the result is
+//! either waits for that, or speculates on a guess of their holders. If that is wrong, the result is
 //! discarded and the plan runs again, on the same snapshot, with patched holder maps.
 
 use std::hash::{Hash, Hasher};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cutwise_collective::LocalNetwork;
 use cutwise_holders::{
     HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, PendingLimit, RankKeys, Side,
-    Sides, Synchronization, build_index, synchronize_keys,
+    Sides, Synchronization, build_index, guess_holders, synchronize_keys,
 };
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
@@ -99,7 +99,10 @@ async fn synchronize_ranks(
     let network = &LocalNetwork::new(states.len());
     let runs = (0..).zip(states).map(|(rank, state)| async move {
         let communicator = network.create_communicator(NodeId(rank));
-        synchronize_keys(&communicator, tree, state, sides, limit).await
+        synchronize_keys(&communicator, tree, state, sides, limit, async {
+            Ok(state.holders.clone())
+        })
+        .await
     });
     try_join_all(runs).await.unwrap()
 }
@@ -184,5 +187,45 @@ async fn rank_with_most_keys_sends_none_of_them() {
         let (states, byte_count) = build_epoch(&trees, &key_sets, direct_key_count).await;
         assert_maps_are_exact(&key_sets, &list_maps(&states));
         assert!(byte_count < KEY_COUNT as usize / 16, "seed {seed}: {byte_count} bytes");
+    }
+}
+
+/// On a ring, some ranks gain a private key of the rank `distance` hops away.
+#[tokio::test]
+async fn guess_is_confirmed_exactly_if_it_found_every_holder() {
+    for (seed, distance) in (0..12).zip([1, 2, 3, 9].into_iter().cycle()) {
+        let (mut random, shape) = (ChaCha8Rng::seed_from_u64(seed), KEY_SHAPES[seed as usize % 3]);
+        let (trees, sides) = ([generate_tree(&mut random)], Sides::from(Side(0)) | Side(1).into());
+        let create_set = |side, keys: &[i64]| {
+            KeySet::from_codes(Side(side), keys.iter().map(|key| shape(key % 24_000)).collect())
+        };
+        let mut key_sets = Vec::from_iter(
+            (0..i64::from(RANK_COUNT))
+                .map(|rank| create_set(0, &[0, 1, 1000].map(|key| key + 1000 * rank))),
+        );
+        let (mut states, _) = build_epoch(&trees, &key_sets, 0).await;
+        for rank in [0, 1, random.random_range(2..usize::from(RANK_COUNT))] {
+            let first_key = 1000 * rank as i64;
+            states[rank].pending =
+                create_set(1, &[first_key, first_key + 2, first_key + 1000 * distance + 1]);
+            key_sets[rank] = key_sets[rank].union(&states[rank].pending);
+        }
+        let (network, tree) = (&LocalNetwork::new(states.len()), &trees[0]);
+        let runs = (0..).zip(&states).map(|(rank, state)| async move {
+            let communicator = network.create_communicator(NodeId(rank));
+            let channels = [0, 1].map(|label| communicator.open_channel(label));
+            let neighbours = [1, RANK_COUNT - 1].map(|step| NodeId((rank + step) % RANK_COUNT));
+            let guess = guess_holders(&channels[0], &neighbours, state, sides);
+            let limit = PendingLimit { key_count: usize::MAX, byte_count: usize::MAX };
+            synchronize_keys(&channels[1], tree, state, sides, limit, guess)
+                .await
+                .map(Option::unwrap)
+        });
+        let outcomes: Vec<Synchronization> = try_join_all(runs).await.unwrap();
+        assert!(outcomes.iter().all(|outcome| outcome.is_patched == (distance > 2)), "seed {seed}");
+        assert_maps_are_exact(
+            &key_sets,
+            &Vec::from_iter(outcomes.iter().map(|outcome| &*outcome.holders)),
+        );
     }
 }
