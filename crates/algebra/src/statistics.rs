@@ -13,6 +13,12 @@ pub trait Statistics {
     /// Describes a `ToHolders` exchange from `source` to `target`, or a `ToOwner` exchange if they
     /// are equal. Returns `None` until their holder index is built.
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics>;
+
+    /// Returns the share of the build of an index, or of the fill of slices, that a query is charged.
+    fn get_setup_share(&self) -> f64;
+
+    /// Returns the share of their requesters' keys that the lookup slices `name` probably cover.
+    fn get_filled_share(&self, name: u64) -> f64;
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -47,6 +53,8 @@ pub struct ColumnStatistics {
     pub null_count: u64,
     /// Only of numbers and times, so that no stored text is copied to other nodes.
     pub range: Option<(Value, Value)>,
+    /// Whether the values are integers, and the ranges of different fragments overlap little.
+    pub is_clustered: bool,
     /// The mean size of an encoded value.
     pub encoded_bytes: f32,
     /// A low estimate of the probability that two rows have the same non-NULL value.

@@ -127,6 +127,7 @@ const PLANNER_SWITCHES: &[(&str, &str, SwitchAccessor)] = &[
     ("cutwise.lookup", "on", |options| &mut options.lookup),
     ("cutwise.duplex_join", "on", |options| &mut options.duplex_join),
     ("cutwise.threshold_top_k", "on", |options| &mut options.threshold_top_k),
+    ("cutwise.eager_setup", "off", |options| &mut options.eager_setup),
     ("cutwise.tree_packing", "on", |options| &mut options.tree_packing),
 ];
 

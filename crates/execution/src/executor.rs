@@ -12,7 +12,8 @@ use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 use crate::query::{
-    Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, ShapeFeedback, SizingProgram, WarmedShapes,
+    BackgroundSetups, Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, ShapeFeedback,
+    SizingProgram, WarmedShapes, start_background_setup,
 };
 use crate::stage::Backlog;
 use crate::{ExecutorConfig, QueryMetrics, QueryOrigin, QueryOutput, QueryRecord, QueryRequest};
@@ -32,6 +33,7 @@ pub(crate) struct ExecutorState {
     pub query_log: QueryLog,
     pub shape_costs: ShapeCosts,
     pub shape_feedback: ShapeFeedback,
+    pub background_setups: BackgroundSetups,
     pub warmed_shapes: WarmedShapes,
 }
 
@@ -71,6 +73,7 @@ impl Executor {
             query_log: QueryLog::default(),
             shape_costs: ShapeCosts::default(),
             shape_feedback: ShapeFeedback::default(),
+            background_setups: BackgroundSetups::default(),
             warmed_shapes: WarmedShapes::default(),
             node,
         });
@@ -80,7 +83,9 @@ impl Executor {
 
     /// Plans and runs a query, retrying after faults. Dropping the future cancels it on every node.
     pub async fn run_query(&self, request: QueryRequest) -> Result<QueryOutput> {
-        QueryRun::new(&self.state, &request).run(Mode::Run).await
+        let output = QueryRun::new(&self.state, &request, Mode::Run).run(Mode::Run).await?;
+        start_background_setup(&self.state, request, &output.planned);
+        Ok(output)
     }
 
     /// Returns the lines of `EXPLAIN`, or of `EXPLAIN ANALYZE` if `is_analyzed`.
@@ -89,9 +94,8 @@ impl Executor {
         request: QueryRequest,
         is_analyzed: bool,
     ) -> Result<Vec<String>> {
-        QueryRun::new(&self.state, &request)
-            .explain(if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain })
-            .await
+        let mode = if is_analyzed { Mode::ExplainAnalyze } else { Mode::Explain };
+        QueryRun::new(&self.state, &request, mode).explain(mode).await
     }
 
     /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.

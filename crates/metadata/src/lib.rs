@@ -50,7 +50,7 @@ use self::monitor::{monitor_changes, suggest_refresh};
 use self::persistence::{Persistence, persist_metadata};
 pub use self::preparation::prepare_all_subjects;
 pub use self::refresh::RefreshProgram;
-pub use self::statistics::{IndexPolicy, StatisticsView};
+pub use self::statistics::{FilledSlices, SetupPolicy, StatisticsView};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Subject {
@@ -131,6 +131,7 @@ pub struct Metadata {
     /// Changes with each stored publication.
     publications: watch::Sender<()>,
     epochs: Arc<EpochStore>,
+    pub filled_slices: FilledSlices,
     files: MetadataFiles,
     persistence: Persistence,
     refreshes: leader::RunningRefreshes,
@@ -149,6 +150,7 @@ impl Metadata {
             entries,
             publications,
             epochs,
+            filled_slices: FilledSlices::default(),
             files,
             persistence,
             refreshes,

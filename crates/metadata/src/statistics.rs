@@ -1,25 +1,47 @@
 //! The planner's view of the metadata.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use cutwise_algebra::{HolderStatistics, KeySource, Statistics, TableStatistics};
 use cutwise_types::TableId;
+use lru::LruCache;
+use parking_lot::Mutex;
 
 use crate::{Entry, IndexDefinition, Metadata, Subject, SubjectId};
 
-/// Which holder indexes a plan may use.
+const SLICE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// The share of their keys that lookup slices cover, by the queries that this node took part in.
+pub struct FilledSlices(Mutex<LruCache<u64, f32>>);
+
+impl Default for FilledSlices {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(SLICE_CAPACITY)))
+    }
+}
+
+impl FilledSlices {
+    /// Records that a query has requested `requested_share` of the keys, taken to be random ones.
+    pub fn record_fill(&self, name: u64, requested_share: f32) {
+        let mut shares = self.0.lock();
+        let share = shares.get_or_insert_mut(name, || 0.0);
+        *share += (1.0 - *share) * requested_share;
+    }
+}
+
+/// What a plan is charged for missing holder indexes and unfilled lookup slices.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IndexPolicy {
-    Any,
+pub enum SetupPolicy {
+    /// This many queries share the cost.
+    Shared { query_count: u32 },
     /// A missing or stale index is priced like one that is too large.
-    Built {
-        stale: Option<SubjectId>,
-    },
+    NoBuilds { stale: Option<SubjectId> },
 }
 
 pub struct StatisticsView {
     pub metadata: Arc<Metadata>,
-    pub index_policy: IndexPolicy,
+    pub setup_policy: SetupPolicy,
 }
 
 impl Statistics for StatisticsView {
@@ -27,10 +49,21 @@ impl Statistics for StatisticsView {
         self.metadata.get_table(table)
     }
 
+    fn get_setup_share(&self) -> f64 {
+        match self.setup_policy {
+            SetupPolicy::Shared { query_count } => 1.0 / f64::from(query_count),
+            SetupPolicy::NoBuilds { .. } => 1.0,
+        }
+    }
+
+    fn get_filled_share(&self, name: u64) -> f64 {
+        self.metadata.filled_slices.0.lock().peek(&name).map_or(0.0, |&share| share.into())
+    }
+
     fn get_holders(&self, source: &KeySource, target: &KeySource) -> Option<HolderStatistics> {
         let required = IndexDefinition::for_pair(source, target);
-        let entry = self.metadata.find_index(&required).filter(|entry| match self.index_policy {
-            IndexPolicy::Built { stale: Some(stale) } => entry.subject.compute_id() != stale,
+        let entry = self.metadata.find_index(&required).filter(|entry| match self.setup_policy {
+            SetupPolicy::NoBuilds { stale: Some(stale) } => entry.subject.compute_id() != stale,
             _ => true,
         });
         if let Some((definition, summary)) = entry.as_ref().and_then(Entry::get_index) {
@@ -38,7 +71,7 @@ impl Statistics for StatisticsView {
             return Some(summary.get_statistics(sides.0, sides.1));
         }
         let is_oversize = self.metadata.get_publication(&Subject::Index(required)).is_some();
-        (is_oversize || matches!(self.index_policy, IndexPolicy::Built { .. })).then_some(
+        (is_oversize || matches!(self.setup_policy, SetupPolicy::NoBuilds { .. })).then_some(
             HolderStatistics {
                 key_count: 1,
                 transfer_count: u64::MAX / 4,

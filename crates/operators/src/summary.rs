@@ -17,6 +17,8 @@ use crate::frequencies::{
 const SAMPLE_ROW_COUNT: usize = 256;
 /// The entries of text dictionaries that may be decoded to estimate the skew of one column.
 const MAX_TEXT_COUNT: u64 = 500_000;
+/// A column is clustered if a value lies in the ranges of fewer fragments than this, on average.
+const MAX_CLUSTERED_OVERLAP: f32 = 1.5;
 
 /// The statistics of one table on a set of homes. The default describes no home.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ struct ColumnSummary {
     zone: Zone,
     sketch: DistinctSketch,
     fragment_distinct_sum: u64,
+    /// The sum over fragments of the width of their range of integers.
+    fragment_width_sum: f32,
     encoded_bytes: u64,
     equal_pairs: EqualPairs,
 }
@@ -57,6 +61,7 @@ pub fn summarize_fragment(
             }));
         }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
+        summary.fragment_width_sum = summary.compute_range_width();
         summary.equal_pairs = estimate_frequencies(
             &blocks,
             column_index,
@@ -115,6 +120,8 @@ impl FragmentSummary {
             ColumnStatistics {
                 distinct_count,
                 fragment_distinct_sum: column.fragment_distinct_sum,
+                is_clustered: column.fragment_width_sum
+                    < MAX_CLUSTERED_OVERLAP * column.compute_range_width(),
                 null_count: (null_share * self.row_count as f64).round() as u64,
                 range: column.zone.range.clone().filter(|(low, _)| is_number(low)),
                 encoded_bytes: ((column.encoded_bytes as f64 / stored_row_count) as f32)
@@ -134,8 +141,16 @@ impl FragmentSummary {
 }
 
 impl ColumnSummary {
+    fn compute_range_width(&self) -> f32 {
+        match self.zone.range {
+            Some((Value::Integer(low), Value::Integer(high))) => high.abs_diff(low) as f32,
+            _ => 0.0,
+        }
+    }
+
     fn merge(&mut self, other: &Self) {
         self.zone.merge(&other.zone);
+        self.fragment_width_sum += other.fragment_width_sum;
         self.sketch.merge(&other.sketch);
         self.fragment_distinct_sum =
             self.fragment_distinct_sum.saturating_add(other.fragment_distinct_sum);

@@ -9,6 +9,7 @@ use cutwise_algebra::{AggregateCall, Combine, Join, Plan, RelationId, Scan, pass
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{NodeId, NodeSet};
 
+use crate::context::Setup;
 use crate::cost::Cost;
 use crate::cost::cpu::estimate_output_seconds;
 use crate::cost::network::Transfer;
@@ -35,6 +36,8 @@ pub struct Candidate {
     pub combine: Combine,
     /// `Some` for an exchange or a lookup.
     pub transfer: Option<Transfer>,
+    /// `Some` for a lookup, and for an exchange whose holder index is missing.
+    pub setup: Option<Setup>,
     /// `Some` for the result of a join block.
     pub trace: Option<Rc<BlockTrace>>,
 }
@@ -119,6 +122,7 @@ impl Planner<'_> {
             combine,
             transfer: None,
             trace: None,
+            setup: None,
         }
     }
 
@@ -267,6 +271,7 @@ impl Planner<'_> {
             combine: value.combine.clone(),
             transfer: None,
             trace: None,
+            setup: None,
         })
     }
 

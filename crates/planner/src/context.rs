@@ -103,6 +103,10 @@ pub struct PlannerOptions {
     pub sizing_pass: bool,
     /// Starts from what the last query of the same shape measured.
     pub shape_feedback: bool,
+    /// Plans as a shape's later queries do, and waits for the missing holder indexes. Off because the
+    /// first run becomes slower; turn it on to prepare or explain a recurring query
+    /// (journal/first-runs.md).
+    pub eager_setup: bool,
     /// Tries every join order and keeps every candidate. Off because its time is exponential and
     /// its gain small; tests turn it on to measure the default search (journal/planner-search.md).
     pub exhaustive_search: bool,
@@ -133,6 +137,7 @@ impl Default for PlannerOptions {
             tree_packing: true,
             sizing_pass: true,
             shape_feedback: true,
+            eager_setup: false,
             exhaustive_search: false,
             perturbation_seed: None,
         }
@@ -143,6 +148,9 @@ impl Default for PlannerOptions {
 pub struct PlannedQuery {
     pub plan: DistributedPlan,
     pub prediction: Prediction,
+    pub setups: Vec<Setup>,
+    /// Whether the search considered a missing holder index or unfilled slices.
+    pub has_priced_setup: bool,
     /// The limit of each local join. `None` if a join may stop early.
     pub max_pair_count: Option<u64>,
     /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
@@ -154,8 +162,10 @@ pub struct PlannedQuery {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Prediction {
-    /// Network and CPU time.
+    /// Network and CPU time, including `setup_seconds`.
     pub seconds: f64,
+    /// The time to build holder indexes and to fill lookup slices.
+    pub setup_seconds: f64,
     /// The busy time of the busiest links and nodes, without latency.
     pub work_seconds: f64,
     /// Network time, in rounds.
@@ -167,6 +177,23 @@ pub struct Prediction {
     pub width: usize,
     /// The sum over the join blocks.
     pub internal_bag_count: usize,
+}
+
+impl Prediction {
+    /// Returns the time of a later run, which needs no setup.
+    pub fn get_later_seconds(&self) -> f64 {
+        self.seconds - self.setup_seconds
+    }
+}
+
+/// The build of a holder index, or the fill of a lookup's slices.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// Equal in all queries that need the same index or slices.
+    pub name: u64,
+    pub seconds: f64,
+    /// For slices, the share of the requesters' keys that this query requests.
+    pub filled_share: Option<f64>,
 }
 
 #[derive(Clone, Debug)]

@@ -25,8 +25,9 @@ use cutwise_types::{NodeSet, Result};
 
 pub use crate::context::{
     ExplainedBag, Explanation, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext,
-    Prediction,
+    Prediction, Setup,
 };
+use crate::cost::setup::collect_setups;
 pub use crate::estimation::measured_scans::{FilteredScan, list_filtered_scans};
 use crate::narrowing::narrow_inputs;
 pub use crate::output::column_names::ColumnNames;
@@ -68,8 +69,12 @@ fn plan_with_options(
         .map(|exchange| exchange.busy_seconds * exchange.transfer.get_time_share())
         .sum();
     let network_seconds = root.cost.latency_seconds + busy_seconds;
+    let mut setups = Vec::new();
+    collect_setups(&root, &mut setups);
+    let setup_seconds = setups.iter().fold(0.0, |sum, setup| sum + setup.seconds);
     let prediction = Prediction {
-        seconds: network_seconds + root.cost.get_elapsed_compute_seconds(),
+        setup_seconds,
+        seconds: setup_seconds + network_seconds + root.cost.get_elapsed_compute_seconds(),
         work_seconds: busy_seconds + root.cost.compute_seconds,
         rounds: network_seconds / planner.network.round_seconds,
         busiest_link_bytes: routed
@@ -94,6 +99,8 @@ fn plan_with_options(
     Ok(PlannedQuery {
         plan: routed.plan,
         prediction,
+        setups,
+        has_priced_setup: planner.search.has_priced_setup.get(),
         max_pair_count,
         refusal,
         column_names: routed.column_names,

@@ -90,6 +90,7 @@ impl Planner<'_> {
             shared_costs: value.shared_costs.iter().copied().chain([own_cost]).collect(),
             transfer: None,
             trace: None,
+            setup: None,
             ..Candidate::clone(value)
         })
     }
@@ -107,6 +108,7 @@ pub fn bind_shared_values(root: &Rc<Candidate>) -> Rc<Candidate> {
             inputs: vec![value, body.clone()],
             transfer: None,
             trace: None,
+            setup: None,
             ..Candidate::clone(&body)
         })
     })

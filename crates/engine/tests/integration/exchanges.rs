@@ -70,7 +70,8 @@ impl Pair {
         let oracle_query = format!("SET cutwise.scope = 'local'; {query}");
         let mut expected =
             self.oracle.run_sql(NodeId(0), &oracle_query).await.unwrap().format_rows();
-        let mut actual = self.mesh.run_sql(COORDINATOR, query).await.unwrap().format_rows();
+        let query = format!("SET cutwise.eager_setup = on; {query}");
+        let mut actual = self.mesh.run_sql(COORDINATOR, &query).await.unwrap().format_rows();
         expected.sort();
         actual.sort();
         assert_eq!(actual, expected, "{query}");
@@ -96,6 +97,14 @@ impl Pair {
         let start_bytes = count_bytes();
         self.check_query(query).await;
         count_bytes() - start_bytes
+    }
+
+    /// Returns the bytes of a join that builds an index of the keys of `JOIN`, under another expression.
+    async fn measure_build(&self) -> u64 {
+        let condition = "ON coalesce(uses.part, 0) = coalesce(parts.part, 0)";
+        let byte_count = self.measure_bytes(&JOIN.replace("USING (part)", condition)).await;
+        sleep(Duration::from_secs(2)).await;
+        byte_count
     }
 
     fn count_running_ranks(&self) -> usize {
@@ -165,7 +174,7 @@ async fn dangling_key_on_every_node_joins_once_it_gains_a_match() {
 async fn failover_and_restart_reuse_the_epoch() {
     let pair = Pair::start().await;
     sleep(Duration::from_secs(20)).await;
-    let build_bytes = pair.measure_bytes(JOIN).await;
+    let build_bytes = pair.measure_build().await;
     pair.write(7, "INSERT INTO uses VALUES (7919, 5)").await;
     pair.mesh.crash_node(NodeId(7));
     let query_bytes = pair.measure_bytes(JOIN).await;
@@ -181,7 +190,7 @@ async fn node_that_was_cut_off_with_pending_keys_causes_no_new_build() {
     for node in [COORDINATOR.0, 7] {
         let pair = Pair::start().await;
         sleep(Duration::from_secs(20)).await;
-        let build_bytes = pair.measure_bytes(JOIN).await;
+        let build_bytes = pair.measure_build().await;
         pair.write(node, "INSERT INTO uses VALUES (-1, 5)").await;
         pair.mesh.network.isolate_node(NodeId(node));
         for part in -6..-1 {

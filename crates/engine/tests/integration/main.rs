@@ -6,6 +6,7 @@ mod compatibility;
 mod equal_values;
 mod exchanges;
 mod factoring;
+mod first_runs;
 mod forced_recovery;
 mod foreign_disks;
 mod full_disks;

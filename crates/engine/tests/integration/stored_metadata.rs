@@ -12,18 +12,17 @@ const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
 const KEYS_PER_NODE: u32 = 6000;
 const JOIN: &str = "SELECT count(*) FROM uses JOIN parts USING (part)";
 
-async fn start_cluster(constraint: &str) -> TestCluster {
+async fn start_cluster() -> TestCluster {
     let topology = Topology::from_pairs(4, &[(0, 1), (1, 2), (2, 3), (3, 0)]).unwrap();
-    let schema =
-        format!("CREATE TABLE parts (part BIGINT); CREATE TABLE uses (part BIGINT {constraint})");
-    let cluster = TestCluster::start(topology, &schema, 1).await.unwrap();
+    let schema = "CREATE TABLE parts (part BIGINT); CREATE TABLE uses (part BIGINT)";
+    let cluster = TestCluster::start(topology, schema, 1).await.unwrap();
     for node in NODES {
         for table in ["parts", "uses"] {
             insert_keys(&cluster, node, table, u32::from(node.0) * KEYS_PER_NODE, KEYS_PER_NODE)
                 .await;
         }
     }
-    sleep(Duration::from_secs(20)).await;
+    sleep(Duration::from_secs(30)).await;
     cluster
 }
 
@@ -49,6 +48,17 @@ async fn check_join(cluster: &TestCluster, extra_count: u32) -> u64 {
     count_sent_bytes(cluster) - start_bytes
 }
 
+/// Returns the bytes of a join that builds an index of the same keys, under another expression.
+async fn measure_build(cluster: &TestCluster) -> u64 {
+    let start_bytes = count_sent_bytes(cluster);
+    let query = "SET cutwise.eager_setup = on;
+        SELECT count(*) FROM uses JOIN parts ON coalesce(uses.part, 0) = coalesce(parts.part, 0)";
+    cluster.run_sql(NODES[0], query).await.unwrap();
+    let byte_count = count_sent_bytes(cluster) - start_bytes;
+    sleep(Duration::from_secs(2)).await;
+    byte_count
+}
+
 async fn restart_nodes(cluster: &TestCluster, mut change_disk: impl FnMut(NodeId, &MemoryDisk)) {
     for node in NODES {
         cluster.crash_node(node);
@@ -71,8 +81,8 @@ fn list_metadata_files(disk: &MemoryDisk) -> Vec<String> {
 
 #[tokio::test(start_paused = true)]
 async fn restart_of_all_nodes_builds_nothing_again() {
-    let cluster = start_cluster("").await;
-    let build_bytes = check_join(&cluster, 0).await;
+    let cluster = start_cluster().await;
+    let build_bytes = measure_build(&cluster).await;
     for extra_count in 1..4 {
         insert_keys(&cluster, NODES[2], "uses", extra_count, 1).await;
         restart_nodes(&cluster, |_, _| {}).await;
@@ -93,15 +103,18 @@ async fn restart_of_all_nodes_builds_nothing_again() {
 
 #[tokio::test(start_paused = true)]
 async fn damaged_file_or_old_disk_changes_no_answer() {
-    let cluster = start_cluster("").await;
+    let cluster = start_cluster().await;
     check_join(&cluster, 0).await;
     sleep(Duration::from_secs(1)).await;
     let images = take_images(&cluster);
-    // Each node has two statistics, the index and its keys.
-    for (index, damaged_node) in (0..8).zip(NODES.into_iter().cycle()) {
+    // Each node has two statistics, the index, its own keys, and those of the homes that it replicates.
+    for (index, damaged_node) in (0..10).zip(NODES.into_iter().cycle()) {
         restart_nodes(&cluster, |node, disk| match index {
             _ if node != damaged_node => {}
-            0..4 => disk.corrupt_file(&list_metadata_files(disk)[index as usize], 40),
+            0..6 => {
+                let names = list_metadata_files(disk);
+                disk.corrupt_file(&names[index as usize % names.len()], 40)
+            }
             _ => disk.restore_image(images[node.index()].clone()),
         })
         .await;
@@ -116,7 +129,8 @@ async fn damaged_file_or_old_disk_changes_no_answer() {
 /// A restore from backups revives deleted rows and gives their ids to other rows.
 #[tokio::test(start_paused = true)]
 async fn index_from_another_history_changes_no_answer() {
-    let cluster = start_cluster("").await;
+    let cluster = start_cluster().await;
+    let build_bytes = measure_build(&cluster).await;
     let first_images = take_images(&cluster);
     insert_keys(&cluster, NODES[2], "uses", 4 * KEYS_PER_NODE - 5, KEYS_PER_NODE).await;
     sleep(Duration::from_secs(20)).await;
@@ -135,7 +149,7 @@ async fn index_from_another_history_changes_no_answer() {
             cluster.run_sql(NODES[2], statement).await.unwrap();
         }
         sleep(Duration::from_secs(20)).await;
-        let build_bytes = check_join(&cluster, 0).await;
+        check_join(&cluster, 0).await;
         sleep(Duration::from_secs(1)).await;
         restart_nodes(&cluster, |node, disk| {
             let read_file = |name: String| (disk.read_file(&name).unwrap().unwrap(), name);
@@ -152,23 +166,9 @@ async fn index_from_another_history_changes_no_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn declared_index_of_a_large_fragment_is_built_before_a_query_needs_it() {
-    let mut query_bytes = Vec::new();
-    for constraint in ["", "REFERENCES parts (part)"] {
-        let cluster = start_cluster(constraint).await;
-        insert_keys(&cluster, NODES[3], "uses", 4 * KEYS_PER_NODE, 50_000).await;
-        sleep(Duration::from_secs(30)).await;
-        query_bytes.push(check_join(&cluster, 0).await);
-        insert_keys(&cluster, NODES[1], "parts", 5 * KEYS_PER_NODE, 1).await;
-        check_join(&cluster, 1).await;
-    }
-    assert!(query_bytes[1] < query_bytes[0] / 4, "{query_bytes:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn replica_serves_with_the_saved_index_of_its_home() {
-    let cluster = start_cluster("").await;
-    let build_bytes = check_join(&cluster, 0).await;
+    let cluster = start_cluster().await;
+    let build_bytes = measure_build(&cluster).await;
     sleep(Duration::from_secs(5)).await;
     cluster.crash_node(NODES[2]);
     sleep(Duration::from_secs(60)).await;
@@ -184,7 +184,7 @@ async fn replica_serves_with_the_saved_index_of_its_home() {
 
 #[tokio::test(start_paused = true)]
 async fn index_memory_stays_bounded_while_keys_are_replaced() {
-    let cluster = start_cluster("").await;
+    let cluster = start_cluster().await;
     let count_index_bytes =
         || cluster.get_node(NODES[1]).unwrap().executor.get_holder_index_bytes();
     let mut byte_counts = Vec::new();

@@ -36,7 +36,6 @@ pub(crate) struct QueryRun<'a> {
     pub(super) homes: NodeSet,
     pub(super) tables: Vec<TableId>,
     pub(super) retrier: Retrier,
-    pub(super) start_time: Instant,
     /// Equal for queries that differ only in their literals.
     pub(super) shape: u32,
     /// The same for all attempts, so that a later one finds the messages of an earlier one cached.
@@ -57,15 +56,21 @@ pub(crate) struct QueryRun<'a> {
     excess_load: Option<LoadGuard>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Mode {
     Run,
     Explain,
     ExplainAnalyze,
+    /// Builds the indexes and fills the slices of the best plan for `query_count` queries, if a later
+    /// run of it takes at most `max_seconds`. No client waits for it.
+    Setup {
+        query_count: u32,
+        max_seconds: f64,
+    },
 }
 
 impl<'a> QueryRun<'a> {
-    pub fn new(executor: &'a ExecutorState, request: &'a QueryRequest) -> Self {
+    pub fn new(executor: &'a ExecutorState, request: &'a QueryRequest, mode: Mode) -> Self {
         let (node, options) = (&executor.node, &request.options);
         let scans = request.plan.list_scans();
         let homes = scans.iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes));
@@ -81,7 +86,10 @@ impl<'a> QueryRun<'a> {
             allows_optimistic_plan: true,
             ..PlanFeedback::default()
         };
-        let priority = node.job_ids.assign_priority(request.submission_time);
+        let priority = match mode {
+            Mode::Setup { .. } => node.job_ids.get_background_priority(),
+            _ => node.job_ids.assign_priority(request.submission_time),
+        };
         Self {
             node,
             metadata: &executor.metadata,
@@ -89,7 +97,6 @@ impl<'a> QueryRun<'a> {
             homes,
             tables: tables.into_iter().collect(),
             retrier: Retrier::new(node.clone(), priority, limits, feedback),
-            start_time: Instant::now(),
             shape: compute_shape(&request.plan),
             route_seed: node.draw_random(),
             hosts: ReplicaHosts::new(),
@@ -125,6 +132,12 @@ impl<'a> QueryRun<'a> {
 
     pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
         let record = self.query_log.open_record(&self.request.origin);
+        let result = self.run_attempts(mode).await;
+        record.finish(&result, self.attempt_count);
+        result
+    }
+
+    pub(super) async fn run_attempts(&mut self, mode: Mode) -> Result<QueryOutput> {
         let time_limit =
             self.get_time_limit().saturating_add(self.request.options.unavailable_timeout);
         let attempts = async {
@@ -136,14 +149,12 @@ impl<'a> QueryRun<'a> {
                 }
             }
         };
-        let result = tokio::time::timeout(time_limit, attempts).await.unwrap_or_else(|_| {
+        tokio::time::timeout(time_limit, attempts).await.unwrap_or_else(|_| {
             let message = format!(
                 "the query did not finish within {time_limit:?}; see cutwise.max_query_time"
             );
             Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
-        });
-        record.finish(&result, self.attempt_count);
-        result
+        })
     }
 
     pub(super) fn record_step(&self, start_time: Instant, description: String) {
@@ -159,9 +170,13 @@ impl<'a> QueryRun<'a> {
     }
 
     async fn run_attempt(&mut self, mode: Mode, stale: Option<Stale>) -> JobResult<QueryOutput> {
+        let mut stale_index = None;
         if let Some(stale) = stale {
             let (subject, version) = self.find_stale_subject(stale)?;
-            self.refresh_subject(&subject, version).await?;
+            match subject {
+                Subject::Table(_) => self.refresh_subject(&subject, version, mode).await?,
+                Subject::Index(_) => stale_index = Some((subject, version)),
+            }
         }
         let catalog = self.node.catalog.get_snapshot();
         check_binding(self.request, &catalog, &self.tables)?;
@@ -175,8 +190,15 @@ impl<'a> QueryRun<'a> {
             return Err(Fault::Unavailable(error).into());
         }
         self.hosts.clone_from(&hosts);
-        let attempt = self.plan_attempt(catalog, hosts, mode).await?;
-        if mode == Mode::Explain {
+        let attempt = self.plan_attempt(catalog, hosts, mode, stale_index).await?;
+        let is_skipped = match mode {
+            Mode::Setup { max_seconds, .. } => {
+                let prediction = &attempt.planned.prediction;
+                prediction.setup_seconds == 0.0 || prediction.get_later_seconds() > max_seconds
+            }
+            _ => mode == Mode::Explain,
+        };
+        if is_skipped {
             let measurements = Measurements::default();
             return Ok(QueryOutput {
                 batch: Default::default(),
@@ -267,6 +289,9 @@ impl<'a> QueryRun<'a> {
             routes: plan.routes[1..].iter().map(encode_route).collect::<Result<_>>()?,
             central_tree: central_tree.map(encode_tree).transpose()?,
             indexes: attempt.indexes.clone(),
+            slice_fills: (attempt.planned.setups.iter())
+                .filter_map(|setup| Some((setup.name, setup.filled_share? as f32)))
+                .collect(),
             max_pending_count: feedback.max_pending_count,
             size_check: match feedback.replan_count {
                 0 | 1 if options.forces_replanning => {
@@ -292,7 +317,7 @@ impl<'a> QueryRun<'a> {
                 .map(|&table| (table, self.compute_row_limit(table)))
                 .collect(),
             view_names: &self.request.view_names,
-            is_fenced: true,
+            is_fenced: !matches!(mode, Mode::Setup { .. }),
             is_new_query: self.attempt_count == 1,
             caches_messages: cache_mode != CacheMode::Off,
             cost,

@@ -9,6 +9,7 @@ mod messages;
 mod planning;
 mod program;
 mod search;
+mod setup;
 mod sizing;
 mod warming;
 
@@ -28,6 +29,7 @@ pub(crate) use self::log::QueryLog;
 pub use self::log::{QueryMetrics, QueryOrigin, QueryRecord};
 pub use self::messages::format_node_names;
 pub(crate) use self::program::{QueryProgram, SizeCheck, compute_shape};
+pub(crate) use self::setup::{BackgroundSetups, start_background_setup};
 pub(crate) use self::sizing::SizingProgram;
 pub(crate) use self::warming::WarmedShapes;
 use crate::{CacheMode, StageProfile};

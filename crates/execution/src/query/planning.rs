@@ -1,23 +1,19 @@
 //! Plans one attempt of a query on the current mesh, fetching the metadata that it needs.
 
-use std::future::pending;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{Failure, JobResult, MeshView, ReplicaHosts};
-use cutwise_metadata::{IndexPolicy, NamedIndex, Subject, Urgency, Version, obtain_publication};
+use cutwise_metadata::{NamedIndex, Subject, Urgency, Version, obtain_publication};
 use cutwise_planner::PlannedQuery;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 use super::{Mode, QueryRun};
 
 /// A new index's statistics may change the plan, and the new plan may need another index.
 const MAX_PLANNING_COUNT: usize = 16;
-/// A query waits at least this long for index builds before it runs without them.
-const MIN_BUILD_WAIT: Duration = Duration::from_millis(1500);
 
 pub(super) struct PlannedAttempt {
     pub catalog: Arc<CatalogSnapshot>,
@@ -33,10 +29,11 @@ impl QueryRun<'_> {
         catalog: Arc<CatalogSnapshot>,
         hosts: ReplicaHosts,
         mode: Mode,
+        mut stale_index: Option<(Subject, Option<Version>)>,
     ) -> JobResult<PlannedAttempt> {
         if self.needs_statistics() {
             let tables: Vec<Subject> = self.tables.iter().copied().map(Subject::Table).collect();
-            self.request_missing_subjects(&tables).await?;
+            self.request_missing_subjects(&tables, mode).await?;
         }
         for _ in 0..MAX_PLANNING_COUNT {
             let view = self.node.mesh_views.get_view(
@@ -44,15 +41,36 @@ impl QueryRun<'_> {
                 &self.node.choose_link_state(&catalog),
                 &hosts,
             );
-            let planned = self.call_planner(&catalog, &view, IndexPolicy::Any).await?;
-            let indexes = self.metadata.name_indexes(&planned.plan.root).err().unwrap_or_default();
-            let planned = Arc::new(tokio::select! {
-                biased;
-                was_missing = self.request_missing_subjects(&indexes) => {
-                    if was_missing? { continue } else { planned }
+            let policy = self.choose_setup_policy(mode);
+            let mut planned = Arc::new(self.call_planner(&catalog, &view, policy).await?);
+            if let Mode::Setup { max_seconds, .. } = mode
+                && planned.prediction.get_later_seconds() > max_seconds
+            {
+                return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes: Vec::new() });
+            }
+            let missing_indexes =
+                self.metadata.name_indexes(&planned.plan.root).err().unwrap_or_default();
+            let (stale_index, start_time) = (stale_index.take(), Instant::now());
+            let stale = stale_index.as_ref().map(|(subject, _)| subject.compute_id());
+            let obtain_indexes = async {
+                match &stale_index {
+                    Some((subject, version)) => {
+                        self.refresh_subject(subject, *version, mode).await.map(|()| true)
+                    }
+                    None => self.request_missing_subjects(&missing_indexes, mode).await,
                 }
-                planned = self.plan_without_builds(&catalog, &view), if mode == Mode::Run => planned,
-            });
+            };
+            tokio::select! {
+                biased;
+                has_waited = obtain_indexes => if has_waited? {
+                    self.record_step(start_time, "Wait for holder indexes".to_owned());
+                    continue;
+                },
+                other = self.plan_without_builds(&catalog, &view, stale), if mode == Mode::Run => {
+                    self.record_step(start_time, "Abandoned wait for holder indexes".to_owned());
+                    planned = Arc::new(other);
+                }
+            }
             let indexes = self.name_indexes(&planned)?;
             return Ok(PlannedAttempt { catalog, view, hosts, planned, indexes });
         }
@@ -61,25 +79,6 @@ impl QueryRun<'_> {
             format!("the query needs over {MAX_PLANNING_COUNT} rounds of index builds"),
         )
         .into())
-    }
-
-    /// Returns a plan on the existing indexes once the query has waited for half of that plan's
-    /// time, and never if there is none. The builds continue for later queries.
-    async fn plan_without_builds(
-        &self,
-        catalog: &Arc<CatalogSnapshot>,
-        view: &MeshView,
-    ) -> PlannedQuery {
-        let wait_until_age = |age: Duration| sleep(age.saturating_sub(self.start_time.elapsed()));
-        wait_until_age(MIN_BUILD_WAIT).await;
-        match self.call_planner(catalog, view, IndexPolicy::Built { stale: None }).await {
-            Ok(planned) if self.name_indexes(&planned).is_ok() => {
-                let age = Duration::try_from_secs_f64(planned.prediction.seconds / 2.0);
-                wait_until_age(age.unwrap_or(Duration::MAX)).await;
-                planned
-            }
-            _ => pending().await,
-        }
     }
 
     /// A query that reads only this node's fragments must not wait for other nodes.
@@ -92,18 +91,19 @@ impl QueryRun<'_> {
         &self,
         subject: &Subject,
         stale: Option<Version>,
+        mode: Mode,
     ) -> JobResult<()> {
-        obtain_publication(self.metadata, subject, stale, Urgency::Awaited)
-            .await
-            .map_err(classify_error)
+        let urgency =
+            if matches!(mode, Mode::Setup { .. }) { Urgency::Background } else { Urgency::Awaited };
+        obtain_publication(self.metadata, subject, stale, urgency).await.map_err(classify_error)
     }
 
     /// Returns whether any of `subjects` was missing.
-    async fn request_missing_subjects(&self, subjects: &[Subject]) -> JobResult<bool> {
+    async fn request_missing_subjects(&self, subjects: &[Subject], mode: Mode) -> JobResult<bool> {
         let missing_subjects =
             subjects.iter().filter(|subject| self.metadata.get_publication(subject).is_none());
         let requests: Vec<_> =
-            missing_subjects.map(|subject| self.refresh_subject(subject, None)).collect();
+            missing_subjects.map(|subject| self.refresh_subject(subject, None, mode)).collect();
         let request_count = requests.len();
         join_all(requests).await.into_iter().collect::<JobResult<()>>()?;
         Ok(request_count > 0)

@@ -40,6 +40,8 @@ pub(crate) struct QueryProgram {
     /// Has the members of the control tree and less depth. `None` selects the control tree.
     pub central_tree: Option<Bytes>,
     pub indexes: Vec<NamedIndex>,
+    /// The name of the slices of each lookup, and the share of their keys that it requests.
+    pub slice_fills: Vec<(u64, f32)>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
     /// See `LocalContext::max_pair_count`.
@@ -77,6 +79,9 @@ impl QueryProgram {
             if let Some(profiles) = profiler.gather_profiles(&channel, &rank.control_tree).await? {
                 rank.deliver_profile(encode_message(&profiles));
             }
+        }
+        for &(name, share) in &self.slice_fills {
+            executor.metadata.filled_slices.record_fill(name, share);
         }
         warm_replicas(&executor.warmed_shapes, rank, &self.root);
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{JobResult, MeshView};
-use cutwise_metadata::{IndexPolicy, StatisticsView};
+use cutwise_metadata::{SetupPolicy, StatisticsView};
 use cutwise_planner::{
     FilteredScan, PlannedQuery, PlanningContext, list_filtered_scans, plan_query,
 };
@@ -30,9 +30,9 @@ impl QueryRun<'_> {
         &self,
         catalog: &Arc<CatalogSnapshot>,
         view: &MeshView,
-        index_policy: IndexPolicy,
+        setup_policy: SetupPolicy,
     ) -> JobResult<PlannedQuery> {
-        let statistics = Arc::new(StatisticsView { metadata: self.metadata.clone(), index_policy });
+        let statistics = Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy });
         let graph = Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state()));
         let scans = list_filtered_scans(&self.request.plan, &*statistics);
         let mut sizes = self.load_known_sizes(&scans);

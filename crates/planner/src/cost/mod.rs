@@ -2,6 +2,7 @@
 
 pub mod cpu;
 pub mod network;
+pub mod setup;
 
 /// The time that one more operator adds to sending the plan, at about 50 bytes each.
 const OPERATOR_SECONDS: f64 = 0.0002;
@@ -87,11 +88,4 @@ impl Cost {
             + self.get_elapsed_compute_seconds()
             + self.overhead_seconds
     }
-}
-
-/// Returns one query's share of building an index or filling a cache that `query_count` queries use.
-/// The first of them waits for all `seconds`, so only a tolerable wait is shared.
-pub fn amortize_setup(seconds: f64, query_count: f64) -> f64 {
-    const TOLERABLE_SECONDS: f64 = 3.0;
-    seconds.min(TOLERABLE_SECONDS) / query_count + (seconds - TOLERABLE_SECONDS).max(0.0) / 2.0
 }

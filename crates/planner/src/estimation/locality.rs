@@ -2,6 +2,7 @@
 
 use cutwise_algebra::{HolderStatistics, KeySource};
 use cutwise_expression::{ColumnId, Expr};
+use itertools::Itertools;
 
 use crate::candidate::Candidate;
 use crate::estimation::Estimator;
@@ -16,6 +17,10 @@ const LOCAL_HOLDER_COUNT: f64 = 2.0;
 const MAX_STREAMED_HOLDER_COUNT: f64 = 1.2;
 /// The bytes that building an index sends for each key, and in addition for each shared key.
 const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
+/// Keys that are clustered by node are sent as ranges, in this share of those bytes.
+const CLUSTERED_BYTES_SHARE: f64 = 1.0 / 32.0;
+/// The CPU time of a build for each row, and in addition for each distinct key.
+const INDEXING_SECONDS: (f64, f64) = (5e-9, 150e-9);
 
 impl Estimator<'_> {
     /// Whether the statistics of a stored key column show that few rows of `input` can merge. The
@@ -59,7 +64,8 @@ impl Estimator<'_> {
         let peer_count = if is_local { receiver_count.min(4.0) } else { receiver_count };
         let mut holders =
             HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
-        let mut build_bytes = (key_count + target_key_count) * INDEX_BYTES.0;
+        let mut build_bytes = key_count * self.estimate_filter_bytes(source)
+            + target_key_count * self.estimate_filter_bytes(target);
         if holder_count > WIDESPREAD_HOLDER_COUNT {
             holders.widespread_key_count = holders.key_count;
         } else {
@@ -73,6 +79,24 @@ impl Estimator<'_> {
             build_bytes = build_bytes.max((key_count + target_key_count) * INDEX_BYTES.1 / 2.0);
         }
         (holders, build_bytes)
+    }
+
+    /// Returns the CPU time that the largest fragment takes to read and sort the keys of `source`.
+    pub fn estimate_indexing_seconds(&self, source: &KeySource) -> f64 {
+        let Some(table) = self.statistics.get_table(source.table) else { return 0.0 };
+        let row_count = table.fragment_row_counts.first().map_or(0, |largest| largest.1) as f64;
+        let keys_per_row = self.count_stored_keys(source).0 / table.row_count.max(1) as f64;
+        row_count * (INDEXING_SECONDS.0 + keys_per_row * INDEXING_SECONDS.1)
+    }
+
+    /// Returns the bytes that a build sends to prove one key of `source` private.
+    fn estimate_filter_bytes(&self, source: &KeySource) -> f64 {
+        let column = source.keys.iter().exactly_one().ok().and_then(Expr::as_column);
+        let is_clustered =
+            self.statistics.get_table(source.table).zip(column).is_some_and(|(table, id)| {
+                table.columns.get(id.0 as usize).is_some_and(|column| column.is_clustered)
+            });
+        INDEX_BYTES.0 * if is_clustered { CLUSTERED_BYTES_SHARE } else { 1.0 }
     }
 
     fn is_scattered(&self, source: &KeySource) -> bool {

@@ -33,6 +33,7 @@ pub struct SearchState {
     pub frontier_width: usize,
     /// Whether a block has joins that the current pass did not try.
     pub has_untried_joins: Cell<bool>,
+    pub has_priced_setup: Cell<bool>,
     /// Whether the sub-plan that is being planned is part of a prefix join.
     pub is_in_prefix_join: Cell<bool>,
 }

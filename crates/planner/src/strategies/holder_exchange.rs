@@ -4,21 +4,23 @@ use std::rc::Rc;
 
 use cutwise_algebra::{ExchangeKind, JoinKey, KeySource};
 use cutwise_expression::Expr;
+use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
-use crate::cost::amortize_setup;
+use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::context::Setup;
 use crate::cost::network::Transfer;
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::planner::Planner;
 
-/// The number of queries that are expected to share the cost of an index.
-const AMORTIZATION_QUERY_COUNT: f64 = 100.0;
+/// A build takes about five round trips from the mesh's centre, and a request to it.
+const BUILD_PASS_COUNT: f64 = 9.0;
 /// How often a key that is newer than an index proves to be shared, so that the plan runs twice.
 const RERUN_PROBABILITY: f64 = 0.05;
-/// The traffic of one exchange, and this query's share of building its index.
+/// The traffic of one exchange, and the build of its index.
 struct HolderCost {
     transfer: Transfer,
     overhead_seconds: f64,
+    setup: Option<Setup>,
 }
 
 /// Lists the ways to copy each row of `right` to the nodes where `left` may have a match.
@@ -41,6 +43,7 @@ pub fn send_to_holders(
         let mut exchange =
             planner.create_exchange(right, kind, left.nodes.clone(), profile, cost.transfer);
         exchange.cost.overhead_seconds += cost.overhead_seconds;
+        exchange.setup = cost.setup;
         Some(Rc::new(exchange))
     };
     list_key_subsets(&keys).filter_map(build_exchange).collect()
@@ -68,6 +71,7 @@ pub fn send_to_owners(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -
         let mut exchange =
             planner.create_exchange(input, kind, input.nodes.clone(), profile, cost.transfer);
         exchange.cost.overhead_seconds += cost.overhead_seconds;
+        exchange.setup = cost.setup;
         Some(Rc::new(exchange))
     };
     list_key_subsets(keys).filter_map(build_exchange).collect()
@@ -87,15 +91,26 @@ fn price_holder_exchange(
     let network = &planner.network;
     let span = network.get_span(planner.context.coordinator, &receiver.nodes);
     let node_count = sender.nodes.len() as f64;
-    let (holders, build_bytes) = match planner.context.statistics.get_holders(source, target) {
-        Some(holders) => (holders, 0.0),
-        None => planner.estimator.guess_holders(sender, receiver, source, target, span.hop_count),
+    let (holders, setup) = match planner.context.statistics.get_holders(source, target) {
+        Some(holders) => (holders, None),
+        None => {
+            let (holders, build_bytes) =
+                planner.estimator.guess_holders(sender, receiver, source, target, span.hop_count);
+            let busiest_bytes =
+                build_bytes * network.estimate_busiest_share(span.hop_count, node_count);
+            let sources = [source, target].into_iter().dedup();
+            let seconds = BUILD_PASS_COUNT * span.latency_seconds
+                + busiest_bytes / network.link_rate
+                + sources
+                    .map(|source| planner.estimator.estimate_indexing_seconds(source))
+                    .sum::<f64>();
+            if seconds > planner.context.time_budget.as_secs_f64() {
+                return None;
+            }
+            let name = compute_hash(source).wrapping_add(compute_hash(target));
+            (holders, Some(Setup { name, seconds, filled_share: None }))
+        }
     };
-    let build_seconds = build_bytes * network.estimate_busiest_share(span.hop_count, node_count)
-        / network.link_rate;
-    if build_seconds > planner.context.time_budget.as_secs_f64() {
-        return None;
-    }
     let size = planner.estimator.estimate_message_size(sender);
     let key_count = holders.key_count.max(1) as f64;
     let shared_bytes = size.sent_bytes * holders.transfer_count as f64 / key_count;
@@ -120,7 +135,8 @@ fn price_holder_exchange(
     let rerun_seconds = RERUN_PROBABILITY * 2.0 * span.latency_seconds;
     Some(HolderCost {
         transfer,
-        overhead_seconds: amortize_setup(build_seconds, AMORTIZATION_QUERY_COUNT) + rerun_seconds,
+        overhead_seconds: setup.map_or(0.0, |setup| planner.charge_setup(&setup)) + rerun_seconds,
+        setup,
     })
 }
 

@@ -4,25 +4,22 @@
 //! literals. That is valid because the lookup key survives them unchanged: every row of a group
 //! with a requested key is in the slice, and any other group matches no local row.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn};
 use cutwise_expression::Expr;
 use cutwise_topology::Direction;
-use cutwise_types::NodeId;
+use cutwise_types::{NodeId, TableId};
 
-use crate::candidate::{Candidate, Candidates};
+use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::context::Setup;
 use crate::cost::TRANSFER_WEIGHT;
 use crate::cost::cpu::MESSAGE_ROW_SECONDS;
 use crate::cost::network::Collective;
 use crate::estimation::profile::Origin;
 use crate::planner::Planner;
 
-/// The number of queries that share the cost of filling the slices. It is low because the queries
-/// that fill them wait.
-const AMORTIZATION_QUERY_COUNT: f64 = 5.0;
-/// A join without a unique key is less likely to recur, so later queries share no longer filling.
-const MAX_SHARED_FILL_SECONDS: f64 = 1.0;
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
 
@@ -45,6 +42,11 @@ pub fn join_by_lookup(
     if keys.is_empty() {
         return Vec::new();
     }
+    let name = compute_hash((
+        (scan.table, scan.list_stored_columns(), &*left.nodes),
+        table.profile.find_key_source(scan_keys.iter()),
+        left.profile.find_key_source(keys.iter()).ok_or_else(|| list_tables(left)),
+    ));
     let left = planner.share_rows(left);
     // Rows that are too many to hold are produced twice, and only their keys are held.
     let (requests, keys) = if left.as_shared_value().is_some() {
@@ -71,7 +73,10 @@ pub fn join_by_lookup(
         Rc::make_mut(&mut matches).profile.reductions = right.profile.reductions.clone();
         planner.apply_join(join, &left, &matches)
     };
-    create_lookup(planner, lookup, &requests, table, home).into_iter().map(join_slices).collect()
+    create_lookup(planner, lookup, &requests, table, home, name)
+        .into_iter()
+        .map(join_slices)
+        .collect()
 }
 
 /// Returns `None` if the first transfer of the slices would exceed the time budget.
@@ -81,6 +86,7 @@ fn create_lookup(
     requester: &Rc<Candidate>,
     table: &Candidate,
     home: NodeId,
+    name: u64,
 ) -> Option<Rc<Candidate>> {
     let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
     // Other literals select other keys, until the slices cover the keys' whole domain.
@@ -99,13 +105,7 @@ fn create_lookup(
     if cold_seconds > planner.context.time_budget.as_secs_f64() {
         return None;
     }
-    let has_unique_key =
-        lookup.scan_keys.iter().any(|key| profile.estimate_expr(key).is_nearly_unique);
-    // The keys go out before the rows come back.
-    let mut cold_share = 2.0 * TRANSFER_WEIGHT;
-    if has_unique_key || cold_seconds <= MAX_SHARED_FILL_SECONDS {
-        cold_share = cold_share.min(fill_query_count / AMORTIZATION_QUERY_COUNT);
-    }
+    let missing_share = 1.0 - planner.context.statistics.get_filled_share(name);
     profile.clear_placement();
     profile.largest_share =
         (slice_row_count * requester.profile.largest_share / profile.row_count).min(1.0);
@@ -117,7 +117,10 @@ fn create_lookup(
         total_bytes: VERSION_BYTES,
     };
     let transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
-    // A key that is not cached costs a request and its reply. With filtered keys, every query has one.
+    // The keys go out before the rows come back.
+    let seconds = 2.0 * (cold_seconds + transfer.latency_seconds) * missing_share;
+    let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
+    // A new key costs a request and its reply. With filtered keys, every query has one.
     let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
     let operator = Plan::Lookup(Box::new(lookup));
     let mut candidate = planner.create_candidate(
@@ -135,7 +138,9 @@ fn create_lookup(
     candidate
         .cost
         .add_compute(requester.profile.get_largest_row_count() * MESSAGE_ROW_SECONDS / 3.0);
-    candidate.cost.overhead_seconds += cold_seconds * cold_share + miss_seconds;
+    candidate.cost.overhead_seconds +=
+        TRANSFER_WEIGHT * planner.charge_setup(&setup) + miss_seconds;
+    candidate.setup = Some(setup);
     Some(Rc::new(candidate))
 }
 
@@ -147,6 +152,14 @@ fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>)
             planner.apply_operator(pipeline.operator.clone(), &replace_scan(planner, input, slices))
         }
         None => slices.clone(),
+    }
+}
+
+fn list_tables(candidate: &Candidate) -> BTreeSet<TableId> {
+    match &candidate.operator {
+        Plan::Scan(scan) => BTreeSet::from([scan.table]),
+        Plan::Lookup(lookup) => BTreeSet::from([lookup.scan.table]),
+        _ => candidate.inputs.iter().flat_map(|input| list_tables(input)).collect(),
     }
 }
 

@@ -108,6 +108,14 @@ impl Statistics for Fixture {
         self.statistics[table.0 as usize].clone()
     }
 
+    fn get_setup_share(&self) -> f64 {
+        1.0 / 30.0
+    }
+
+    fn get_filled_share(&self, _: u64) -> f64 {
+        0.0
+    }
+
     fn get_holders(&self, _: &KeySource, _: &KeySource) -> Option<HolderStatistics> {
         None
     }

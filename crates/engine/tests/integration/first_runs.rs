@@ -1,0 +1,156 @@
+//! What a query finds prepared on its first run, and what it leaves to the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_algebra::{ExchangeKind, Plan};
+use cutwise_engine::TestCluster;
+use cutwise_execution::QueryRecord;
+use cutwise_topology::{Topology, TopologyKind};
+use cutwise_types::NodeId;
+use tokio::time::sleep;
+
+use crate::harness::build_ring;
+
+const NODE_COUNT: u16 = 8;
+const COORDINATOR: NodeId = NodeId(3);
+const REGISTRY_HOME: NodeId = NodeId(6);
+/// No two columns have one name, and nothing is declared.
+const SCHEMA: &str = "
+    CREATE TABLE meters (id INTEGER, model INTEGER);
+    CREATE TABLE readings (meter BIGINT, hour INTEGER, energy BIGINT);
+    CREATE TABLE alarms (device BIGINT, raised INTEGER);
+    CREATE TABLE registry (serial BIGINT, class INTEGER) WITH (nodes = 's006');";
+const JOIN: &str = "SELECT count(*) FROM readings JOIN meters ON meter = id";
+
+/// Gives each node 3,000 meters with unclustered keys, and two readings and an alarm of each.
+async fn start_cluster() -> TestCluster {
+    let topology = Topology::generate(TopologyKind::Ring, NODE_COUNT.into(), 1).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    for node in 0..NODE_COUNT {
+        let keys = format!(
+            "(SELECT i * i * 7919 % 2147483647 AS key
+              FROM generate_series({node} * 3000::bigint, {node} * 3000 + 2999) AS i) AS keys"
+        );
+        let inserts = format!(
+            "INSERT INTO meters SELECT key, key % 5 FROM {keys};
+             INSERT INTO readings SELECT key, hour, key % 97 FROM {keys}, generate_series(0, 1) AS hour;
+             INSERT INTO alarms SELECT key, 1 FROM {keys}"
+        );
+        cluster.run_sql(NodeId(node), &inserts).await.unwrap();
+        let insert = format!("INSERT INTO registry SELECT key, key % 3 FROM {keys}");
+        cluster.run_sql(REGISTRY_HOME, &insert).await.unwrap();
+    }
+    sleep(Duration::from_secs(40)).await;
+    cluster
+}
+
+async fn check_query(cluster: &TestCluster, query: &str, expected: u32) -> QueryRecord {
+    let rows = cluster.run_sql(COORDINATOR, query).await.unwrap().format_rows();
+    assert_eq!(rows, [expected.to_string()], "{query}");
+    cluster.get_node(COORDINATOR).unwrap().executor.list_queries().remove(0)
+}
+
+/// Whether the plan uses a holder index or lookup slices that needed no setup.
+fn is_prepared(record: QueryRecord) -> bool {
+    let planned = Arc::unwrap_or_clone(record.planned.unwrap());
+    let needs_setup = |plan: &Plan| match plan {
+        Plan::Exchange(exchange) => {
+            matches!(exchange.kind, ExchangeKind::ToHolders { .. } | ExchangeKind::ToOwner { .. })
+        }
+        _ => matches!(plan, Plan::Lookup(_)),
+    };
+    planned.prediction.setup_seconds == 0.0 && planned.plan.root.contains_operator(&needs_setup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_columns_of_an_undeclared_domain_are_indexed_before_their_first_query() {
+    let cluster = start_cluster().await;
+    for query in [
+        "SELECT count(*) FROM alarms JOIN meters ON device = id",
+        "SELECT count(*) FROM alarms JOIN readings ON device = meter AND raised = hour",
+        "SELECT count(DISTINCT meter) FROM readings",
+    ] {
+        assert!(is_prepared(check_query(&cluster, query, 24_000).await), "{query}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn domain_follows_new_and_dropped_tables_also_on_a_node_that_was_down() {
+    let cluster = start_cluster().await;
+    cluster.run_sql(COORDINATOR, "CREATE TABLE repairs (unit BIGINT)").await.unwrap();
+    for node in (0..NODE_COUNT).map(NodeId) {
+        let insert = "SET cutwise.scope = 'local'; INSERT INTO repairs SELECT id FROM meters";
+        cluster.run_sql(node, insert).await.unwrap();
+    }
+    cluster.crash_node(COORDINATOR);
+    sleep(Duration::from_secs(60)).await;
+    cluster.start_node(COORDINATOR).await.unwrap();
+    let query = "SELECT count(*) FROM repairs JOIN meters ON unit = id";
+    for statement in ["SELECT 1", "DROP TABLE alarms"] {
+        cluster.run_sql(NodeId(0), statement).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert!(is_prepared(check_query(&cluster, query, 24_000).await), "{statement}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn setup_that_one_query_cannot_repay_runs_after_it() {
+    let cluster = start_cluster().await;
+    for (query, expected) in [
+        (
+            "SELECT count(*) FROM readings JOIN meters ON coalesce(meter, 0) = coalesce(id, 0)",
+            48_000,
+        ),
+        ("SELECT count(class) FROM readings JOIN registry ON meter = serial", 48_000),
+    ] {
+        let record = check_query(&cluster, query, expected).await;
+        assert_eq!(record.planned.unwrap().prediction.setup_seconds, 0.0, "{query}");
+        sleep(Duration::from_secs(5)).await;
+        assert!(is_prepared(check_query(&cluster, query, expected).await), "{query}");
+    }
+}
+
+/// Each query meets a shared key that is newer than the index.
+#[tokio::test(start_paused = true)]
+async fn keys_from_a_neighbour_take_fewer_rounds_than_keys_from_afar() {
+    let cluster = start_cluster().await;
+    let (mut expected, mut rounds) = (48_000, Vec::new());
+    for node in [1, 1, 1, 4, 4, 4] {
+        expected += 1;
+        let insert =
+            format!("INSERT INTO readings VALUES ({} * 7919, 0, 0)", (expected - 48_000u32).pow(2));
+        cluster.run_sql(NodeId(node), &insert).await.unwrap();
+        rounds.push(check_query(&cluster, JOIN, expected).await.measurements.rounds);
+    }
+    assert!(rounds[2] + 3.0 < rounds[5], "{rounds:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn join_on_clustered_keys_is_not_refused_for_the_bytes_of_its_build() {
+    let schema = "CREATE TABLE faults (id BIGINT); CREATE TABLE acks (id BIGINT)";
+    let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();
+    for node in 0..4 {
+        let keys = format!("SELECT {node} * 1000000000::bigint + generate_series(1, 300000)");
+        let inserts = format!("INSERT INTO faults {keys}; INSERT INTO acks {keys}");
+        cluster.run_sql(NodeId(node), &inserts).await.unwrap();
+    }
+    let query =
+        "SET cutwise.max_query_time = '500ms'; SELECT count(*) FROM faults JOIN acks USING (id)";
+    check_query(&cluster, query, 1_200_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn analyze_covers_200_tables() {
+    let schema: String =
+        (0..200).map(|index| format!("CREATE TABLE t{index} (id INTEGER, name TEXT);")).collect();
+    let cluster = TestCluster::start(build_ring(), &schema, 1).await.unwrap();
+    for index in 0..200 {
+        let insert = format!(
+            "INSERT INTO t{index} SELECT i, md5(i::text) FROM generate_series(1, 300) AS i"
+        );
+        cluster.run_sql(NodeId(index % 4), &insert).await.unwrap();
+    }
+    cluster.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
+    check_query(&cluster, "SELECT count(*) FROM t0 JOIN t199 USING (name)", 300).await;
+}
