@@ -79,29 +79,32 @@ class Cluster:
             return str(error)
         return f"it cannot read from {row[0]}" if row else None
 
+    def fetch_metrics(self, name: str) -> str:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        url, dsn = self.nodes[name]["metrics_url"], urlsplit(self.nodes[name]["dsn"])
+        request = Request(url)
+        if url.startswith("https:"):
+            context.load_verify_locations(self.ca_path)
+            login = base64.b64encode(f"{dsn.username}:{dsn.password}".encode())
+            request.add_header("Authorization", f"Basic {login.decode()}")
+        with urlopen(
+            request, timeout=self.timeout_seconds, context=context
+        ) as response:
+            return str(response.read(), "utf-8")
+
+    def read_metric(self, name: str, metric: str) -> float:
+        [value] = re.findall(
+            rf"^cutwise_{metric} (\S+)", self.fetch_metrics(name), re.MULTILINE
+        )
+        return float(value)
+
     def read_link_bytes(self, names: list[str]) -> dict[str, float]:
         """Returns the bytes that the nodes `names` have sent on each of their links."""
-        sent_bytes = {}
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        if self.ca_path.exists():
-            context.load_verify_locations(self.ca_path)
-        for name in names:
-            url, dsn = (
-                self.nodes[name]["metrics_url"],
-                urlsplit(self.nodes[name]["dsn"]),
-            )
-            request = Request(url)
-            if url.startswith("https:"):
-                login = base64.b64encode(f"{dsn.username}:{dsn.password}".encode())
-                request.add_header("Authorization", f"Basic {login.decode()}")
-            with urlopen(
-                request, timeout=self.timeout_seconds, context=context
-            ) as response:
-                for peer, value in re.findall(
-                    LINK_BYTES_PATTERN, response.read().decode()
-                ):
-                    sent_bytes[f"{name} {peer}"] = float(value)
-        return sent_bytes
+        return {
+            f"{name} {peer}": float(value)
+            for name in names
+            for peer, value in re.findall(LINK_BYTES_PATTERN, self.fetch_metrics(name))
+        }
 
     def read_cpu_seconds(self) -> dict[str, float]:
         """Leaves out a node that has exited, or that has no pid because it is on another machine."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times joins of two fragmented tables on columns without a holder index, and checks the answers.
+"""Times joins of two fragmented tables on undeclared keys, and checks the answers.
 
 Each key is on one node in both tables, except that one in a thousand is on two different nodes.
 """
@@ -14,13 +14,14 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from background import wait_until_idle
 from cluster import Cluster, start_cluster
 
 TABLES = ["parts", "uses"]
 COLUMNS = "clustered BIGINT, random BIGINT, other_random BIGINT"
 MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 SELECTIVE_MODULUS = 1009
-BUILD_TIMEOUT_SECONDS = 90
+IDLE_SECONDS = 15
 
 
 def write_bundle(arguments: argparse.Namespace, bundle: Path) -> None:
@@ -62,22 +63,6 @@ def time_join(
     )
 
 
-def count_key_files(nodes: Path) -> int:
-    return len(list(nodes.glob("*/metadata-*.keys")))
-
-
-def wait_for_index(nodes: Path, file_count: int, start_time: float) -> None:
-    """Returns at once for a release that saves no index."""
-    while any(nodes.glob("*/metadata-*")):
-        seconds = time.monotonic() - start_time
-        if (
-            is_built := count_key_files(nodes) >= file_count
-        ) or seconds > BUILD_TIMEOUT_SECONDS:
-            print(f"{'index built' if is_built else 'no index'} after {seconds:.2f} s")
-            return
-        time.sleep(0.1)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default="target/release/cutwise")
@@ -100,15 +85,11 @@ def main() -> None:
                 cluster = Cluster(
                     manifest, ["cutwise.max_query_time = '5min'", *arguments.set]
                 )
+                if len(labels) > 1:
+                    print(wait_until_idle(cluster, IDLE_SECONDS))
                 for column, modulus in joins:
-                    start_time, file_count = time.monotonic(), count_key_files(nodes)
-                    time_join(cluster, key_count, column, modulus, labels[0])
-                    if len(labels) > 1:
-                        if modulus == 1:
-                            wait_for_index(
-                                nodes, file_count + arguments.nodes, start_time
-                            )
-                        time_join(cluster, key_count, column, modulus, labels[1])
+                    for label in labels:
+                        time_join(cluster, key_count, column, modulus, label)
 
 
 if __name__ == "__main__":

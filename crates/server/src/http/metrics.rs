@@ -116,6 +116,7 @@ fn register_node_metrics(registry: &mut Registry, node: &Node) {
             "Memory of the content cache",
             node.executor.get_content_cache_bytes(),
         ),
+        ("holder_index_bytes", "Memory of holder indexes", node.executor.get_holder_index_bytes()),
         ("message_memory_bytes", "Memory of messages in transit", node.mesh.get_message_bytes()),
         (
             "model_cache_bytes",
