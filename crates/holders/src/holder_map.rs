@@ -117,6 +117,10 @@ impl HolderMap {
         })
     }
 
+    pub(crate) fn to_key_set(&self, sides: Sides) -> KeySet {
+        KeySet::from_sorted(self.codes.iter().map(|&code| (code, sides)))
+    }
+
     /// Yields each distinct list of the non-NULL keys, with its number of keys.
     pub(crate) fn iterate_lists(&self) -> impl Iterator<Item = &(Holders, u64)> {
         self.lists.iter().filter(|(_, key_count)| *key_count > 0)

@@ -1,5 +1,6 @@
 //! The exact keys that a rank has published up to an epoch.
 
+use cutwise_runtime::encode_message;
 use cutwise_types::Result;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -31,6 +32,14 @@ impl KnownKeys {
 
     pub fn count_entries(&self) -> usize {
         self.layers.iter().map(|layer| layer.keys.len()).sum()
+    }
+
+    pub(crate) fn estimate_encoded_bytes(&self) -> usize {
+        const SAMPLE_LENGTH: usize = 1024;
+        let Some(layer) = self.layers.first() else { return 0 };
+        let start = layer.keys.len().saturating_sub(SAMPLE_LENGTH) / 2;
+        let sample = KeySet::from_sorted(layer.keys.iter().skip(start).take(SAMPLE_LENGTH));
+        encode_message(&sample).len() * self.count_entries() / sample.len()
     }
 
     /// Returns those of `keys` that are known, each with the sides on which it is.

@@ -10,6 +10,7 @@
 
 mod build;
 mod census;
+mod directory;
 mod holder_map;
 mod holders;
 mod key_set;
@@ -24,6 +25,7 @@ mod synchronize;
 mod wire;
 
 pub use build::build_index;
+pub use directory::{KeyDirectory, fill_directory};
 pub use holder_map::HolderMap;
 pub use holders::Holders;
 pub use key_set::KeySet;

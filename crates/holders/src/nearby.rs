@@ -1,7 +1,7 @@
 //! Guesses the holders of pending keys from the ranks nearby.
 //!
 //! A new key is mostly private, or has come from a neighbour. Finding that out takes a few hops,
-//! whereas proving that no distant rank holds it takes three passes over the mesh. So exchanges run on
+//! whereas proving that no distant rank holds it takes at least a trip to the centre. So exchanges run on
 //! this guess while [`crate::synchronize_keys`] checks it.
 
 use std::sync::Arc;
@@ -9,22 +9,23 @@ use std::sync::Arc;
 use cutwise_collective::Communicator;
 use cutwise_types::{NodeId, Result};
 
+use crate::synchronize::hash_entry;
 use crate::wire::{EncodedKeys, compute_keys};
-use crate::{HolderMap, Holders, KeySet, RankKeys, Sides};
+use crate::{HolderMap, Holders, RankKeys, Sides};
 
 /// Pending keys travel this many hops, and their holders as many back.
 const SEARCH_HOP_COUNT: usize = 2;
 /// A longer message would delay the exchanges by over two rounds, so it is left out.
 const MAX_MESSAGE_BYTES: usize = 2500;
 
-/// Returns this rank's map, corrected for the pending keys of the ranks nearby. Each of `neighbours`
+/// Returns `keys` with its map corrected for the pending keys of the ranks nearby. Each of `neighbours`
 /// must call this too, with this rank among its own.
 pub async fn guess_holders(
     channel: &Communicator,
     neighbours: &[NodeId],
     keys: &RankKeys,
     sides: Sides,
-) -> Result<Arc<HolderMap>> {
+) -> Result<RankKeys> {
     let mut search =
         Search { rank: channel.rank(), keys: keys.clone(), sides, entries: HolderMap::default() };
     let mut messages: Vec<EncodedKeys> = Vec::new();
@@ -52,8 +53,13 @@ pub async fn guess_holders(
         let changes = search.entries.combine_entries(&held_keys, |entry, held| {
             held.and(entry).cloned().filter(Holders::is_shared)
         });
-        let holders = search.keys.holders;
-        Ok(if changes.is_empty() { holders } else { Arc::new(holders.apply_changes(&changes)) })
+        let mut keys = search.keys;
+        if !changes.is_empty() {
+            keys.holders = Arc::new(keys.holders.apply_changes(&changes));
+            let hashes = changes.iter().map(|(code, holders)| hash_entry(code, holders));
+            keys.guess_checksum = hashes.fold(0, u64::wrapping_add);
+        }
+        Ok(keys)
     })
     .await
 }
@@ -92,8 +98,7 @@ impl Search {
 
     /// Returns those of the keys of `entries` that this rank holds, with the holders that it knows of.
     fn list_own_entries(&self, entries: &HolderMap) -> HolderMap {
-        let codes = KeySet::from_sorted(entries.get_codes().iter().map(|&code| (code, self.sides)));
-        let held_keys = self.keys.find_held(&codes);
+        let held_keys = self.keys.find_held(&entries.to_key_set(self.sides));
         let find_entry =
             |(code, _)| Some((code, self.keys.holders.get(code)?.select_sides(self.sides)));
         HolderMap::from_keys(self.rank, &held_keys)

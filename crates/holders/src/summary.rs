@@ -50,6 +50,9 @@ impl WidespreadKeys {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexSummary {
     pub widespread_keys: WidespreadKeys,
+    /// The sum over ranks of their keys, and an estimate of the size of those on a link.
+    pub entry_count: u64,
+    pub encoded_bytes: u64,
     /// Indexed by the sending side, then the receiving side.
     statistics: Vec<Vec<HolderStatistics>>,
 }
@@ -89,6 +92,8 @@ impl IndexSummary {
         };
         Self {
             widespread_keys: WidespreadKeys::from_map(map),
+            entry_count: known.count_entries() as u64,
+            encoded_bytes: known.estimate_encoded_bytes() as u64,
             statistics: (0..side_count).map(Side).map(summarize_source).collect(),
         }
     }
@@ -105,6 +110,8 @@ impl IndexSummary {
     /// Adds the ranks of `other`.
     pub fn merge(&mut self, other: Self) {
         self.widespread_keys.merge(&other.widespread_keys);
+        self.entry_count += other.entry_count;
+        self.encoded_bytes += other.encoded_bytes;
         let totals = self.statistics.iter_mut().flatten();
         for (total, other) in totals.zip(other.statistics.iter().flatten()) {
             total.key_count += other.key_count;

@@ -3,9 +3,11 @@
 //! The changed keys go up the tree. If there are any, their codes come down, and every rank reports
 //! which of them it held before, with a checksum of its entries for them. If the checksums match the
 //! true holders, the maps are valid as they are. Otherwise each entry comes down toward its holders.
+//!
+//! A root that has the epoch's [`KeyDirectory`] needs no reports. It compares the checksums of the
+//! ranks' guesses, which come up with the keys, and broadcasts the entries if those differ.
 
 use std::hash::BuildHasher;
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,12 +15,11 @@ use cutwise_collective::Communicator;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, Result};
-use futures::future::{Either, maybe_done, select};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
-use crate::{HolderMap, Holders, KeyCode, KeySet, KnownKeys, Sides, WidespreadKeys};
+use crate::{HolderMap, Holders, KeyCode, KeyDirectory, KeySet, KnownKeys, Sides, WidespreadKeys};
 
 /// A rank's part of an index at one snapshot. The default is that of a rank without fragments.
 #[derive(Clone, Default)]
@@ -32,6 +33,12 @@ pub struct RankKeys {
     pub deleted: KeySet,
     /// Whether the rank lacks the epoch. Then `holders` and `known` are empty.
     pub is_reset: bool,
+    /// Whether the root must learn of all `deleted` keys, for its directory.
+    pub reports_private_deletions: bool,
+    /// Of the entries of `holders` that were guessed for pending keys.
+    pub guess_checksum: u64,
+    /// Used on the root, if no rank has `deleted` keys.
+    pub directory: Option<Arc<KeyDirectory>>,
 }
 
 /// The most changed keys of all ranks together, and the most bytes of their encoding.
@@ -52,6 +59,8 @@ pub struct Synchronization {
     pub widespread_keys: WidespreadKeys,
     /// Over all ranks.
     pub pending_count: usize,
+    /// The holders of every changed key. Only on a root without a directory, if no rank is reset.
+    pub changed_entries: Option<HolderMap>,
 }
 
 /// What the ranks of a subtree hold.
@@ -82,20 +91,18 @@ enum Announcement {
     Unchanged,
     Oversize,
     ChangedCodes(EncodedKeys),
+    /// The patch for all ranks, and the number of pending keys.
+    Resolved(EncodedKeys, usize),
 }
 
 /// Returns `None` on every member of `tree` if the changes exceed `limit`. The root has the outcome
-/// after one pass over the tree if no key has changed, and otherwise after three.
-///
-/// `guess` runs meanwhile, and yields the map to check. That may differ from `keys.holders` in the
-/// entries of held keys that are pending on some rank.
+/// after one pass over the tree if it has a directory or no key has changed, and otherwise after three.
 pub async fn synchronize_keys(
     communicator: &Communicator,
     tree: &Tree,
     keys: &RankKeys,
     sides: Sides,
     limit: PendingLimit,
-    guess: impl Future<Output = Result<Arc<HolderMap>>>,
 ) -> Result<Option<Synchronization>> {
     let rank = communicator.rank();
     let mut outcome = Synchronization {
@@ -104,22 +111,28 @@ pub async fn synchronize_keys(
         has_shared_keys: false,
         widespread_keys: WidespreadKeys::default(),
         pending_count: 0,
+        changed_entries: None,
     };
-    let mut guess = pin!(maybe_done(guess));
-    let announcement = pin!(announce_changes(communicator, tree, keys, sides, limit));
-    let (announcement, changes, child_changes) = match select(guess.as_mut(), announcement).await {
-        Either::Left(((), announcement)) => announcement.await?,
-        Either::Right((announcement, _)) => announcement?,
-    };
+    let (announcement, changes, child_changes) =
+        announce_changes(communicator, tree, keys, sides, limit).await?;
     let codes = match announcement {
-        Announcement::Unchanged => return Ok(Some(outcome)),
+        Announcement::Unchanged => {
+            outcome.changed_entries = (rank == tree.root).then(HolderMap::default);
+            return Ok(Some(outcome));
+        }
         Announcement::Oversize => return Ok(None),
+        Announcement::Resolved(patch, pending_count) => {
+            outcome.pending_count = pending_count;
+            let (codes, patch) = compute_keys(patch.key_count, move || {
+                let patch: Patch = patch.decode_value()?;
+                Ok((patch.entries.to_key_set(sides), patch))
+            })
+            .await?;
+            return outcome.apply_patch(rank, keys, codes, patch).await.map(Some);
+        }
         Announcement::ChangedCodes(codes) => codes,
     };
     outcome.pending_count = codes.key_count;
-    guess.as_mut().await;
-    outcome.holders = guess.take_output().expect("the guess has finished")?;
-    let keys = &RankKeys { holders: outcome.holders.clone(), ..keys.clone() };
 
     let own_keys = keys.clone();
     let (holdings, codes) = compute_keys(codes.key_count, move || {
@@ -132,31 +145,48 @@ pub async fn synchronize_keys(
         Some(parent) => Some(communicator.receive_bytes(parent).await),
         None => None,
     };
-    let (patch, child_patches) = compute_keys(codes.len(), move || {
-        let patch: Patch = match parent_patch {
-            Some(patch) => decode_message(&patch)?,
-            None => create_patch(&changes, &holdings),
+    let (patch, child_patches, changed_entries) = compute_keys(codes.len(), move || {
+        let (patch, entries): (Patch, _) = match parent_patch {
+            Some(patch) => (decode_message(&patch)?, None),
+            None => {
+                let entries = changes.entries.merge(&holdings.entries);
+                let patch = create_patch(&changes, &entries, holdings.checksum);
+                (patch, changes.reset_ranks.is_empty().then_some(entries))
+            }
         };
         let encode_patch = |(changes, holdings): (&Report, &Report)| match patch.is_needed {
             true => encode_message(&patch.select_keys(&changes.entries.merge(&holdings.entries))),
             false => encode_message(&patch),
         };
         let patches: Vec<_> = child_changes.iter().zip(&child_holdings).map(encode_patch).collect();
-        Ok((patch, patches))
+        Ok((patch, patches, entries))
     })
     .await?;
     for (child, patch) in tree.list_children(rank).into_iter().zip(child_patches) {
         communicator.send_bytes(child, patch);
     }
-    (outcome.is_patched, outcome.has_shared_keys) = (patch.is_needed, patch.has_shared_keys);
-    outcome.widespread_keys = patch.widespread_keys.clone();
-    if !patch.is_needed {
-        return Ok(Some(outcome));
+    outcome.changed_entries = changed_entries;
+    outcome.apply_patch(rank, keys, codes, patch).await.map(Some)
+}
+
+impl Synchronization {
+    /// Replaces the entries of `codes`, if the patch is needed.
+    async fn apply_patch(
+        mut self,
+        rank: NodeId,
+        keys: &RankKeys,
+        codes: KeySet,
+        patch: Patch,
+    ) -> Result<Self> {
+        (self.is_patched, self.has_shared_keys) = (patch.is_needed, patch.has_shared_keys);
+        self.widespread_keys = patch.widespread_keys.clone();
+        if patch.is_needed {
+            let (keys, key_count) = (keys.clone(), keys.holders.len() / 4 + codes.len());
+            self.holders =
+                compute_keys(key_count, move || Ok(keys.apply_patch(rank, &codes, &patch))).await?;
+        }
+        Ok(self)
     }
-    let (keys, key_count) = (keys.clone(), keys.holders.len() / 4 + codes.len());
-    outcome.holders =
-        compute_keys(key_count, move || Ok(keys.apply_patch(rank, &codes, &patch))).await?;
-    Ok(Some(outcome))
 }
 
 /// Returns the announcement of all changes, and those of this rank's subtree and of each child's.
@@ -173,10 +203,14 @@ async fn announce_changes(
     let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
     let (changes, mut announcement) = (Arc::new(changes), None);
     if rank == tree.root {
-        let changes = changes.clone();
+        let (changes, directory) = (changes.clone(), keys.directory.clone());
         let key_count = changes.entries.len();
-        announcement =
-            Some(compute_keys(key_count, move || Ok(changes.announce_codes(sides))).await?);
+        announcement = Some(
+            compute_keys(key_count, move || {
+                Ok(changes.create_announcement(sides, directory.as_deref()))
+            })
+            .await?,
+        );
     }
     Ok((communicator.broadcast(tree, announcement).await?, changes, child_changes))
 }
@@ -217,25 +251,38 @@ async fn merge_reports(
 }
 
 impl Report {
-    fn announce_codes(&self, sides: Sides) -> Announcement {
+    fn create_announcement(&self, sides: Sides, directory: Option<&KeyDirectory>) -> Announcement {
         if self.is_oversize {
             return Announcement::Oversize;
         }
         if self.entries.is_empty() && self.reset_ranks.is_empty() {
             return Announcement::Unchanged;
         }
-        let codes = KeySet::from_sorted(self.entries.get_codes().iter().map(|&code| (code, sides)));
+        let directory = directory.filter(|_| !self.has_deleted_keys);
+        if let Some(known) =
+            directory.and_then(|keys| keys.find_holders(self.entries.get_codes(), sides))
+        {
+            let known =
+                known.map_lists(|holders| Some(holders.clone().remove_ranks(&self.reset_ranks)));
+            let patch = create_patch(self, &known.merge(&self.entries), self.checksum);
+            return Announcement::Resolved(
+                EncodedKeys::new(patch.entries.len(), &patch),
+                self.entries.len(),
+            );
+        }
+        let codes = self.entries.to_key_set(sides);
         Announcement::ChangedCodes(EncodedKeys::new(codes.len(), &codes))
     }
 }
 
-fn create_patch(changes: &Report, holdings: &Report) -> Patch {
-    let entries = HolderMap::default().apply_changes(&changes.entries.merge(&holdings.entries));
+/// `entries` has the true holders of the changed keys, and `checksum` is of those in the maps.
+fn create_patch(changes: &Report, entries: &HolderMap, checksum: u64) -> Patch {
+    let entries = HolderMap::default().apply_changes(entries);
     let expected_checksum = entries.iter().fold(0u64, |sum, (code, holders)| {
         sum.wrapping_add(hash_entry(code, holders).wrapping_mul(holders.count_holders() as u64))
     });
     let has_void_entries = changes.has_deleted_keys || !changes.reset_ranks.is_empty();
-    let is_needed = expected_checksum != holdings.checksum || has_void_entries;
+    let is_needed = expected_checksum != checksum || has_void_entries;
     Patch {
         is_needed,
         has_shared_keys: !entries.is_empty(),
@@ -245,7 +292,7 @@ fn create_patch(changes: &Report, holdings: &Report) -> Patch {
     }
 }
 
-fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
+pub(crate) fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
     let entry = (code, holders.get_listed_holders(), holders.get_widespread_sides());
     Xxh3DefaultBuilder::new().hash_one(entry)
 }
@@ -273,14 +320,17 @@ impl RankKeys {
         KeySet::from_sorted(codes.map(|(code, _)| (code, Sides::default())))
     }
 
-    /// No other rank knows of a private key, so its deletion is not reported.
     fn report_changes(&self, rank: NodeId, limit: PendingLimit) -> Report {
         if self.pending.len() > limit.key_count {
             return Report { is_oversize: true, ..Report::default() };
         }
-        let deleted_keys = self.find_mapped(&self.deleted);
+        let deleted_keys = match self.reports_private_deletions {
+            true => KeySet::from_sorted(self.deleted.iter().map(|key| (key.0, Sides::default()))),
+            false => self.find_mapped(&self.deleted),
+        };
         Report {
             entries: HolderMap::from_keys(rank, &self.pending.union(&deleted_keys)),
+            checksum: self.guess_checksum,
             has_deleted_keys: !deleted_keys.is_empty(),
             reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
             ..Report::default()

@@ -77,13 +77,17 @@ impl MeshView {
         graph
     }
 
-    /// Returns a spanning tree of least depth, if `members` are all the nodes of the graph.
-    pub fn find_central_tree(&self, members: &NodeSet) -> Option<&Tree> {
+    /// Returns a spanning tree of little depth, if `members` are all the nodes of the graph. Its root is
+    /// the `centre` of the first call, if that is a member.
+    pub fn find_central_tree(&self, members: &NodeSet, centre: NodeId) -> Option<&Tree> {
         if members != self.graph.get_nodes() {
             return None;
         }
-        let build_tree =
-            || self.graph.build_shallow_tree(self.graph.find_centre(members)?, members, 0);
+        let build_tree = || {
+            let root =
+                if members.contains(centre) { centre } else { self.graph.find_centre(members)? };
+            self.graph.build_shallow_tree(root, members, 0)
+        };
         self.central_tree.get_or_init(build_tree).as_ref()
     }
 }

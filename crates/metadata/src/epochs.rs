@@ -14,7 +14,7 @@ use crate::{SubjectId, Version};
 
 /// A query names the epoch that was current when it was planned, so a few are enough. The least
 /// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
-const RETAINED_EPOCH_COUNT: usize = 3;
+pub(crate) const RETAINED_EPOCH_COUNT: usize = 3;
 /// Evicting fewer keys would cost more than it frees.
 const MIN_EVICTED_KEY_COUNT: usize = 100_000;
 

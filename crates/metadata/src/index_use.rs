@@ -53,35 +53,31 @@ impl IndexUse<'_> {
         first_view: oneshot::Sender<HolderView>,
     ) -> JobResult<HolderView> {
         let subject = self.index.definition.compute_id();
-        let keys = self.load_keys(subject).await?;
+        let (mut keys, sides) = (self.load_keys(subject).await?, self.index.sides);
+        keys.directory = self.metadata.directories.find_directory(subject, self.index.version);
+        if self.index.searches_nearby {
+            let mut neighbours = self.rank.catalog.topology.get_neighbours(self.rank.id()).to_vec();
+            neighbours.retain(|&neighbour| tree.contains(neighbour));
+            keys =
+                guess_holders(&channel.open_channel(NEIGHBOUR_CHANNEL), &neighbours, &keys, sides)
+                    .await?;
+        }
         let mut view = HolderView {
             map: keys.holders.clone(),
             widespread_keys: self.index.widespread_keys.clone(),
             is_patched: false,
-            logical_time: 0,
+            logical_time: channel.get_logical_time(),
         };
         let mut first_view = Some(first_view);
         // A plan that has failed no longer waits for its views.
         let mut send_first_view =
             |view: &HolderView| first_view.take().map(|sender| sender.send(view.clone()).is_ok());
-        let neighbour_channel = channel.fork_clock().open_channel(NEIGHBOUR_CHANNEL);
-        let (channel, sides) = (channel.open_channel(TREE_CHANNEL), self.index.sides);
-        let guess = async {
-            let mut view = view.clone();
-            if self.index.searches_nearby {
-                let mut neighbours =
-                    self.rank.catalog.topology.get_neighbours(self.rank.id()).to_vec();
-                neighbours.retain(|&neighbour| tree.contains(neighbour));
-                view.map = guess_holders(&neighbour_channel, &neighbours, &keys, sides).await?;
-                view.logical_time = neighbour_channel.get_logical_time();
-            }
-            if self.index.is_speculative {
-                send_first_view(&view);
-            }
-            Ok(view.map)
-        };
+        if self.index.is_speculative {
+            send_first_view(&view);
+        }
+        let channel = channel.open_channel(TREE_CHANNEL);
         let Some(outcome) =
-            synchronize_keys(&channel, tree, &keys, sides, self.get_limit(), guess).await?
+            synchronize_keys(&channel, tree, &keys, sides, self.get_limit()).await?
         else {
             let failure = Stale::PendingKeys { index_position: self.index_position }.into();
             return self.rank.fail_on_coordinator(failure).await;

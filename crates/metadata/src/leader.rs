@@ -20,7 +20,8 @@ use crate::{Content, Metadata, Publication, RefreshProgram, Subject, SubjectId, 
 /// The leader answers at least this often, so that a caller notices a new leader.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const JOB_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_ATTEMPT_COUNT: usize = 20;
+const RETRY_LIMITS: RetryLimits =
+    RetryLimits { unavailable_timeout: Duration::ZERO, max_attempt_count: 20 };
 const MAX_STATISTICS_JOB_COUNT: usize = 8;
 const EXTRA_TREE_COUNT: usize = 7;
 /// A filter's two round trips take as long as sending this many keys for each hop of depth.
@@ -54,6 +55,23 @@ pub(crate) struct RunningRefreshes {
     statistics_slots: Semaphore,
 }
 
+impl RunningRefreshes {
+    pub async fn wait_until_idle(&self, subject: SubjectId) {
+        let find_outcome = || self.outcomes.lock().get(&subject).cloned();
+        while let Some(mut outcome) = find_outcome()
+            && outcome.wait_for(Option::is_some).await.is_ok()
+        {}
+    }
+}
+
+/// What a refresh job does.
+#[derive(Clone, Copy)]
+enum Task {
+    Compute,
+    Fold { base: Version },
+    FillDirectory { chunk_count: usize },
+}
+
 impl Default for RunningRefreshes {
     fn default() -> Self {
         Self {
@@ -66,7 +84,7 @@ impl Default for RunningRefreshes {
 impl Metadata {
     /// Returns the reachable node nearest to the topology's centre. It coordinates the jobs that
     /// refresh metadata. If nodes disagree on it, work is repeated and no answer changes.
-    pub(crate) fn find_leader(&self) -> NodeId {
+    pub fn find_leader(&self) -> NodeId {
         let catalog = self.node.catalog.get_snapshot();
         let mut order = self.leader_order.lock();
         if order.1.is_empty() || order.0 != catalog.topology_version {
@@ -188,8 +206,6 @@ async fn refresh_subject(
     let mut next_base = metadata.get_version(subject).filter(|&own| Some(own) != stale);
     let mut base = stale;
     let node = &metadata.node;
-    let limits =
-        RetryLimits { unavailable_timeout: Duration::ZERO, max_attempt_count: MAX_ATTEMPT_COUNT };
     let is_index = matches!(subject, Subject::Index(_));
     let _slot =
         if is_index { None } else { Some(metadata.refreshes.statistics_slots.acquire().await) };
@@ -200,12 +216,13 @@ async fn refresh_subject(
             }
             _ => node.job_ids.get_refresh_priority(),
         };
-        Retrier::new(node.clone(), priority, limits, Default::default())
+        Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default())
     };
     let mut retrier = create_retrier(base);
     loop {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
-        let result = run_refresh_job(metadata, request, version, base, &mut retrier).await;
+        let task = base.map_or(Task::Compute, |base| Task::Fold { base });
+        let result = run_refresh_job(metadata, request, version, task, &mut retrier).await;
         let failure = match result.map(|()| metadata.get_publication(subject)) {
             Ok(Some(publication)) => {
                 tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished");
@@ -230,12 +247,27 @@ async fn refresh_subject(
     }
 }
 
+/// Fills this node's empty directory of the epoch `version`, in one attempt.
+pub(crate) async fn run_directory_job(
+    metadata: &Arc<Metadata>,
+    subject: &Subject,
+    version: Version,
+    chunk_count: usize,
+) -> JobResult<()> {
+    let (node, task) = (&metadata.node, Task::FillDirectory { chunk_count });
+    let request =
+        RefreshRequest { subject: subject.clone(), stale: None, urgency: Urgency::Background };
+    let priority = node.job_ids.get_background_priority();
+    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default());
+    run_refresh_job(metadata, &request, version, task, &mut retrier).await
+}
+
 /// Runs on every reachable node. A home that cannot be read is left out, and so lacks the version.
 async fn run_refresh_job(
     metadata: &Arc<Metadata>,
     request: &RefreshRequest,
     version: Version,
-    base: Option<Version>,
+    task: Task,
     retrier: &mut Retrier,
 ) -> JobResult<()> {
     let node = &metadata.node;
@@ -250,15 +282,16 @@ async fn run_refresh_job(
     let link_state = node.choose_link_state(&catalog);
     let graph =
         node.mesh_views.get_view(&catalog, &link_state, &hosts).build_loaded_graph(&link_state);
-    let needs_extra_trees = base.is_none() && matches!(subject, Subject::Index(_));
+    let needs_extra_trees = matches!(task, Task::Compute) && matches!(subject, Subject::Index(_));
     let extra_roots =
         if needs_extra_trees { choose_extra_roots(&graph, node.id) } else { Vec::new() };
     let build_tree = |root| graph.build_shallow_tree(root, graph.get_nodes(), node.draw_random());
     let trees: Option<Vec<Tree>> =
         [node.id].into_iter().chain(extra_roots).map(build_tree).collect();
     let trees = trees.ok_or(Failure::DISCONNECTED)?;
-    let method = match base {
-        Some(base) => {
+    let method = match task {
+        Task::FillDirectory { chunk_count } => Method::FillDirectory { chunk_count },
+        Task::Fold { base } => {
             let key_count = match metadata.get_publication(subject).map(|current| current.content) {
                 Some(Content::Index(summary)) => summary.count_keys() as usize,
                 _ => 0,
@@ -266,9 +299,13 @@ async fn run_refresh_job(
             Method::Fold {
                 base,
                 max_bytes: MIN_FOLD_LIMIT_BYTES.max(key_count / BUILT_KEYS_PER_BYTE),
+                extends_directory: metadata
+                    .directories
+                    .find_directory(subject.compute_id(), base)
+                    .is_some(),
             }
         }
-        None => Method::Build {
+        Task::Compute => Method::Build {
             extra_trees: trees[1..]
                 .iter()
                 .map(|tree| Ok(tree.encode(&catalog.topology)?.into()))

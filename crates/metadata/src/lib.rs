@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod coverage;
+mod directories;
 mod domains;
 mod epoch;
 mod epoch_copy;
@@ -132,6 +133,7 @@ pub struct Metadata {
     publications: watch::Sender<()>,
     epochs: Arc<EpochStore>,
     pub filled_slices: FilledSlices,
+    directories: directories::Directories,
     files: MetadataFiles,
     persistence: Persistence,
     refreshes: leader::RunningRefreshes,
@@ -151,6 +153,7 @@ impl Metadata {
             publications,
             epochs,
             filled_slices: FilledSlices::default(),
+            directories: Default::default(),
             files,
             persistence,
             refreshes,
@@ -159,6 +162,7 @@ impl Metadata {
         node.spawn_task(persist_metadata(metadata.clone()));
         node.spawn_task(monitor_changes(metadata.clone()));
         node.spawn_task(preparation::maintain_indexes(metadata.clone()));
+        node.spawn_task(directories::maintain_directories(metadata.clone()));
         let server = metadata.clone();
         node.serve_requests(move |request| requests::handle_request(server.clone(), request));
         metadata

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    IndexSummary, PendingLimit, RankKeys, Sides, build_index, compute_keys, synchronize_keys,
+    HolderMap, IndexSummary, PendingLimit, RankKeys, Sides, build_index, compute_keys,
+    fill_directory, synchronize_keys,
 };
-use cutwise_job::{JobResult, Rank, Stale};
+use cutwise_job::{Failure, JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_runtime::run_compute;
 use cutwise_topology::Tree;
@@ -33,9 +34,11 @@ pub struct RefreshProgram {
 #[derive(Serialize, Deserialize)]
 pub enum Method {
     /// Applies the changed keys to the epoch `base`, unless they take over `max_bytes`.
-    Fold { base: Version, max_bytes: usize },
+    Fold { base: Version, max_bytes: usize, extends_directory: bool },
     /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
     Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
+    /// Sends the keys of the existing epoch to the leader's directory, and publishes nothing.
+    FillDirectory { chunk_count: usize },
 }
 
 impl RefreshProgram {
@@ -48,6 +51,12 @@ impl RefreshProgram {
         let content = match &self.subject {
             Subject::Table(table) => gather_statistics(rank, communicator, *table).await?,
             Subject::Index(definition) => {
+                if let Method::FillDirectory { chunk_count } = self.method {
+                    self.send_known_keys(metadata, rank, communicator, definition, chunk_count)
+                        .await?;
+                    rank.deliver_answer(Default::default(), 0);
+                    return Ok(());
+                }
                 self.refresh_index(metadata, rank, communicator, definition).await?
             }
         };
@@ -65,6 +74,34 @@ impl RefreshProgram {
         Ok(())
     }
 
+    async fn send_known_keys(
+        &self,
+        metadata: &Metadata,
+        rank: &Rank,
+        channel: &Communicator,
+        definition: &IndexDefinition,
+        chunk_count: usize,
+    ) -> JobResult<()> {
+        let mut known = Default::default();
+        if holds_fragment(rank, definition, Sides::ALL) {
+            let keys = scan_rank_keys(metadata, rank, definition, Sides::default(), self.version);
+            known = keys.await?.ok_or(Failure::DISCONNECTED)?.1.known.clone();
+        }
+        let directory = metadata.directories.find_directory(definition.compute_id(), self.version);
+        let (tree, memory) = (&rank.control_tree, &metadata.epochs.memory);
+        Ok(fill_directory(channel, tree, known, chunk_count, directory, memory).await?)
+    }
+
+    /// Derives the directory of the new epoch from that of `base`, if this node has it.
+    async fn extend_directory(&self, metadata: &Metadata, base: Version, entries: HolderMap) {
+        let (id, memory) = (self.subject.compute_id(), metadata.epochs.memory.clone());
+        let Some(directory) = metadata.directories.find_directory(id, base) else { return };
+        match run_compute(move || directory.with_changes(&entries, &memory)).await {
+            Ok(directory) => metadata.directories.insert_directory(id, self.version, directory),
+            Err(error) => tracing::debug!(%error, "cannot keep the directory of a holder index"),
+        }
+    }
+
     async fn refresh_index(
         &self,
         metadata: &Arc<Metadata>,
@@ -77,17 +114,19 @@ impl RefreshProgram {
         let mut state = self.read_changes(metadata, rank, definition).await?;
         let keys = &mut state.keys;
         match &self.method {
-            Method::Fold { max_bytes, .. } => {
-                let limit =
-                    PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: *max_bytes };
-                let holders = std::future::ready(Ok(keys.holders.clone()));
-                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit, holders).await?
-                {
+            &Method::Fold { base, max_bytes, extends_directory } => {
+                keys.reports_private_deletions = extends_directory;
+                let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
+                match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
                     Some(outcome) => {
                         if outcome.has_shared_keys {
                             metadata.record_shared_keys(definition.compute_id());
                         }
                         keys.holders = outcome.holders;
+                        if let Some(entries) = outcome.changed_entries.filter(|_| extends_directory)
+                        {
+                            self.extend_directory(metadata, base, entries).await;
+                        }
                     }
                     None => {
                         let failure = Stale::PendingKeys { index_position: 0 }.into();
@@ -95,6 +134,7 @@ impl RefreshProgram {
                     }
                 }
             }
+            Method::FillDirectory { .. } => unreachable!("filling a directory makes no epoch"),
             Method::Build { extra_trees, direct_key_count } => {
                 let extra_trees =
                     extra_trees.iter().map(|bytes| Tree::decode(bytes, &rank.catalog.topology));
@@ -150,7 +190,7 @@ impl RefreshProgram {
                 scan_rank_keys(metadata, rank, definition, Sides::ALL, base).await?,
                 MAX_FOLDED_KEY_COUNT,
             ),
-            Method::Build { .. } => (None, usize::MAX),
+            _ => (None, usize::MAX),
         };
         let Some((base, loaded)) = base else {
             let keys = reset_rank_keys(metadata, rank, definition, Sides::ALL, max_count).await?;

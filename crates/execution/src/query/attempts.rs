@@ -271,7 +271,11 @@ impl<'a> QueryRun<'a> {
         let mut trees: Vec<&Tree> =
             plan.routes.iter().flat_map(|route| &route.trees).map(|(tree, _)| tree).collect();
         let central_tree = needs_central_tree(&plan.root)
-            .then(|| attempt.view.find_central_tree(&trees[0].list_members()))
+            .then(|| {
+                attempt
+                    .view
+                    .find_central_tree(&trees[0].list_members(), self.metadata.find_leader())
+            })
             .flatten();
         trees.extend(central_tree);
         let encode_tree = |tree: &Tree| Ok(tree.encode(&attempt.catalog.topology)?.into());

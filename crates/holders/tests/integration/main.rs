@@ -1,11 +1,13 @@
 //! Compares the maps that the protocols compute with those computed from all keys in one place.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cutwise_collective::LocalNetwork;
 use cutwise_holders::{
-    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, PendingLimit, RankKeys, Side,
-    Sides, Synchronization, build_index, guess_holders, synchronize_keys,
+    HolderMap, Holders, IndexMemory, KeyCode, KeyDirectory, KeySet, KnownKeys, PendingLimit,
+    RankKeys, Side, Sides, Synchronization, build_index, fill_directory, guess_holders,
+    synchronize_keys,
 };
 use cutwise_runtime::MemoryBudget;
 use cutwise_topology::Tree;
@@ -99,12 +101,21 @@ async fn synchronize_ranks(
     let network = &LocalNetwork::new(states.len());
     let runs = (0..).zip(states).map(|(rank, state)| async move {
         let communicator = network.create_communicator(NodeId(rank));
-        synchronize_keys(&communicator, tree, state, sides, limit, async {
-            Ok(state.holders.clone())
-        })
-        .await
+        synchronize_keys(&communicator, tree, state, sides, limit).await
     });
     try_join_all(runs).await.unwrap()
+}
+
+async fn build_directory(tree: &Tree, states: &[RankKeys]) -> Arc<KeyDirectory> {
+    let (network, directory) = (&LocalNetwork::new(states.len()), &Arc::<KeyDirectory>::default());
+    let runs = (0..).zip(states).map(|(rank, state)| async move {
+        let channel = network.create_communicator(NodeId(rank));
+        let memory = IndexMemory::new(&MemoryBudget::unlimited());
+        fill_directory(&channel, tree, state.known.clone(), 3, Some(directory.clone()), &memory)
+            .await
+    });
+    try_join_all(runs).await.unwrap();
+    directory.clone()
 }
 
 fn list_maps(states: &[RankKeys]) -> Vec<&HolderMap> {
@@ -133,13 +144,16 @@ async fn patch_makes_maps_exact_for_pending_keys_deleted_keys_and_reset_ranks() 
         let trees = [generate_tree(&mut random)];
         let mut key_sets = generate_keys(&mut random, shape, 300);
         let (mut states, _) = build_epoch(&trees, &key_sets, 0).await;
+        let has_directory = seed % 2 == 1;
+        let directory = build_directory(&trees[0], &states).await;
         let added_sets = generate_keys(&mut random, shape, 310);
         for ((state, keys), added) in states.iter_mut().zip(&mut key_sets).zip(added_sets) {
             if random.random_bool(0.1) {
                 *state = RankKeys { is_reset: true, ..RankKeys::default() };
                 *keys = KeySet::default();
             }
-            let codes = keys.iter().map(|key| key.0).filter(|_| random.random_bool(0.3));
+            let codes =
+                keys.iter().map(|key| key.0).filter(|_| !has_directory && random.random_bool(0.3));
             state.deleted = KeySet::from_codes(Side(1), codes.collect());
             let memory = IndexMemory::new(&MemoryBudget::unlimited());
             state.known = state.known.clone().without_keys(&state.deleted, &memory).unwrap();
@@ -148,6 +162,7 @@ async fn patch_makes_maps_exact_for_pending_keys_deleted_keys_and_reset_ranks() 
             state.pending = state.known.find_unknown(&added);
             *keys = keys.union(&added);
         }
+        states[0].directory = has_directory.then_some(directory);
         let tree = generate_tree(&mut random);
         let outcomes = synchronize_ranks(&tree, &states, Sides::ALL, usize::MAX).await;
         let outcomes: Vec<_> = outcomes.into_iter().map(Option::unwrap).collect();
@@ -193,7 +208,7 @@ async fn rank_with_most_keys_sends_none_of_them() {
 /// On a ring, some ranks gain a private key of the rank `distance` hops away.
 #[tokio::test]
 async fn guess_is_confirmed_exactly_if_it_found_every_holder() {
-    for (seed, distance) in (0..12).zip([1, 2, 3, 9].into_iter().cycle()) {
+    for (seed, distance) in (0..24).zip([1, 2, 3, 9].into_iter().cycle()) {
         let (mut random, shape) = (ChaCha8Rng::seed_from_u64(seed), KEY_SHAPES[seed as usize % 3]);
         let (trees, sides) = ([generate_tree(&mut random)], Sides::from(Side(0)) | Side(1).into());
         let create_set = |side, keys: &[i64]| {
@@ -204,6 +219,9 @@ async fn guess_is_confirmed_exactly_if_it_found_every_holder() {
                 .map(|rank| create_set(0, &[0, 1, 1000].map(|key| key + 1000 * rank))),
         );
         let (mut states, _) = build_epoch(&trees, &key_sets, 0).await;
+        if seed >= 12 {
+            states[0].directory = Some(build_directory(&trees[0], &states).await);
+        }
         for rank in [0, 1, random.random_range(2..usize::from(RANK_COUNT))] {
             let first_key = 1000 * rank as i64;
             states[rank].pending =
@@ -215,11 +233,9 @@ async fn guess_is_confirmed_exactly_if_it_found_every_holder() {
             let communicator = network.create_communicator(NodeId(rank));
             let channels = [0, 1].map(|label| communicator.open_channel(label));
             let neighbours = [1, RANK_COUNT - 1].map(|step| NodeId((rank + step) % RANK_COUNT));
-            let guess = guess_holders(&channels[0], &neighbours, state, sides);
+            let guess = guess_holders(&channels[0], &neighbours, state, sides).await?;
             let limit = PendingLimit { key_count: usize::MAX, byte_count: usize::MAX };
-            synchronize_keys(&channels[1], tree, state, sides, limit, guess)
-                .await
-                .map(Option::unwrap)
+            synchronize_keys(&channels[1], tree, &guess, sides, limit).await.map(Option::unwrap)
         });
         let outcomes: Vec<Synchronization> = try_join_all(runs).await.unwrap();
         assert!(outcomes.iter().all(|outcome| outcome.is_patched == (distance > 2)), "seed {seed}");

@@ -1,0 +1,116 @@
+//! The holders of every key of an epoch, on one node.
+//!
+//! With it, the root of a query's tree checks the pending keys alone, instead of asking every rank.
+
+use std::sync::{Arc, OnceLock};
+
+use cutwise_collective::Communicator;
+use cutwise_runtime::Reservation;
+use cutwise_topology::Tree;
+use cutwise_types::{Result, mix_bits};
+use itertools::Itertools;
+
+use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
+use crate::{HolderMap, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
+
+/// The changes are merged into the base once they have this share of its keys.
+const MERGE_DIVISOR: usize = 8;
+
+struct ChargedMap {
+    map: HolderMap,
+    _reservation: Reservation,
+}
+
+impl ChargedMap {
+    fn new(map: HolderMap, memory: &IndexMemory) -> Result<Self> {
+        Ok(Self { _reservation: memory.reserve(map.estimate_bytes())?, map })
+    }
+}
+
+/// Invariant: once complete, it lists exactly the known keys of all ranks at its epoch.
+#[derive(Default)]
+pub struct KeyDirectory {
+    /// The keys of an earlier epoch. They may still be on their way while later epochs are made.
+    base: Arc<OnceLock<ChargedMap>>,
+    changes: Option<ChargedMap>,
+}
+
+impl KeyDirectory {
+    /// Returns the directory of the next epoch, in which the keys of `entries` have those holders.
+    pub fn with_changes(&self, entries: &HolderMap, memory: &IndexMemory) -> Result<Self> {
+        let changes = match &self.changes {
+            Some(changes) => changes.map.append_changes(entries),
+            None => entries.clone(),
+        };
+        match self.base.get().filter(|base| changes.len() > base.map.len() / MERGE_DIVISOR) {
+            Some(base) => {
+                let map = base.map.combine_entries(&changes, |old, new| {
+                    new.or(old).filter(|holders| holders.count_holders() > 0).cloned()
+                });
+                Ok(Self { base: Arc::new(ChargedMap::new(map, memory)?.into()), changes: None })
+            }
+            None => Ok(Self {
+                base: self.base.clone(),
+                changes: Some(ChargedMap::new(changes, memory)?),
+            }),
+        }
+    }
+
+    /// Returns `None` until the directory is complete.
+    pub(crate) fn find_holders(&self, codes: &[KeyCode], sides: Sides) -> Option<HolderMap> {
+        let base = self.base.get()?;
+        let find_entry = |&code: &KeyCode| {
+            let holders =
+                self.changes.iter().chain([base]).find_map(|layer| layer.map.get(code))?;
+            Some((code, holders.select_sides(sides)))
+        };
+        Some(codes.iter().filter_map(find_entry).collect())
+    }
+}
+
+/// Sends the `known` keys of every member of `tree` to the root, whose `directory` they complete,
+/// with those made from it. A relay holds one of `chunk_count` chunks at a time.
+pub async fn fill_directory(
+    channel: &Communicator,
+    tree: &Tree,
+    known: KnownKeys,
+    chunk_count: usize,
+    directory: Option<Arc<KeyDirectory>>,
+    memory: &IndexMemory,
+) -> Result<()> {
+    let (rank, parent) = (channel.rank(), tree.get_parent(channel.rank()));
+    let chunks = compute_keys(known.count_entries(), move || {
+        let mut chunks = vec![Vec::new(); chunk_count];
+        for key in known.get_layers().iter().map(|layer| layer.keys.iter()).kmerge() {
+            // Neighbouring codes share a chunk, so that their runs still compress.
+            chunks[mix_bits((key.0 >> 10) as u64) as usize % chunk_count].push(key);
+        }
+        Ok(chunks)
+    })
+    .await?;
+    let mut maps = Vec::new();
+    for keys in chunks {
+        let (messages, key_count) = receive_child_keys(channel, tree).await?;
+        let (map, message) = compute_keys(key_count + keys.len(), move || {
+            let mut map = HolderMap::from_keys(rank, &KeySet::from_sorted(keys.into_iter()));
+            for (_, message) in messages {
+                map = map.merge(&message.decode_value()?);
+            }
+            let message = parent.map(|_| EncodedKeys::new(map.len(), &map));
+            Ok((map, message))
+        })
+        .await?;
+        match parent.zip(message) {
+            Some((parent, message)) => channel.send(parent, &message),
+            None => maps.push(map),
+        }
+    }
+    let Some(directory) = directory.filter(|_| parent.is_none()) else { return Ok(()) };
+    let memory = memory.clone();
+    compute_keys(maps.iter().map(HolderMap::len).sum(), move || {
+        let map = maps.into_iter().tree_reduce(|left, right| left.merge(&right));
+        directory.base.set(ChargedMap::new(map.unwrap_or_default(), &memory)?).ok();
+        Ok(())
+    })
+    .await
+}

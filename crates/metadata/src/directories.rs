@@ -1,0 +1,97 @@
+//! Keeps, on the leader, a directory of each holder index that is small enough.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_holders::KeyDirectory;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::epochs::RETAINED_EPOCH_COUNT;
+use crate::leader::run_directory_job;
+use crate::{Metadata, SubjectId, Version};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(60);
+/// Sending this many bytes of keys to the leader takes up to half a minute at 2 Mbit/s.
+const MAX_SENT_BYTES: u64 = 8 << 20;
+const CHUNK_BYTES: u64 = 128 << 10;
+/// All directories together take at most this share of the node's memory.
+const MEMORY_DIVISOR: u64 = 8;
+/// The memory for each key while the changes are merged.
+const KEY_BYTES: u64 = 24;
+
+type DirectoryHistory = VecDeque<(Version, Arc<KeyDirectory>)>;
+
+#[derive(Default)]
+pub(crate) struct Directories(Mutex<BTreeMap<SubjectId, DirectoryHistory>>);
+
+impl Directories {
+    pub fn find_directory(
+        &self,
+        subject: SubjectId,
+        version: Version,
+    ) -> Option<Arc<KeyDirectory>> {
+        Some(self.0.lock().get(&subject)?.iter().find(|entry| entry.0 == version)?.1.clone())
+    }
+
+    pub fn insert_directory(&self, subject: SubjectId, version: Version, directory: KeyDirectory) {
+        let mut histories = self.0.lock();
+        let history = histories.entry(subject).or_default();
+        history.truncate(RETAINED_EPOCH_COUNT - 1);
+        history.push_front((version, Arc::new(directory)));
+    }
+}
+
+/// Fills one missing directory at a time, smallest first.
+pub(crate) async fn maintain_directories(metadata: Arc<Metadata>) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let subjects = choose_subjects(&metadata);
+        metadata.directories.0.lock().retain(|id, _| subjects.contains(id));
+        let mut has_failed = false;
+        for id in subjects {
+            // A fold that is already running would not extend the new directory.
+            metadata.refreshes.wait_until_idle(id).await;
+            let Some(entry) = metadata.entries.lock().get(&id).cloned() else { continue };
+            let Some((_, summary)) = entry.get_index() else { continue };
+            let version = entry.publication.version;
+            if metadata.directories.find_directory(id, version).is_some() {
+                continue;
+            }
+            metadata.directories.insert_directory(id, version, KeyDirectory::default());
+            let chunk_count = summary.encoded_bytes.div_ceil(CHUNK_BYTES).max(1) as usize;
+            if let Err(error) =
+                run_directory_job(&metadata, &entry.subject, version, chunk_count).await
+            {
+                tracing::debug!(?error, "cannot fill the directory of a holder index");
+                metadata.directories.0.lock().remove(&id);
+                has_failed = true;
+            }
+        }
+        if has_failed {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Returns the domains, and the other indexes that have gained keys, as far as they fit the limits.
+fn choose_subjects(metadata: &Metadata) -> Vec<SubjectId> {
+    if metadata.find_leader() != metadata.node.id || !*metadata.node.store.watch_readable().borrow()
+    {
+        return Vec::new();
+    }
+    let entries = metadata.entries.lock();
+    let sizes = entries.iter().filter_map(|(&id, entry)| {
+        let (definition, summary) = entry.get_index()?;
+        let is_useful = definition.is_domain() || entry.publication.version.generation > 0;
+        (is_useful && summary.encoded_bytes <= MAX_SENT_BYTES).then_some((summary.entry_count, id))
+    });
+    let mut free_bytes = metadata.node.resources.memory.get_limit_bytes() as u64 / MEMORY_DIVISOR;
+    let take_memory = |(key_count, id)| {
+        free_bytes = free_bytes.checked_sub(key_count * KEY_BYTES)?;
+        Some(id)
+    };
+    itertools::sorted(sizes).map_while(take_memory).collect()
+}
