@@ -23,14 +23,19 @@ const SCHEMA: &str = "
     CREATE TABLE registry (serial BIGINT, class INTEGER) WITH (nodes = 's006');";
 const JOIN: &str = "SELECT count(*) FROM readings JOIN meters ON meter = id";
 
-/// Gives each node 3,000 meters with unclustered keys, and two readings and an alarm of each.
 async fn start_cluster() -> TestCluster {
-    let topology = Topology::generate(TopologyKind::Ring, NODE_COUNT.into(), 1).unwrap();
+    start_ring(NODE_COUNT).await
+}
+
+/// Divides 24,000 meters with unclustered keys among the nodes. Each has two readings and an alarm.
+async fn start_ring(node_count: u16) -> TestCluster {
+    let topology = Topology::generate(TopologyKind::Ring, node_count.into(), 1).unwrap();
     let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
-    for node in 0..NODE_COUNT {
+    for node in 0..node_count {
+        let (first, end) = (24_000 / node_count * node, 24_000 / node_count * (node + 1));
         let keys = format!(
             "(SELECT i * i * 7919 % 2147483647 AS key
-              FROM generate_series({node} * 3000::bigint, {node} * 3000 + 2999) AS i) AS keys"
+              FROM generate_series({first}::bigint, {end} - 1) AS i) AS keys"
         );
         let inserts = format!(
             "INSERT INTO meters SELECT key, key % 5 FROM {keys};
@@ -111,19 +116,20 @@ async fn setup_that_one_query_cannot_repay_runs_after_it() {
     }
 }
 
-/// Each query meets a shared key that is newer than the index.
+/// Each query meets a key of node 0 that its neighbour, or the farthest node, has just gained.
 #[tokio::test(start_paused = true)]
-async fn keys_from_a_neighbour_take_fewer_rounds_than_keys_from_afar() {
-    let cluster = start_cluster().await;
-    let (mut expected, mut rounds) = (48_000, Vec::new());
-    for node in [1, 1, 1, 4, 4, 4] {
-        expected += 1;
-        let insert =
-            format!("INSERT INTO readings VALUES ({} * 7919, 0, 0)", (expected - 48_000u32).pow(2));
+async fn new_shared_key_costs_a_further_round_trip_only_if_its_holders_are_distant() {
+    const ROUND_TRIP_HOP_COUNT: f64 = 20.0;
+    let cluster = start_ring(20).await;
+    let quiet_rounds = check_query(&cluster, JOIN, 48_000).await.measurements.rounds;
+    let mut extra_round_trips = Vec::new();
+    for (count, node) in (1u32..).zip([1, 1, 1, 10, 10, 10]) {
+        let insert = format!("INSERT INTO readings VALUES ({count} * {count} * 7919, 0, 0)");
         cluster.run_sql(NodeId(node), &insert).await.unwrap();
-        rounds.push(check_query(&cluster, JOIN, expected).await.measurements.rounds);
+        let rounds = check_query(&cluster, JOIN, 48_000 + count).await.measurements.rounds;
+        extra_round_trips.push((rounds - quiet_rounds) / ROUND_TRIP_HOP_COUNT);
     }
-    assert!(rounds[2] + 3.0 < rounds[5], "{rounds:?}");
+    assert!(extra_round_trips[2] < 0.5 && extra_round_trips[5] < 1.5, "{extra_round_trips:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,8 +17,8 @@ const LOCAL_HOLDER_COUNT: f64 = 2.0;
 const MAX_STREAMED_HOLDER_COUNT: f64 = 1.2;
 /// The bytes that building an index sends for each key, and in addition for each shared key.
 const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
-/// Keys that are clustered by node are sent as ranges, in this share of those bytes.
-const CLUSTERED_BYTES_SHARE: f64 = 1.0 / 32.0;
+/// The same for keys that are clustered by node, which are sent as ranges and small differences.
+const CLUSTERED_INDEX_BYTES: (f64, f64) = (1.0 / 32.0, 2.0);
 /// The CPU time of a build for each row, and in addition for each distinct key.
 const INDEXING_SECONDS: (f64, f64) = (5e-9, 150e-9);
 
@@ -64,8 +64,9 @@ impl Estimator<'_> {
         let peer_count = if is_local { receiver_count.min(4.0) } else { receiver_count };
         let mut holders =
             HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
-        let mut build_bytes = key_count * self.estimate_filter_bytes(source)
-            + target_key_count * self.estimate_filter_bytes(target);
+        let is_clustered = self.is_clustered(source) && self.is_clustered(target);
+        let index_bytes = if is_clustered { CLUSTERED_INDEX_BYTES } else { INDEX_BYTES };
+        let mut build_bytes = (key_count + target_key_count) * index_bytes.0;
         if holder_count > WIDESPREAD_HOLDER_COUNT {
             holders.widespread_key_count = holders.key_count;
         } else {
@@ -73,7 +74,7 @@ impl Estimator<'_> {
             holders.pair_count = (sender_count * peer_count).min(transfer_count) as u64;
             holders.max_hop_count =
                 if is_local { eccentricity.min(2.0) } else { eccentricity } as u32;
-            build_bytes += transfer_count * INDEX_BYTES.1;
+            build_bytes += transfer_count * index_bytes.1;
         }
         if is_scattered {
             build_bytes = build_bytes.max((key_count + target_key_count) * INDEX_BYTES.1 / 2.0);
@@ -89,14 +90,11 @@ impl Estimator<'_> {
         row_count * (INDEXING_SECONDS.0 + keys_per_row * INDEXING_SECONDS.1)
     }
 
-    /// Returns the bytes that a build sends to prove one key of `source` private.
-    fn estimate_filter_bytes(&self, source: &KeySource) -> f64 {
+    fn is_clustered(&self, source: &KeySource) -> bool {
         let column = source.keys.iter().exactly_one().ok().and_then(Expr::as_column);
-        let is_clustered =
-            self.statistics.get_table(source.table).zip(column).is_some_and(|(table, id)| {
-                table.columns.get(id.0 as usize).is_some_and(|column| column.is_clustered)
-            });
-        INDEX_BYTES.0 * if is_clustered { CLUSTERED_BYTES_SHARE } else { 1.0 }
+        self.statistics.get_table(source.table).zip(column).is_some_and(|(table, id)| {
+            table.columns.get(id.0 as usize).is_some_and(|column| column.is_clustered)
+        })
     }
 
     fn is_scattered(&self, source: &KeySource) -> bool {
