@@ -10,7 +10,7 @@ use crate::generic::{read_values, write_values};
 use crate::integers::{read_integers, write_collected, write_integers};
 use crate::text::{read_texts, write_texts};
 
-const TEXT_TAG: u64 = 2;
+pub(crate) const TEXT_TAG: u64 = 2;
 const GENERIC_TAG: u64 = 3;
 /// Limits the recursion of the decoder. SQL arrays have one dimension.
 const MAX_NESTING_DEPTH: usize = 8;

@@ -11,10 +11,12 @@ mod integers;
 mod mapping;
 mod offsets;
 mod text;
+mod text_merger;
 
 use bits::{BitReader, BitWriter, create_malformed_error};
 use cutwise_types::{Batch, Column, ColumnData, Result};
 pub use mapping::{Frame, IntegerMapping, find_frame, rank_integers, sort_dictionary};
+pub use text_merger::TextMerger;
 
 const FORMAT_VERSION: u64 = 1;
 /// The values that a column without rows counts as, for the decoder's memory limit.

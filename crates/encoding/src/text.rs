@@ -4,6 +4,7 @@
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_types::{ColumnData, DictionaryRecycler, Result, write_digits};
@@ -25,7 +26,7 @@ thread_local! {
 
 /// A string that is `stem`, followed by `number` padded with zeros to `padded_width`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct NumberedText<'a> {
+pub(crate) struct NumberedText<'a> {
     stem: &'a str,
     /// -1 if the string does not end in a digit.
     number: i64,
@@ -33,7 +34,7 @@ struct NumberedText<'a> {
     padded_width: usize,
 }
 
-fn split_number(text: &str) -> NumberedText<'_> {
+pub(crate) fn split_number(text: &str) -> NumberedText<'_> {
     let digit_count =
         text.bytes().rev().take(MAX_DIGIT_COUNT).take_while(u8::is_ascii_digit).count();
     let (stem, digits) = text.split_at(text.len() - digit_count);
@@ -90,27 +91,66 @@ pub(crate) fn read_indexes(
     Ok(indexes.iter().map(|&index| index as u32).collect())
 }
 
-fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
-    let stem_count = reader.read_length();
-    let stems = read_front_coded(reader, stem_count)?;
-    let run_lengths = read_integers(reader, stem_count)?;
-    let numbers = read_integers(reader, count)?.into_iter().zip(read_integers(reader, count)?);
-    let stems = stems
-        .iter()
-        .zip(run_lengths)
-        .flat_map(|(stem, length)| std::iter::repeat_n(stem, length as usize));
-    let mut texts = DictionaryRecycler::new(count);
-    let mut text = Vec::new();
-    for ((number, padded_width), stem) in numbers.zip(stems) {
-        reader.charge_values(stem.len())?;
-        text.clear();
-        text.extend_from_slice(stem.as_bytes());
-        if number >= 0 {
-            let width = (padded_width as usize).min(MAX_DIGIT_COUNT);
-            write_digits(&mut text, number as u64, width);
+/// The entries of a dictionary whose texts are split into stems and numbers.
+pub(crate) struct NumberedTexts {
+    stems: Arc<Vec<Arc<str>>>,
+    /// The entries of each stem.
+    runs: Vec<Range<usize>>,
+    numbers: Vec<i64>,
+    padded_widths: Vec<i64>,
+}
+
+impl NumberedTexts {
+    pub fn read(reader: &mut BitReader<'_>, count: usize) -> Result<Self> {
+        let stem_count = reader.read_length();
+        let stems = read_front_coded(reader, stem_count)?;
+        let run_lengths = read_integers(reader, stem_count)?;
+        let (numbers, padded_widths) =
+            (read_integers(reader, count)?, read_integers(reader, count)?);
+        let (mut runs, mut start) = (Vec::with_capacity(stem_count), 0);
+        for (stem, length) in stems.iter().zip(run_lengths) {
+            let length = (length as usize).min(count - start);
+            reader.charge_values(stem.len().saturating_mul(length))?;
+            runs.push(start..start + length);
+            start += length;
         }
-        // SAFETY: `text` is a string followed by ASCII digits.
-        texts.add_text(unsafe { std::str::from_utf8_unchecked(&text) });
+        Ok(Self { stems, runs, numbers, padded_widths })
+    }
+
+    /// Yields each stem with the number and the padded width of each of its texts.
+    pub fn iterate_stems(
+        &self,
+    ) -> impl Iterator<Item = (&Arc<str>, impl Iterator<Item = (i64, u32)>)> {
+        self.stems.iter().zip(self.runs.iter().map(|run| {
+            let pairs = self.numbers[run.clone()].iter().zip(&self.padded_widths[run.clone()]);
+            pairs.map(|(&number, &width)| (number, width as u32))
+        }))
+    }
+}
+
+#[inline]
+pub(crate) fn format_numbered<'a>(
+    buffer: &'a mut Vec<u8>,
+    stem: &str,
+    number: i64,
+    padded_width: u32,
+) -> &'a str {
+    buffer.clear();
+    buffer.extend_from_slice(stem.as_bytes());
+    if number >= 0 {
+        write_digits(buffer, number as u64, (padded_width as usize).min(MAX_DIGIT_COUNT));
+    }
+    // SAFETY: `buffer` is a string followed by ASCII digits.
+    unsafe { std::str::from_utf8_unchecked(buffer) }
+}
+
+fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
+    let entries = NumberedTexts::read(reader, count)?;
+    let (mut texts, mut buffer) = (DictionaryRecycler::new(count), Vec::new());
+    for (stem, numbers) in entries.iterate_stems() {
+        for (number, padded_width) in numbers {
+            texts.add_text(format_numbered(&mut buffer, stem, number, padded_width));
+        }
     }
     Ok(texts.finish())
 }
@@ -140,6 +180,19 @@ fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a
 }
 
 fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
+    // `count` is validated before the first text is visited.
+    let mut texts = None;
+    visit_front_coded(reader, count, |text| {
+        texts.get_or_insert_with(|| DictionaryRecycler::new(count)).add_text(text);
+    })?;
+    Ok(texts.map(DictionaryRecycler::finish).unwrap_or_default())
+}
+
+pub(crate) fn visit_front_coded(
+    reader: &mut BitReader<'_>,
+    count: usize,
+    mut visit: impl FnMut(&str),
+) -> Result<()> {
     let create_error = || create_malformed_error("a string is malformed");
     let prefix_lengths = read_integers(reader, count)?;
     let mut part_lengths = Vec::with_capacity(count);
@@ -151,17 +204,16 @@ fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<
     let suffixes = read_suffixes(reader, part_lengths.iter().map(|lengths| lengths.1).sum())?;
     let (is_ascii, mut suffixes) = (suffixes.is_ascii(), suffixes.as_slice());
     let mut text = Vec::new();
-    let mut texts = DictionaryRecycler::new(count);
     for (prefix_length, suffix_length) in part_lengths {
         text.truncate(prefix_length);
         text.extend_from_slice(suffixes.split_off(..suffix_length).ok_or_else(create_error)?);
-        texts.add_text(match is_ascii {
+        visit(match is_ascii {
             // SAFETY: every byte of `text` is from `suffixes`, and ASCII is UTF-8.
             true => unsafe { std::str::from_utf8_unchecked(&text) },
             false => std::str::from_utf8(&text).map_err(|_| create_error())?,
         });
     }
-    Ok(texts.finish())
+    Ok(())
 }
 
 fn read_suffixes(reader: &mut BitReader<'_>, byte_count: usize) -> Result<Vec<u8>> {

@@ -11,9 +11,7 @@ use hashbrown::HashMap;
 
 use crate::bits::{BitReader, create_malformed_error};
 use crate::column::TEXT_TAG;
-use crate::text::{
-    NumberedTexts, format_numbered, read_indexes, split_number, visit_front_coded,
-};
+use crate::text::{NumberedTexts, format_numbered, read_indexes, split_number, visit_front_coded};
 use crate::{VALUES_PER_COLUMN, start_reading};
 
 /// A text has two entries if one column numbers it and another does not.
@@ -140,7 +138,7 @@ mod tests {
     fn merged_columns_keep_their_texts_and_share_their_entries() {
         let formats: [fn(u64) -> String; 4] = [
             |key| format!("meter_{key}"),
-            |key| format!("{}{:01$}", ["é", "a"][key as usize % 2], 1) + &format!("{:03}", key / 2),
+            |key| format!("{}{:03}", ["é", "a"][key as usize % 2], key / 2),
             |key| format!("m{:01$}", key / 4, key as usize % 4 * 3),
             |key| format!("{:x}", mix_bits(key)),
         ];

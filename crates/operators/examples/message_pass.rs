@@ -106,9 +106,10 @@ fn main() {
     // Returns the sum of the results of all groups.
     let run_loop = |semiring: &str| {
         let mut results = vec![0i64; key_count as usize];
-        let rows = sources.iter().zip(&targets).zip(&factors).map(|((&source, &target), &factor)| {
-            (target as usize, i64::from(weights[source as usize]), i64::from(factor))
-        });
+        let rows =
+            sources.iter().zip(&targets).zip(&factors).map(|((&source, &target), &factor)| {
+                (target as usize, i64::from(weights[source as usize]), i64::from(factor))
+            });
         match semiring {
             "count" => rows.for_each(|(group, weight, _)| results[group] += weight),
             "sum of products" => {
@@ -164,9 +165,10 @@ fn main() {
                 context.relations.insert(RelationId(0), message.clone());
                 execute_local(&plan, &context).expect("the plan is valid").batch
             });
-            let total = groups.columns.get(keys.columns.len()).map(|results| {
-                results.iter().filter_map(|result| result.as_integer()).sum()
-            });
+            let total = groups
+                .columns
+                .get(keys.columns.len())
+                .map(|results| results.iter().filter_map(|result| result.as_integer()).sum());
             assert_eq!(total.unwrap_or(groups.row_count as i64), expected, "{name}");
             report_time(&name, time);
         }

@@ -115,6 +115,15 @@ pub(crate) fn find_source_column(expr: &Expr) -> Option<ColumnId> {
 
 impl KeySet {
     fn has_value_between(&self, min: &Value, max: &Value) -> bool {
+        // Zones of unordered keys mostly contain one of a few samples, which saves the sort.
+        const SAMPLE_COUNT: usize = 8;
+        let is_between = |value: Value| value.compare(min).is_ge() && value.compare(max).is_le();
+        let mut samples = (0..self.values.len()).step_by(self.values.len() / SAMPLE_COUNT + 1);
+        if self.sorted_rows.get().is_none()
+            && samples.any(|row| is_between(self.values.get_value(row)))
+        {
+            return true;
+        }
         let rows = self.sorted_rows.get_or_init(|| {
             sort_rows(&[SortColumn::ascending(self.values.clone())], &[], self.values.len())
         });

@@ -6,13 +6,15 @@ use cutwise_encoding::{IntegerMapping, decode_batch, decode_integer_set};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
-use crate::Segment;
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers};
 use crate::shared_dictionary::share_dictionary;
+use crate::{ScanDictionary, Segment};
 
 /// A larger dictionary is decoded for each reader, so that open segments hold little memory.
 const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
+/// Hashing a smaller dictionary for each segment costs less than translating the code of each row.
+const MIN_MERGED_TEXT_COUNT: u64 = 8192;
 
 /// All text blocks that one reader returns share one dictionary.
 pub struct ColumnReader<'a> {
@@ -34,6 +36,22 @@ impl<'a> ColumnReader<'a> {
             });
         }
         Ok(Self { segment, layout, dictionary })
+    }
+
+    pub(crate) fn with_scan_dictionary(
+        segment: &'a Segment,
+        layout: &'a ColumnLayout,
+        dictionary: &mut ScanDictionary,
+    ) -> Result<Self> {
+        match &layout.format {
+            ColumnFormat::TextDictionary(extent)
+                if layout.sketch.estimate_count() >= MIN_MERGED_TEXT_COUNT =>
+            {
+                let dictionary = Some(dictionary.add_segment(extent.read(segment)?)?);
+                Ok(Self { segment, layout, dictionary })
+            }
+            _ => Self::new(segment, layout),
+        }
     }
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
@@ -82,6 +100,13 @@ impl<'a> ColumnReader<'a> {
                 let last_code = texts.len() as u32 - 1;
                 let to_code = move |index| (index as u32).min(last_code);
                 let codes = unpack_integers(packing, bytes, count, to_code)?;
+                ColumnData::Text { dictionary: texts.clone(), codes }
+            }
+            (_, Some(Dictionary::CommonTexts { texts, codes })) => {
+                let codes = codes.as_slice();
+                let last_index = codes.len().checked_sub(1).ok_or_else(create_format_error)?;
+                let get_code = move |index| codes[(index as usize).min(last_index)];
+                let codes = unpack_integers(packing, bytes, count, get_code)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
             _ => return Err(create_format_error()),

@@ -14,7 +14,10 @@ use crate::{BLOCK_ROW_COUNT, DistinctSketch, Zone};
 
 /// A reader decodes a whole dictionary to read any row, so its size is limited.
 const MAX_DICTIONARY_LENGTH: usize = 1 << 17;
-const MAX_DICTIONARY_BYTES: usize = 4 << 20;
+const MAX_DICTIONARY_BYTES: usize = 8 << 20;
+/// A longer dictionary of texts is used if they repeat this often. Decoding and hashing each row
+/// would make a join ten times slower.
+const MIN_ROWS_PER_TEXT: usize = 2;
 /// An integer dictionary costs a lookup per row, so it must save at least this many bits per row.
 const MIN_DICTIONARY_SAVING_BITS: u32 = 6;
 
@@ -54,7 +57,8 @@ fn choose_format(
         return (ColumnFormat::Direct(mapping), Some(integers));
     }
     if let ColumnData::Text { dictionary, codes } = &column.data
-        && (1..=MAX_DICTIONARY_LENGTH).contains(&distinct_estimate)
+        && (1..=MAX_DICTIONARY_LENGTH.max(codes.len() / MIN_ROWS_PER_TEXT))
+            .contains(&distinct_estimate)
     {
         let (texts, indexes) = sort_dictionary(dictionary, codes, column.nulls.as_deref());
         if texts.iter().map(|text| text.len()).sum::<usize>() <= MAX_DICTIONARY_BYTES {

@@ -47,6 +47,11 @@ pub(crate) enum ColumnFormat {
 pub(crate) enum Dictionary {
     Integers(Arc<Vec<i64>>),
     Texts(Arc<Vec<Arc<str>>>),
+    /// Entry `i` is `texts[codes[i]]`.
+    CommonTexts {
+        texts: Arc<Vec<Arc<str>>>,
+        codes: Arc<Vec<u32>>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::column_writer::write_column;
 use crate::index_set::IndexSet;
 use crate::layout::{ColumnLayout, Footer};
-use crate::{ColumnReader, DistinctSketch, Zone};
+use crate::{ColumnReader, DistinctSketch, ScanDictionary, Zone};
 
 /// The rows of a block, which is the unit of decoding and of zone-map pruning.
 pub const BLOCK_ROW_COUNT: usize = 4096;
@@ -163,6 +163,18 @@ impl Segment {
     pub fn open_column(&self, column_index: usize) -> Result<Option<ColumnReader<'_>>> {
         let layout = self.get_layout(column_index);
         layout.map(|layout| ColumnReader::new(self, layout)).transpose()
+    }
+
+    /// As [`Self::open_column`], for a scan that passes the same `dictionary` to each segment.
+    pub fn open_scanned_column(
+        &self,
+        column_index: usize,
+        dictionary: &mut ScanDictionary,
+    ) -> Result<Option<ColumnReader<'_>>> {
+        let layout = self.get_layout(column_index);
+        layout
+            .map(|layout| ColumnReader::with_scan_dictionary(self, layout, dictionary))
+            .transpose()
     }
 
     /// Decodes `rows` of the given columns. A column that the segment lacks reads as NULL.

@@ -215,6 +215,11 @@ struct Translation {
 
 const NOT_FOUND: u32 = ABSENT - 1;
 
+/// The dictionary of a scan grows from segment to segment, and keeps its allocations.
+fn is_prefix(prefix: &[Arc<str>], texts: &[Arc<str>]) -> bool {
+    prefix.len() <= texts.len() && prefix.iter().zip(texts).all(|(old, new)| Arc::ptr_eq(old, new))
+}
+
 impl GenericMap {
     fn push_value(&mut self, value: Value) {
         self.value_bytes += value.estimate_bytes();
@@ -261,6 +266,10 @@ impl GenericMap {
         let mut translation = match self.translation.take() {
             Some(last) if Arc::ptr_eq(&last.dictionary, dictionary) && last.access == access => {
                 last
+            }
+            Some(mut last) if last.access == access && is_prefix(&last.dictionary, dictionary) => {
+                last.ids.resize(dictionary.len(), ABSENT);
+                Translation { dictionary: dictionary.clone(), ..last }
             }
             _ if dictionary.len() > MAX_ENTRIES_PER_ROW * codes.len() => {
                 let texts = codes.iter().map(|&code| &dictionary[code as usize]);

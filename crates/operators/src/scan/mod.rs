@@ -22,7 +22,7 @@ pub use sizing::{ScanSummary, measure_scan};
 
 use crate::LocalContext;
 use crate::runtime_filter::{RuntimeFilter, prefers_reverse_scan, translate_filters};
-use crate::stream::{Flow, Sink, evaluate_in_slices, try_continue};
+use crate::stream::{Flow, Sink, evaluate_in_slices};
 
 const ROW_ID_COLUMN: ColumnId = ColumnId(u32::MAX);
 /// Inlining stacked projections can grow expressions exponentially, so it stops at this size.
@@ -72,12 +72,9 @@ impl<'a> ScanPipeline<'a> {
             parts.reverse();
         }
         let mut emit_values = |_: &Batch, values| sink(values);
-        for part in parts {
-            try_continue!(scan.stream(part, &mut |chunk| {
-                evaluate_in_slices(&self.outputs, &columns, &chunk, context, &mut emit_values)
-            }));
-        }
-        Ok(Flow::Continue(()))
+        scan.stream_parts(parts, &mut |chunk| {
+            evaluate_in_slices(&self.outputs, &columns, &chunk, context, &mut emit_values)
+        })
     }
 
     /// Estimates the output from a few evenly spaced blocks.

@@ -3,11 +3,14 @@
 //! Zone maps skip blocks and conjuncts. A column of a block is decoded only when a conjunct needs
 //! it or some row has passed them all.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
-use cutwise_segment::{BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, Segment, Zone};
+use cutwise_segment::{
+    BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, ScanDictionary, Segment, Zone,
+};
 use cutwise_types::{Batch, Column, ColumnData, Result};
 
 use super::key_lookup::KeyLookup;
@@ -22,6 +25,8 @@ use crate::stream::{Flow, Sink, try_continue};
 /// A runtime filter that passed over half of a block's rows is not tried for this many blocks.
 const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
 
+type Dictionaries = BTreeMap<ColumnId, ScanDictionary>;
+
 pub(super) struct PartScan<'a> {
     pub conjuncts: &'a [&'a Expr],
     pub filters: &'a [RuntimeFilter],
@@ -31,14 +36,31 @@ pub(super) struct PartScan<'a> {
 }
 
 impl<'a> PartScan<'a> {
-    pub fn stream(&self, part: &Part, sink: &mut Sink<'_>) -> Result<Flow> {
+    pub fn stream_parts<'p>(
+        &self,
+        parts: impl IntoIterator<Item = &'p Part>,
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let mut dictionaries = Dictionaries::new();
+        for part in parts {
+            try_continue!(self.stream_part(part, &mut dictionaries, sink));
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    fn stream_part(
+        &self,
+        part: &Part,
+        dictionaries: &mut Dictionaries,
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
         let segment = get_segment(part);
         let Some(conjuncts) = self.simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
         else {
             return Ok(Flow::Continue(()));
         };
         let scan = PartScan { conjuncts: &conjuncts, ..*self };
-        let mut reader = BlockReader::new(part);
+        let mut reader = BlockReader::new(part, dictionaries);
         let mut backoff_counts = vec![0; self.filters.len()];
         let block_count = part.row_count().div_ceil(BLOCK_ROW_COUNT);
         let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
@@ -69,7 +91,8 @@ impl<'a> PartScan<'a> {
         let Some(conjuncts) = self.simplify_block_conjuncts(get_segment(part), block_index) else {
             return Ok(0.0);
         };
-        let mut reader = BlockReader::new(part);
+        let mut dictionaries = Dictionaries::new();
+        let mut reader = BlockReader::new(part, &mut dictionaries);
         reader.start_block(block_index);
         reader.apply_conjuncts(&conjuncts)?;
         Ok(reader.count_selected_rows() as f64 / reader.rows.len() as f64)
@@ -78,7 +101,8 @@ impl<'a> PartScan<'a> {
     /// Restricts each of `blocks` to its live rows that satisfy the conjuncts.
     pub fn select_rows(&self, blocks: &mut [SampledBlock]) -> Result<()> {
         for blocks in blocks.chunk_by_mut(|left, right| std::ptr::eq(left.part, right.part)) {
-            let mut reader = BlockReader::new(blocks[0].part);
+            let mut dictionaries = Dictionaries::new();
+            let mut reader = BlockReader::new(blocks[0].part, &mut dictionaries);
             for block in blocks {
                 self.context.check_cancellation()?;
                 reader.start_block(block.block_index);
@@ -124,6 +148,7 @@ pub(super) fn get_segment(part: &Part) -> Option<&Segment> {
 /// The lazily decoded columns and the selected rows of the current block.
 struct BlockReader<'a> {
     part: &'a Part,
+    dictionaries: &'a mut Dictionaries,
     columns: Vec<OpenColumn<'a>>,
     rows: Range<usize>,
     /// Ascending offsets from `rows.start`, or `None` for all rows.
@@ -138,8 +163,8 @@ struct OpenColumn<'a> {
 }
 
 impl<'a> BlockReader<'a> {
-    fn new(part: &'a Part) -> Self {
-        Self { part, columns: Vec::new(), rows: 0..0, selection: None }
+    fn new(part: &'a Part, dictionaries: &'a mut Dictionaries) -> Self {
+        Self { part, dictionaries, columns: Vec::new(), rows: 0..0, selection: None }
     }
 
     fn start_block(&mut self, block_index: usize) {
@@ -214,7 +239,12 @@ impl<'a> BlockReader<'a> {
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {
-                let open_column = |segment: &'a Segment| segment.open_column(id.0 as usize);
+                let open_column = |segment: &'a Segment| {
+                    segment.open_scanned_column(
+                        id.0 as usize,
+                        self.dictionaries.entry(id).or_default(),
+                    )
+                };
                 let reader = get_segment(self.part).map_or(Ok(None), open_column)?;
                 self.columns.push(OpenColumn { id, reader, decoded: None });
                 self.columns.len() - 1

@@ -26,7 +26,7 @@ use crate::LocalContext;
 use crate::aggregate::{Aggregation, Aggregator, aggregate_rows, create_partial_call};
 use crate::collector::collect_rows;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::stream::{Flow, Sink, emit_batch, try_continue};
+use crate::stream::{Flow, Sink, emit_batch};
 
 /// A partial is kept only if it has at least this many rows per group.
 const MIN_ROWS_PER_GROUP: usize = 8;
@@ -114,12 +114,7 @@ fn aggregate_parts<'a>(
     parts: impl IntoIterator<Item = &'a Part>,
     sink: &mut Sink<'_>,
 ) -> Result<Flow> {
-    let scan_parts = |sink: &mut Sink<'_>| {
-        for part in parts {
-            try_continue!(scan.stream(part, sink));
-        }
-        Ok(Flow::Continue(()))
-    };
+    let scan_parts = |sink: &mut Sink<'_>| scan.stream_parts(parts, sink);
     aggregate_rows(aggregation, is_optional, scan.columns, scan_parts, scan.context, sink)
 }
 
@@ -195,7 +190,7 @@ fn compute_partial(
     let scan = PartScan { conjuncts: &conjuncts, filters: &[], columns: &columns, context };
     let mut aggregator = Aggregator::new(&definition.aggregation, context);
     let column_count = definition.aggregation.keys.len() + definition.aggregation.calls.len();
-    let outcome = scan.stream(part, &mut |chunk| {
+    let outcome = scan.stream_parts([part], &mut |chunk| {
         aggregator.add_chunk(&columns, &chunk)?;
         let is_too_large = aggregator
             .count_groups()
