@@ -5,6 +5,7 @@
 //! Keys with known, narrow ranges are packed into one column first.
 
 mod filter;
+mod generic_map;
 mod integer_map;
 mod packer;
 mod value_map;
