@@ -13,6 +13,7 @@ import math
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -131,6 +132,29 @@ def update_factor(cluster: Cluster, model: Model, factor: int) -> None:
         )
 
 
+def time_under_updates(cluster: Cluster, model: Model, seconds: int) -> None:
+    """Rewrites 100 random factors a second with equal weights, and queries every 2 s."""
+    factors = model.rng.integers(0, len(model.first), (10 * seconds, 10))
+    start_time = time.monotonic()
+
+    def run_updates() -> None:
+        with cluster.connect_to_node("s000") as connection:
+            for index, ids in enumerate(factors):
+                time.sleep(max(0, start_time + index / 10 - time.monotonic()))
+                connection.execute(
+                    f"""UPDATE model SET weight = weight WHERE cutwise_node = current_node()
+                    AND factor_id IN ({", ".join(map(str, ids))})"""
+                )
+        print(f"{factors.size / (time.monotonic() - start_time):.0f} updates a second")
+
+    with ThreadPoolExecutor() as executor:
+        updates = executor.submit(run_updates)
+        for offset in range(2, seconds, 2):
+            time.sleep(max(0, start_time + offset - time.monotonic()))
+            time_query(cluster, model, "under updates", model.draw_factor())
+        updates.result()
+
+
 def measure_model(arguments: argparse.Namespace, model: Model, directory: Path) -> None:
     @contextlib.contextmanager
     def run_cluster() -> Iterator[Cluster]:
@@ -158,6 +182,8 @@ def measure_model(arguments: argparse.Namespace, model: Model, directory: Path) 
                 "SELECT count(DISTINCT weight) FROM model WHERE factor_id < 8000000"
             )
         time_query(cluster, model, "after a large query", model.draw_factor())
+        if arguments.update_seconds:
+            time_under_updates(cluster, model, arguments.update_seconds)
     with run_cluster() as cluster:
         time_query(cluster, model, "after a restart", factor)
 
@@ -172,6 +198,9 @@ def main() -> None:
         default=["chain", "tree", "ladder"],
     )
     parser.add_argument("--rows", type=int, default=60_000_000)
+    parser.add_argument(
+        "--update-seconds", type=int, default=0, help="of 100 updates a second"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--fragmented", action="store_true", help="do not pin the table"

@@ -1,50 +1,83 @@
-//! Keeps the section files of this node's factor models current, so that no query waits for one.
+//! Keeps the sections of this node's factor models current, so that no query waits for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::Marginals;
-use cutwise_inference::{InferenceCache, ModelFragment};
+use cutwise_inference::{InferenceCache, ModelFragment, SectionStore};
 use cutwise_runtime::{run_blocking, run_compute};
 use cutwise_types::{NodeId, Result, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// A build is followed by a pause of this many times its duration, even if it failed.
-const PAUSE_FACTOR: u32 = 10;
+/// Work that is repeated for each model whose rows have changed.
+struct Upkeep {
+    interval: Duration,
+    /// A run is followed by a pause of this many times its duration, even if it failed.
+    pause_factor: u32,
+    refresh: fn(&SectionStore, ModelFragment<'_>) -> Result<()>,
+}
+
+const FILE_UPKEEP: Upkeep = Upkeep {
+    interval: Duration::from_secs(10),
+    pause_factor: 10,
+    refresh: SectionStore::refresh_file,
+};
+const SUMMARY_UPKEEP: Upkeep = Upkeep {
+    interval: Duration::from_secs(1),
+    pause_factor: 2,
+    refresh: SectionStore::refresh_summaries,
+};
 
 pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
-    let mut next_build_times = BTreeMap::new();
-    loop {
-        sleep(CHECK_INTERVAL).await;
-        if let Err(error) = remove_unused_files(&node, &cache).await {
-            tracing::warn!(%error, "cannot remove the section files of a model");
+    let remove_files = async {
+        loop {
+            sleep(FILE_UPKEEP.interval).await;
+            if let Err(error) = remove_unused_files(&node, &cache).await {
+                tracing::warn!(%error, "cannot remove the section files of a model");
+            }
         }
-        next_build_times.retain(|_, time| *time > Instant::now());
-        for schema in node.catalog.get_snapshot().tables.values() {
-            let (home, table) = (node.get_id(), schema.id);
-            if !next_build_times.contains_key(&table)
+    };
+    tokio::join!(
+        remove_files,
+        run_upkeep(FILE_UPKEEP, &node, &cache),
+        run_upkeep(SUMMARY_UPKEEP, &node, &cache)
+    );
+}
+
+async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
+    let (mut next_run_times, mut refreshed_versions) = (BTreeMap::new(), BTreeMap::new());
+    loop {
+        sleep(upkeep.interval).await;
+        let (home, catalog) = (node.get_id(), node.catalog.get_snapshot());
+        next_run_times.retain(|_, time| *time > Instant::now());
+        refreshed_versions.retain(|&table, _| catalog.get_table_by_id(table).is_some());
+        for schema in catalog.tables.values() {
+            let table = schema.id;
+            if !next_run_times.contains_key(&table)
                 && let Some(column_indexes) = Marginals::find_model_columns(schema)
-                && needs_sections(&node, &cache, home, table)
+                && let Some(snapshot) = node.store.get_local_snapshot(home, table)
+                && cache.sections.needs_sections(snapshot.count_live_rows())
+                && let version = snapshot.compute_version()
+                && refreshed_versions.get(&table) != Some(&version)
                 && let Ok(pin) = node.store.pin(home, &[table], None).await
             {
                 let (cache, start_time) = (cache.clone(), Instant::now());
-                let refresh_file = move || {
-                    cache.sections.refresh_file(ModelFragment {
-                        home,
-                        table,
-                        column_indexes,
-                        snapshot: &pin.snapshots[&table],
-                    })
+                let refresh_model = move || {
+                    let snapshot = &pin.snapshots[&table];
+                    let fragment = ModelFragment { home, table, column_indexes, snapshot };
+                    (upkeep.refresh)(&cache.sections, fragment)
                 };
-                if let Err(error) = run_compute(refresh_file).await {
-                    tracing::debug!(table = schema.name, %error, "cannot summarize a model");
+                match run_compute(refresh_model).await {
+                    Ok(()) => _ = refreshed_versions.insert(table, version),
+                    Err(error) => {
+                        tracing::debug!(table = schema.name, %error, "cannot summarize a model");
+                    }
                 }
-                next_build_times
-                    .insert(table, Instant::now() + PAUSE_FACTOR * start_time.elapsed());
+                let pause = upkeep.pause_factor * start_time.elapsed();
+                next_run_times.insert(table, Instant::now() + pause);
             }
         }
     }

@@ -16,7 +16,7 @@ use super::file::open_content;
 use super::summaries::SummaryFile;
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
-use crate::weight::Weight;
+use crate::weight::{FastWeight, Weight};
 
 const FILE_PREFIX: &str = "model-";
 const FILE_SUFFIXES: [&str; 2] = [".sections", ".summaries"];
@@ -25,6 +25,10 @@ const MIN_SECTION_COUNT: u64 = 2;
 /// A file is built again when one row in this many has changed: by a query, and in the background.
 const ROWS_PER_CHANGE_IN_QUERY: u64 = 32;
 const ROWS_PER_CHANGE_IN_BACKGROUND: u64 = 256;
+/// Each write compiles a section, and the next query all summaries. So a fragment that would have
+/// fewer sections than this gets smaller ones, down to the second limit.
+const TARGET_SECTION_COUNT: u64 = 6000;
+const MIN_SECTION_ROW_COUNT: u64 = 2048;
 /// A build needs about this much disk space: a temporary and a final copy of the rows.
 const BUILD_BYTES_PER_ROW: u64 = 40;
 
@@ -40,6 +44,8 @@ pub struct SectionStore {
 struct Slot {
     file: Mutex<Option<Arc<SectionFile>>>,
     summaries: Mutex<SummaryFile>,
+    /// Those of the last query. The summaries depend on them.
+    shared_codes: Mutex<Option<Vec<KeyCode>>>,
     /// Queries that can use `file` do not wait for it.
     build_lock: Mutex<()>,
 }
@@ -61,6 +67,16 @@ impl SectionStore {
         self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND).map(drop)
     }
 
+    /// Summarizes the changed sections of a model that has been queried, so that no query has to.
+    pub fn refresh_summaries(&self, fragment: ModelFragment<'_>) -> Result<()> {
+        let shared_codes =
+            self.open_slot(fragment.home, fragment.table).shared_codes.lock().clone();
+        let Some(shared_codes) = shared_codes else { return Ok(()) };
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?;
+        self.summarize_changes::<FastWeight>(file, fragment, &shared_codes, Attempt::FIRST, &[])
+            .map(drop)
+    }
+
     pub(crate) fn load_fragment<W: Weight>(
         &self,
         fragment: ModelFragment<'_>,
@@ -69,6 +85,19 @@ impl SectionStore {
         evidence: &[(String, i32)],
     ) -> Result<SectionedFragment<W>> {
         let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?;
+        *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
+            Some(shared_codes.to_vec());
+        self.summarize_changes(file, fragment, shared_codes, attempt, evidence)
+    }
+
+    fn summarize_changes<W: Weight>(
+        &self,
+        file: Arc<SectionFile>,
+        fragment: ModelFragment<'_>,
+        shared_codes: &[KeyCode],
+        attempt: Attempt,
+        evidence: &[(String, i32)],
+    ) -> Result<SectionedFragment<W>> {
         let mut sections = SectionedFragment::new(file, attempt, evidence, &self.memory);
         sections.find_changes(fragment, shared_codes)?;
         let slot = self.open_slot(fragment.home, fragment.table);
@@ -105,6 +134,7 @@ impl SectionStore {
             Arc::new(Slot {
                 file: Mutex::new(file.ok().map(Arc::new)),
                 summaries: Mutex::new(SummaryFile::open(&*self.disk, summary_name)),
+                shared_codes: Mutex::default(),
                 build_lock: Mutex::default(),
             })
         };
@@ -140,8 +170,10 @@ impl SectionStore {
             ModelFragment { snapshot, ..fragment },
         );
         self.disk.check_derived_space(&name, 0, BUILD_BYTES_PER_ROW * row_ids.len())?;
-        match SectionFile::build(fragment, self.section_row_count, &*self.disk, &name, &self.memory)
-        {
+        let section_row_count = (row_ids.len() / TARGET_SECTION_COUNT)
+            .max(MIN_SECTION_ROW_COUNT)
+            .min(self.section_row_count.into()) as u32;
+        match SectionFile::build(fragment, section_row_count, &*self.disk, &name, &self.memory) {
             Ok(file) => Ok(slot.file.lock().insert(Arc::new(file)).clone()),
             Err(error) => self.disk.remove_file(&name).and(Err(error)),
         }
