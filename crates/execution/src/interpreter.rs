@@ -240,6 +240,7 @@ impl<'a> Interpreter<'a> {
             if self.rank.is_snapshot_committed { self.program.cache_mode } else { CacheMode::Off };
         let is_short = pipeline.is_short();
         let backlog_entry = if is_short { None } else { self.admit_pipeline(&pipeline)? };
+        let create_listener = backlog_entry.as_ref().map(BacklogEntry::prepare_listener);
         // The CPU time is `None` if the output was reused.
         let compute_output = move |context: &LocalContext| {
             let entry = OutputEntry::open(&cache, mode, &pipeline, context);
@@ -248,6 +249,8 @@ impl<'a> Interpreter<'a> {
             {
                 return Ok((StageOutput::from(rows), None));
             }
+            let progress_listener = create_listener.map(|create| create());
+            let context = &LocalContext { progress_listener, ..context.clone() };
             let (output, cpu_time) =
                 measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
             let output = output?;

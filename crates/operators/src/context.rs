@@ -63,6 +63,8 @@ pub struct LocalContext {
     pub is_cancelled: Arc<AtomicBool>,
     /// A join with repeated keys that has more candidate pairs fails before it enumerates them.
     pub max_pair_count: Option<u64>,
+    /// Scans call it now and then with the rows that they have read or skipped since the last call.
+    pub progress_listener: Option<Arc<dyn Fn(usize) + Send + Sync>>,
     pub profiler: Option<Arc<OperatorProfiler>>,
 }
 
@@ -78,6 +80,7 @@ impl LocalContext {
             resources,
             is_cancelled: Arc::default(),
             max_pair_count: None,
+            progress_listener: None,
             profiler: None,
         }
     }
@@ -112,6 +115,10 @@ impl LocalContext {
             && (byte_count <= reservation.get_byte_count()
                 || reservation.resize(2 * byte_count).is_ok())
             && reservation.resize(byte_count).is_ok()
+    }
+
+    pub(crate) fn report_progress(&self, row_count: usize) {
+        self.progress_listener.iter().for_each(|listener| listener(row_count));
     }
 
     /// Also lets shorter computations run first, so call it without holding a lock.

@@ -37,13 +37,16 @@ impl Stopwatch {
 /// Returns the output of `work` and the CPU time that this thread spent on it. In a simulation that
 /// time is zero.
 pub fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start_time = read_thread_cpu_time();
+    (work(), read_thread_cpu_time().saturating_sub(start_time))
+}
+
+/// Returns zero in a simulation.
+pub fn read_thread_cpu_time() -> Duration {
     if runs_inline() {
-        return (work(), Duration::ZERO);
+        return Duration::ZERO;
     }
-    let read_time =
-        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let start_time = read_time();
-    (work(), read_time().saturating_sub(start_time))
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 fn read_uptime() -> Duration {

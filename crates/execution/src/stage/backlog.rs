@@ -2,12 +2,15 @@
 //!
 //! Only the node itself knows its backlog, because any coordinator adds to it. Short computations
 //! overtake long ones, so a pipeline waits for at most its own cost of each other pipeline, and a
-//! short one is never refused. Costs are measured. See journal/admission-control.md.
+//! short one is never refused. Costs are measured, and extrapolated from the progress of the scans
+//! until a pipeline of the shape has finished. See journal/admission-control.md.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
+use cutwise_runtime::read_thread_cpu_time;
 use cutwise_types::{Error, Result, SqlState};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -18,6 +21,11 @@ pub(crate) const MIN_TRACKED_ROW_COUNT: u64 = 200_000;
 const SHORT_SECONDS: f64 = 0.02;
 /// The cost of a shape that has not been measured.
 const DEFAULT_ROW_SECONDS: f64 = 2e-9;
+/// An extrapolation is at most this many times the CPU time so far, because the scans may skip most
+/// of their remaining rows.
+const MAX_EXTRAPOLATION_FACTOR: f64 = 32.0;
+/// While this many long pipelines of new shapes run, a further new shape is assumed to be like them.
+const MAX_NEW_SHAPE_COUNT: usize = 32;
 /// A burst may cause this wait. A longer one shows overload, which lowers the limit to
 /// `OVERLOAD_WAIT_SECONDS` until half of that remains.
 const BURST_WAIT_SECONDS: f64 = 20.0;
@@ -28,13 +36,14 @@ const MIN_RUNNING_COUNT: usize = 3;
 const SMOOTHING_FACTOR: f64 = 0.25;
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
-pub(crate) struct Backlog(Mutex<State>);
+#[derive(Clone)]
+pub(crate) struct Backlog(Arc<Mutex<State>>);
 
 struct State {
     core_count: f64,
     /// By shape, the CPU time for each input row.
     row_seconds: LruCache<u32, f64>,
-    running: BTreeMap<u64, Work>,
+    running: BTreeMap<u64, Progress>,
     next_id: u64,
     is_overloaded: bool,
 }
@@ -43,6 +52,12 @@ struct State {
 pub(crate) struct Work {
     pub shape: u32,
     pub row_count: u64,
+}
+
+struct Progress {
+    work: Work,
+    scanned_row_count: u64,
+    cpu_seconds: f64,
 }
 
 /// Counts toward the backlog until it is dropped.
@@ -60,21 +75,31 @@ impl Default for Backlog {
 
 impl Backlog {
     fn new(core_count: usize) -> Self {
-        Self(Mutex::new(State {
+        Self(Arc::new(Mutex::new(State {
             core_count: core_count as f64,
             row_seconds: LruCache::new(SHAPE_CAPACITY),
             running: BTreeMap::new(),
             next_id: 0,
             is_overloaded: false,
-        }))
+        })))
+    }
+
+    fn record_progress(&self, id: u64, added_row_count: usize, cpu_time: Duration) {
+        if let Some(progress) = self.0.lock().running.get_mut(&id) {
+            progress.scanned_row_count += added_row_count as u64;
+            progress.cpu_seconds = cpu_time.as_secs_f64();
+        }
     }
 
     /// Fails with SQLSTATE 53000 if `work` `is_refusable` and would wait too long.
     pub fn admit_work(&self, work: Work, is_refusable: bool) -> Result<BacklogEntry<'_>> {
         let mut state = self.0.lock();
-        let seconds = state.estimate_seconds(work);
-        let wait_seconds = state.estimate_wait(seconds);
-        state.is_overloaded &= state.estimate_wait(f64::MAX) > OVERLOAD_WAIT_SECONDS / 2.0;
+        let (seconds, running_seconds) = state.estimate_costs(work);
+        let [wait_seconds, total_seconds] = [seconds, f64::MAX].map(|own_seconds| {
+            let shares = running_seconds.iter().map(|seconds| seconds.min(own_seconds));
+            shares.sum::<f64>() / state.core_count
+        });
+        state.is_overloaded &= total_seconds > OVERLOAD_WAIT_SECONDS / 2.0;
         let limit = if state.is_overloaded { OVERLOAD_WAIT_SECONDS } else { BURST_WAIT_SECONDS };
         if is_refusable
             && seconds > SHORT_SECONDS
@@ -90,24 +115,54 @@ impl Backlog {
         }
         let id = state.next_id;
         state.next_id += 1;
-        state.running.insert(id, work);
+        state.running.insert(id, Progress { work, scanned_row_count: 0, cpu_seconds: 0.0 });
         Ok(BacklogEntry { backlog: self, id, work })
     }
 }
 
 impl State {
-    fn estimate_seconds(&self, work: Work) -> f64 {
-        work.row_count as f64 * self.row_seconds.peek(&work.shape).unwrap_or(&DEFAULT_ROW_SECONDS)
+    /// Returns the CPU seconds of `work` and of each running pipeline.
+    fn estimate_costs(&self, work: Work) -> (f64, Vec<f64>) {
+        let mut unmeasured = Vec::from_iter(self.running.values().filter(|progress| {
+            progress.cpu_seconds > SHORT_SECONDS && !self.row_seconds.contains(&progress.work.shape)
+        }));
+        // For each shape, the pipeline that has run longest decides.
+        unmeasured.sort_by(|left, right| left.cpu_seconds.total_cmp(&right.cpu_seconds));
+        let extrapolations =
+            unmeasured.iter().map(|progress| (progress.work.shape, progress.extrapolate_seconds()));
+        let least_seconds = (extrapolations.clone().map(|(_, seconds)| seconds).reduce(f64::min))
+            .filter(|_| unmeasured.len() >= MAX_NEW_SHAPE_COUNT);
+        let extrapolations = BTreeMap::from_iter(extrapolations);
+        let estimate_seconds = |Work { shape, row_count }| match self.row_seconds.peek(&shape) {
+            Some(row_seconds) => row_seconds * row_count as f64,
+            None => (extrapolations.get(&shape).copied().or(least_seconds))
+                .unwrap_or(DEFAULT_ROW_SECONDS * row_count as f64),
+        };
+        let running_seconds = self.running.values().map(|progress| estimate_seconds(progress.work));
+        (estimate_seconds(work), running_seconds.collect())
     }
+}
 
-    fn estimate_wait(&self, own_seconds: f64) -> f64 {
-        let shares =
-            self.running.values().map(|&work| self.estimate_seconds(work).min(own_seconds));
-        shares.sum::<f64>() / self.core_count
+impl Progress {
+    fn extrapolate_seconds(&self) -> f64 {
+        let factor = self.work.row_count as f64 / self.scanned_row_count as f64;
+        self.cpu_seconds * factor.clamp(1.0, MAX_EXTRAPOLATION_FACTOR)
     }
 }
 
 impl BacklogEntry<'_> {
+    /// The pipeline's thread calls the result when it starts, to get the listener for its scans.
+    pub fn prepare_listener(&self) -> impl FnOnce() -> Arc<dyn Fn(usize) + Send + Sync> + use<> {
+        let (backlog, id) = (self.backlog.clone(), self.id);
+        move || {
+            let start_time = read_thread_cpu_time();
+            Arc::new(move |row_count| {
+                let cpu_time = read_thread_cpu_time().saturating_sub(start_time);
+                backlog.record_progress(id, row_count, cpu_time);
+            })
+        }
+    }
+
     pub fn record_cpu_time(self, cpu_time: Duration) {
         let measured = cpu_time.as_secs_f64() / self.work.row_count as f64;
         let mut state = self.backlog.0.lock();
@@ -125,6 +180,23 @@ impl Drop for BacklogEntry<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Admits pipelines of 0.5 s, each of which then scans a tenth of its rows.
+    fn count_admissions(shapes: impl Iterator<Item = u32>) -> usize {
+        let backlog = Backlog::new(1);
+        let entries = shapes.take(1000).map_while(|shape| {
+            let entry = backlog.admit_work(Work { shape, row_count: 10_000_000 }, true).ok()?;
+            backlog.record_progress(entry.id, 1_000_000, Duration::from_millis(50));
+            Some(entry)
+        });
+        Vec::from_iter(entries).len()
+    }
+
+    #[test]
+    fn new_shapes_are_limited_before_one_has_finished() {
+        assert_eq!(count_admissions(std::iter::repeat(1)), 41);
+        assert_eq!(count_admissions(0..), 41);
+    }
 
     #[test]
     fn a_burst_is_admitted_and_overload_refuses_only_long_work() {

@@ -24,6 +24,8 @@ use crate::stream::{Flow, Sink, try_continue};
 
 /// A runtime filter that passed over half of a block's rows is not tried for this many blocks.
 const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
+/// Progress is reported after this many blocks.
+const PROGRESS_BLOCK_COUNT: usize = 15;
 
 type Dictionaries = BTreeMap<ColumnId, ScanDictionary>;
 
@@ -57,6 +59,7 @@ impl<'a> PartScan<'a> {
         let segment = get_segment(part);
         let Some(conjuncts) = self.simplify_conjuncts(&|id| segment?.get_zone(id.0 as usize))
         else {
+            self.context.report_progress(part.row_count());
             return Ok(Flow::Continue(()));
         };
         let scan = PartScan { conjuncts: &conjuncts, ..*self };
@@ -69,8 +72,12 @@ impl<'a> PartScan<'a> {
         if prefers_reverse_scan(self.filters) {
             blocks.reverse();
         }
+        self.context.report_progress(block_count.saturating_sub(blocks.len()) * BLOCK_ROW_COUNT);
         let mut scanned_blocks = Vec::new();
-        for block_index in blocks {
+        for (index, block_index) in blocks.into_iter().enumerate() {
+            if index > 0 && index % PROGRESS_BLOCK_COUNT == 0 {
+                self.context.report_progress(PROGRESS_BLOCK_COUNT * BLOCK_ROW_COUNT);
+            }
             self.context.check_cancellation()?;
             let Some(conjuncts) = scan.simplify_block_conjuncts(segment, block_index) else {
                 continue;
