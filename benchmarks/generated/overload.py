@@ -40,10 +40,10 @@ class Load:
     pools: list[asyncio.Queue[Connection]]
     generator: random.Random
 
-    def draw_heavy_query(self) -> Query:
+    def draw_heavy_query(self, count_call: str = "count(*)") -> Query:
         """The filter keeps every row, but its literal makes each query new."""
         sql = (
-            "SELECT meter, count(*), sum(id * id % 2) FROM readings "
+            f"SELECT meter, {count_call}, sum(id * id % 2) FROM readings "
             f"WHERE (id + {self.generator.getrandbits(30)}) % 1000003 >= 0 "
             "GROUP BY 1 ORDER BY 1 LIMIT 2"
         )
@@ -95,7 +95,9 @@ def describe_latencies(latencies: list[float]) -> str:
     return f"p50 {p50:.3f} s, p99 {p99:.3f} s"
 
 
-async def measure_overload(cluster: Cluster, row_count: int, seed: int) -> None:
+async def measure_overload(
+    cluster: Cluster, row_count: int, seed: int, is_new_shape: bool
+) -> None:
     pools = await asyncio.gather(
         *(open_pool(node["dsn"]) for node in cluster.nodes.values())
     )
@@ -107,9 +109,12 @@ async def measure_overload(cluster: Cluster, row_count: int, seed: int) -> None:
     cpu_seconds = (cluster.read_cpu_seconds()[HOME] - start_seconds) / 5
     heavy_count = round(OVERLOAD_FACTOR * OVERLOAD_SECONDS / cpu_seconds)
     small_count = SMALL_QUERIES_PER_SECOND * OVERLOAD_SECONDS
+    count_call = "sum(meter * 0 + 1)" if is_new_shape else "count(*)"
     end_time = time.monotonic() + OVERLOAD_SECONDS
     heavy, small = await asyncio.gather(
-        load.submit_queries([load.draw_heavy_query() for _ in range(heavy_count)]),
+        load.submit_queries(
+            [load.draw_heavy_query(count_call) for _ in range(heavy_count)]
+        ),
         load.submit_queries([load.draw_small_query() for _ in range(small_count)]),
     )
     answered = [latency for latency in heavy if latency < math.inf]
@@ -127,6 +132,11 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=10000)
+    parser.add_argument(
+        "--new-shape",
+        action="store_true",
+        help="overload with a shape that has not run",
+    )
     arguments = parser.parse_args()
     row_count = max(arguments.rows // METER_COUNT, 1) * METER_COUNT
     with tempfile.TemporaryDirectory() as name:
@@ -156,7 +166,11 @@ def main() -> None:
             cluster = Cluster(manifest_path, [])
             for index, node in enumerate(cluster.nodes.values()):
                 bind_process(node["pid"], cores[index % len(cores)])
-            asyncio.run(measure_overload(cluster, row_count, arguments.seed))
+            asyncio.run(
+                measure_overload(
+                    cluster, row_count, arguments.seed, arguments.new_shape
+                )
+            )
 
 
 if __name__ == "__main__":
