@@ -88,7 +88,10 @@ fn write_block(
 ) -> BlockLayout {
     let start = output.len();
     let block = column.slice(rows.clone());
-    let zone = Zone::from_column(&block);
+    let zone = match (&block.data, integers) {
+        (ColumnData::Text { .. }, Some(ranks)) => find_ranked_zone(&block, &ranks[rows.clone()]),
+        _ => Zone::from_column(&block),
+    };
     let packing = if let Some(integers) = integers {
         let to_byte = |bits: &[bool]| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit));
         output.extend(block.nulls.iter().flat_map(|nulls| nulls.chunks(8)).map(to_byte));
@@ -98,4 +101,13 @@ fn write_block(
         None
     };
     BlockLayout { zone, packing, extent: Extent::from_suffix(output, start) }
+}
+
+/// Compares `ranks`, which are in the order of the values of `block`, instead of those values.
+fn find_ranked_zone(block: &Column, ranks: &[i64]) -> Zone {
+    let rows = (0..block.len() as u32).filter(|&row| !block.is_null(row as usize));
+    let get_rank = |&row: &u32| ranks[row as usize];
+    let bounds = rows.clone().min_by_key(get_rank).into_iter().chain(rows.max_by_key(get_rank));
+    let range = Zone::from_column(&block.take(&Vec::from_iter(bounds))).range;
+    Zone { row_count: block.len() as u64, null_count: block.count_nulls() as u64, range }
 }
