@@ -281,8 +281,15 @@ impl Rows<'_> {
 
     /// Evaluates `expr` with arbitrary results, but no error, where `is_needed` is false.
     fn evaluate_where(&self, expr: &Expr, is_needed: &[bool]) -> Result<Datum> {
-        if !expr.can_fail() || !is_needed.contains(&false) {
+        if !is_needed.contains(&false) {
             return self.evaluate(expr);
+        }
+        // `can_fail` disregards results that no type can represent, such as the year of `infinity`.
+        if !expr.can_fail() {
+            match self.evaluate(expr) {
+                Err(error) if error.state == cutwise_types::SqlState::UNSUPPORTED => {}
+                result => return result,
+            }
         }
         let positions = find_set_indexes(is_needed);
         let mut output = BranchMerger::new(self.row_count);

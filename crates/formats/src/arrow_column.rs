@@ -14,7 +14,7 @@ use arrow_array::types::{
     TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
 use arrow_schema::{DataType as ArrowType, IntervalUnit, TimeUnit};
-use cutwise_types::calendar::{check_date, check_timestamp};
+use cutwise_types::calendar::{Infinity, check_date, check_timestamp};
 use cutwise_types::{
     Column, ColumnData, ColumnSchema, DataType, Error, Interval, MICROSECONDS_PER_DAY, Result,
     SqlState, Value, parse_value,
@@ -112,7 +112,7 @@ fn copy_data(array: &dyn Array, data_type: &DataType) -> Option<ColumnData> {
         }
         (ArrowType::Date32, DataType::Date) => {
             ColumnData::Integer(map_values::<Date32Type, _>(array, |days| {
-                check_date(days.into()).ok()
+                check_date(days.into()).ok().or_else(|| read_infinity(days.into(), &DataType::Date))
             })?)
         }
         (_, DataType::Date) => {
@@ -148,6 +148,12 @@ fn copy_integers(array: &dyn Array) -> Option<Vec<i64>> {
     }
 }
 
+/// DuckDB writes `-infinity` as the negated greatest integer, and others as the least.
+fn read_infinity(value: i64, data_type: &DataType) -> Option<i64> {
+    let [low, high] = Infinity::BOTH.map(|infinity| infinity.to_integer(data_type));
+    if value <= -high { Some(low) } else { (value == high).then_some(high) }
+}
+
 /// Returns microseconds. Nanoseconds are rounded to the nearest microsecond.
 fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
     let scale = |value: i64, factor: i64| check_timestamp(value.checked_mul(factor)?).ok();
@@ -163,7 +169,9 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
             map_values::<TimestampMillisecondType, _>(array, |value| scale(value, 1000))
         }
         ArrowType::Timestamp(TimeUnit::Microsecond, _) => {
-            map_values::<TimestampMicrosecondType, _>(array, |value| scale(value, 1))
+            map_values::<TimestampMicrosecondType, _>(array, |value| {
+                scale(value, 1).or_else(|| read_infinity(value, &DataType::Timestamp))
+            })
         }
         ArrowType::Timestamp(TimeUnit::Nanosecond, _) => {
             map_values::<TimestampNanosecondType, _>(array, round_nanoseconds)

@@ -1,7 +1,7 @@
 //! PostgreSQL's binary value format, used for parameters, results and `COPY`.
 
 use bytes::{Buf, BufMut};
-use cutwise_types::calendar::{check_date, check_timestamp, create_range_error};
+use cutwise_types::calendar::{Infinity, check_date, check_timestamp, create_range_error};
 use cutwise_types::{
     DataType, Error, Interval, MICROSECONDS_PER_DAY, Numeric, Result, Rounding, SqlState, TimeZone,
     Value,
@@ -21,9 +21,11 @@ pub fn encode_binary_value(value: &Value, data_type: &DataType, output: &mut Vec
         (Value::Boolean(value), _) => output.put_u8(u8::from(*value)),
         (Value::Integer(value), DataType::SmallInt) => output.put_i16(*value as i16),
         (Value::Integer(value), DataType::Integer) => output.put_i32(*value as i32),
-        (Value::Integer(days), DataType::Date) => output.put_i32((days - EPOCH_DAYS) as i32),
+        (Value::Integer(days), DataType::Date) => {
+            output.put_i32(shift_finite(*days, -EPOCH_DAYS, data_type) as i32)
+        }
         (Value::Integer(microseconds), DataType::Timestamp | DataType::TimestampTz) => {
-            output.put_i64(microseconds - EPOCH_MICROSECONDS);
+            output.put_i64(shift_finite(*microseconds, -EPOCH_MICROSECONDS, data_type));
         }
         (Value::Integer(value), _) => output.put_i64(*value),
         (Value::Float(value), DataType::Real) => output.put_f32(*value as f32),
@@ -110,12 +112,9 @@ fn read_value(input: &mut &[u8], data_type: &DataType) -> Option<Result<Value>> 
         DataType::BigInt => Ok(Value::Integer(input.try_get_i64().ok()?)),
         DataType::Real => Ok(Value::Float(input.try_get_f32().ok()?.into())),
         DataType::Double => Ok(Value::Float(input.try_get_f64().ok()?)),
-        DataType::Date => {
-            check_date(i64::from(input.try_get_i32().ok()?) + EPOCH_DAYS).map(Value::Integer)
-        }
+        DataType::Date => decode_datetime(input.try_get_i32().ok()?.into(), data_type),
         DataType::Timestamp | DataType::TimestampTz => {
-            let microseconds = input.try_get_i64().ok()?.saturating_add(EPOCH_MICROSECONDS);
-            check_timestamp(microseconds).map(Value::Integer)
+            decode_datetime(input.try_get_i64().ok()?, data_type)
         }
         DataType::Time => match input.try_get_i64().ok()? {
             time @ 0..=MICROSECONDS_PER_DAY => Ok(Value::Integer(time)),
@@ -193,6 +192,18 @@ pub fn read_with_length<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     }
 }
 
+fn shift_finite(value: i64, offset: i64, data_type: &DataType) -> i64 {
+    if Infinity::from_integer(value, data_type).is_some() { value } else { value + offset }
+}
+
+fn decode_datetime(value: i64, data_type: &DataType) -> Result<Value> {
+    Ok(Value::Integer(match data_type {
+        _ if Infinity::from_integer(value, data_type).is_some() => value,
+        DataType::Date => check_date(value + EPOCH_DAYS)?,
+        _ => check_timestamp(value.saturating_add(EPOCH_MICROSECONDS))?,
+    }))
+}
+
 #[cfg(test)]
 mod tests {
     use cutwise_types::parse_value;
@@ -215,6 +226,8 @@ mod tests {
             ("-32768", DataType::SmallInt),
             ("0.1", DataType::Real),
             ("1969-07-20", DataType::Date),
+            ("-infinity", DataType::Date),
+            ("infinity", DataType::Timestamp),
             ("2024-02-29 12:00:00.000001", DataType::Timestamp),
             ("1 mon -2 days 00:00:03", DataType::Interval),
             ("{}", DataType::Integer.to_array()),

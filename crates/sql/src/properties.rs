@@ -119,6 +119,8 @@ pub fn is_never_null(expr: &Expr, non_null_columns: &ColumnSet) -> bool {
         Expr::Literal { value, .. } => !value.is_null(),
         Expr::Call { function, arguments, .. } => match function {
             Function::Coalesce => arguments.iter().any(is_non_null),
+            // The time of day of an infinite timestamp is NULL.
+            Function::Cast if *expr.get_type() == cutwise_types::DataType::Time => false,
             Function::Cast | Function::Add | Function::Subtract | Function::Multiply => {
                 arguments.iter().all(is_non_null)
             }

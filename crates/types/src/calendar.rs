@@ -2,7 +2,7 @@
 //!
 //! The dates of `jiff` end at year 9999, and SQL's do not, so day numbers are converted here.
 
-use crate::{Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState};
+use crate::{DataType, Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState};
 
 pub const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
 pub const MICROSECONDS_PER_MINUTE: i64 = 60 * MICROSECONDS_PER_SECOND;
@@ -81,6 +81,38 @@ impl CivilDate {
     }
 }
 
+/// The date or timestamp before or after all others. As in PostgreSQL, it is the least or the
+/// greatest integer: of 32 bits for a date, and of 64 bits for a timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Infinity {
+    Negative,
+    Positive,
+}
+
+impl Infinity {
+    pub const BOTH: [Self; 2] = [Self::Negative, Self::Positive];
+
+    #[inline]
+    pub fn from_integer(value: i64, data_type: &DataType) -> Option<Self> {
+        let is_match = |infinity: &Self| infinity.to_integer(data_type) == value;
+        Self::BOTH.into_iter().find(is_match).filter(|_| data_type.is_datetime())
+    }
+
+    #[inline]
+    pub fn to_integer(self, data_type: &DataType) -> i64 {
+        match (self, data_type) {
+            (Self::Negative, DataType::Date) => i32::MIN.into(),
+            (Self::Positive, DataType::Date) => i32::MAX.into(),
+            (Self::Negative, _) => i64::MIN,
+            (Self::Positive, _) => i64::MAX,
+        }
+    }
+
+    pub fn get_name(self) -> &'static str {
+        if self == Self::Negative { "-infinity" } else { "infinity" }
+    }
+}
+
 /// Returns the day number and the microseconds since midnight.
 #[inline]
 pub fn split_timestamp(timestamp: i64) -> (i64, i64) {
@@ -90,16 +122,15 @@ pub fn split_timestamp(timestamp: i64) -> (i64, i64) {
 /// `microseconds` may exceed a day or be negative.
 pub fn build_timestamp(days: i64, microseconds: i64) -> Result<i64> {
     let timestamp = i128::from(days) * i128::from(MICROSECONDS_PER_DAY) + i128::from(microseconds);
-    let timestamp = i64::try_from(timestamp).ok().filter(|&timestamp| timestamp >= MIN_TIMESTAMP);
-    timestamp.ok_or_else(|| create_range_error("timestamp"))
+    i64::try_from(timestamp).map_err(|_| create_range_error("timestamp")).and_then(check_timestamp)
 }
 
-/// Returns `days` if `DATE` can represent it.
+/// Returns `days` if it is a finite `DATE`.
 pub fn check_date(days: i64) -> Result<i64> {
     if (MIN_DATE..=MAX_DATE).contains(&days) { Ok(days) } else { Err(create_range_error("date")) }
 }
 
-/// Returns `microseconds` if `TIMESTAMP` can represent it. Other systems mean infinity by `i64::MAX`.
+/// Returns `microseconds` if it is a finite `TIMESTAMP`.
 pub fn check_timestamp(microseconds: i64) -> Result<i64> {
     if (MIN_TIMESTAMP..i64::MAX).contains(&microseconds) {
         Ok(microseconds)

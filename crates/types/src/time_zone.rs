@@ -118,7 +118,11 @@ impl TimeZone {
     /// Fails if the text of `value` would show a local time that the rules lack.
     pub fn check_output(&self, value: &Value, data_type: &DataType) -> Result<()> {
         match (value, data_type) {
-            (Value::Integer(timestamp), DataType::TimestampTz) => self.check_history(*timestamp),
+            (Value::Integer(timestamp), DataType::TimestampTz)
+                if crate::calendar::Infinity::from_integer(*timestamp, data_type).is_none() =>
+            {
+                self.check_history(*timestamp)
+            }
             (Value::Array(elements), DataType::Array(element_type)) => {
                 elements.iter().try_for_each(|element| self.check_output(element, element_type))
             }

@@ -73,6 +73,8 @@ impl Family {
             Self::Numeric => format!("({:.2})", number / 2.0),
             Self::Float => format!("({})::float8", number / 4.0),
             Self::Boolean => index.is_multiple_of(2).to_string(),
+            Self::Date if index == 9 => "DATE '-infinity'".into(),
+            Self::Timestamp if index == 9 => "TIMESTAMP 'infinity'".into(),
             Self::Date => format!("DATE '2024-{month}-{day}'"),
             Self::Timestamp => format!("TIMESTAMP '2024-{month}-{day} {}:00'", index % 3 * 11),
             Self::Array => format!(

@@ -1,6 +1,6 @@
 //! Conversions between types.
 
-use cutwise_types::calendar::{build_timestamp, split_timestamp};
+use cutwise_types::calendar::{Infinity, build_timestamp, split_timestamp};
 use cutwise_types::{
     DataType, Error, ExactFloat, FloatFormat, Interval, Numeric, Result, SmallNumeric, SqlState,
     TimeZone, Value, format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
@@ -42,6 +42,15 @@ pub fn cast_value(
                     .map(|element| cast_value(element, source, target, zone))
                     .collect::<Result<_>>()?,
             )
+        }
+        (Value::Integer(value), _)
+            if let Some(infinity) = Infinity::from_integer(*value, source) =>
+        {
+            if *target == Time {
+                Value::Null
+            } else {
+                Value::Integer(infinity.to_integer(target))
+            }
         }
         (Value::Integer(timestamp), Date | Time | Timestamp) if *source == TimestampTz => {
             cast_value(

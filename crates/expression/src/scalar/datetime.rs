@@ -1,7 +1,8 @@
 //! Date, timestamp and interval functions.
 
 use cutwise_types::calendar::{
-    CivilDate, MICROSECONDS_PER_MINUTE, build_timestamp, create_range_error, split_timestamp,
+    CivilDate, Infinity, MICROSECONDS_PER_MINUTE, build_timestamp, create_range_error,
+    split_timestamp,
 };
 use cutwise_types::{
     DataType, Error, Interval, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone, Value,
@@ -193,7 +194,8 @@ fn justify_interval(function: DatetimeFunction, interval: Interval) -> Result<In
 fn convert_from_epoch(seconds: f64) -> Result<i64> {
     const EPOCH_DAYS: i64 = 10_957;
     if seconds.is_infinite() {
-        return Err(Error::unsupported("an infinite timestamp"));
+        let infinity = if seconds < 0.0 { Infinity::Negative } else { Infinity::Positive };
+        return Ok(infinity.to_integer(&DataType::TimestampTz));
     }
     let microseconds = round_to_integer((seconds - (EPOCH_DAYS * 86_400) as f64) * 1e6);
     build_timestamp(EPOCH_DAYS, microseconds.ok_or_else(|| create_range_error("timestamp"))?)

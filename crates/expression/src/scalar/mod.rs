@@ -8,6 +8,7 @@ pub mod datetime_format;
 mod datetime_template;
 pub mod extract;
 mod finalize;
+pub mod infinity;
 mod like;
 pub mod math;
 mod number_template;
@@ -85,6 +86,9 @@ impl<'a> Call<'a> {
         use Function::*;
         if values.iter().any(Value::is_null) && function.is_strict() {
             return Ok(Value::Null);
+        }
+        if let Some(result) = infinity::apply_to_infinity(function, self, values) {
+            return result;
         }
         match (function, values) {
             (Not, [Value::Boolean(value)]) => Ok(Value::Boolean(!value)),

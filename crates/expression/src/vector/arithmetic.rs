@@ -120,7 +120,7 @@ pub fn check_range(values: Vec<i64>, data_type: &DataType) -> Option<ColumnData>
     let range = match data_type {
         DataType::BigInt => return Some(ColumnData::Integer(values)),
         DataType::Date => MIN_DATE..=MAX_DATE,
-        DataType::Timestamp | DataType::TimestampTz => MIN_TIMESTAMP..=i64::MAX,
+        DataType::Timestamp | DataType::TimestampTz => MIN_TIMESTAMP..=i64::MAX - 1,
         _ => data_type.get_integer_range(),
     };
     let (min, max) = range.into_inner();

@@ -14,12 +14,15 @@ mod text;
 
 use std::cmp::Ordering;
 
+use cutwise_types::calendar::Infinity;
+use cutwise_types::simd::test_any;
 use cutwise_types::{Column, ColumnData, DataType, NULL_INDEX, Result, Value, find_set_indexes};
 
 pub use self::datum::Datum;
 use self::datum::merge_nulls;
 pub use self::text::Intermediate;
 use crate::resources::{MemoryScope, reserve_bytes};
+use crate::scalar::infinity::computes_with_time;
 use crate::scalar::{Call, select_bucket};
 use crate::splitting::check_result_size;
 use crate::{Function, is_identity_cast};
@@ -29,6 +32,10 @@ pub fn evaluate_call(
     inputs: Vec<Intermediate>,
     row_count: usize,
 ) -> Result<Intermediate> {
+    if has_infinite_input(call, &inputs) {
+        let inputs: Vec<Datum> = inputs.into_iter().map(Intermediate::into_datum).collect();
+        return Ok(Intermediate::Datum(apply_to_rows(call, &inputs, 0..row_count)?.into()));
+    }
     if !inputs.iter().all(|input| matches!(input, Intermediate::Datum(Datum::Scalar(_)))) {
         let _scope = MemoryScope::open();
         if let Some(result) = text::run_text_kernel(call, &inputs, row_count) {
@@ -38,6 +45,21 @@ pub fn evaluate_call(
     }
     let inputs: Vec<Datum> = inputs.into_iter().map(Intermediate::into_datum).collect();
     apply_to_inputs(call, &inputs, row_count).map(Intermediate::Datum)
+}
+
+/// The kernels for dates and timestamps assume finite values.
+fn has_infinite_input(call: &Call<'_>, inputs: &[Intermediate]) -> bool {
+    let is_infinite = |(index, input): (usize, &Intermediate)| {
+        let data_type = call.get_argument_type(index);
+        let [low, high] = Infinity::BOTH.map(|infinity| infinity.to_integer(data_type));
+        let values = match input.as_datum().filter(|_| data_type.is_datetime()) {
+            Some(Datum::Scalar(Value::Integer(value))) => std::slice::from_ref(value),
+            Some(Datum::Column(column)) if let ColumnData::Integer(values) = &column.data => values,
+            _ => &[],
+        };
+        test_any(values, |value| (value == low) | (value == high))
+    };
+    computes_with_time(call.function) && inputs.iter().enumerate().any(is_infinite)
 }
 
 fn apply_to_inputs(call: &Call<'_>, inputs: &[Datum], row_count: usize) -> Result<Datum> {

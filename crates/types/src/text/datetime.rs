@@ -2,16 +2,18 @@
 
 use super::{create_syntax_error, write_digits};
 use crate::calendar::{
-    CivilDate, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES, WEEKDAY_NAMES,
-    build_timestamp, split_timestamp,
+    CivilDate, Infinity, MICROSECONDS_PER_HOUR, MICROSECONDS_PER_SECOND, MONTH_NAMES,
+    WEEKDAY_NAMES, build_timestamp, split_timestamp,
 };
 use crate::time_zone::is_postgresql_abbreviation;
 use crate::{DataType, Error, MICROSECONDS_PER_DAY, Result, SqlState, TimeZone};
 
-const UNSUPPORTED_WORDS: [&str; 6] =
-    ["infinity", "-infinity", "now", "today", "tomorrow", "yesterday"];
+const UNSUPPORTED_WORDS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 pub fn write_datetime(output: &mut Vec<u8>, value: i64, data_type: &DataType, zone: &TimeZone) {
+    if let Some(infinity) = Infinity::from_integer(value, data_type) {
+        return output.extend_from_slice(infinity.get_name().as_bytes());
+    }
     let (is_date, has_zone) =
         (matches!(data_type, DataType::Date), matches!(data_type, DataType::TimestampTz));
     let (days, time) = if is_date { (value, 0) } else { split_timestamp(value) };
@@ -85,6 +87,11 @@ pub fn parse_datetime(text: &str, data_type: &DataType, default_zone: &TimeZone)
         }
     }
     let lowercase = text.trim_ascii().to_ascii_lowercase();
+    if let Some(infinity) = Infinity::BOTH.iter().find(|infinity| infinity.get_name() == lowercase)
+        && data_type.is_datetime()
+    {
+        return Ok(infinity.to_integer(data_type));
+    }
     if lowercase == "epoch" && *data_type != DataType::Time {
         return Ok(0);
     }
