@@ -5,6 +5,7 @@
 //! which to keep. `output` then builds trees for the cheapest.
 
 mod candidate;
+mod common_subplans;
 mod context;
 mod cost;
 mod distribute;

@@ -170,7 +170,12 @@ impl QueryGenerator<'_> {
                 generate_rows(&[family]),
                 self.draw_direction()
             ),
-            3..6 => format!("({negation}EXISTS ({}))", generate_rows(&[Family::Integer])),
+            5 => format!(
+                "((SELECT count(*) FROM ({}) counted) {})",
+                generate_rows(&[Family::Integer]),
+                self.choices.draw_item(&["> 0", "= 0", ">= 1", "< 1", "> 1"])
+            ),
+            3 | 4 => format!("({negation}EXISTS ({}))", generate_rows(&[Family::Integer])),
             6 | 7 => format!("({operand} {negation}IN ({}))", generate_rows(&[operand_family])),
             8 => {
                 let rows = generate_rows(&[operand_family, Family::Integer]);

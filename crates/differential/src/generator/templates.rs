@@ -156,6 +156,8 @@ pub fn list_holistic_templates(family: Family) -> &'static [&'static str] {
             "count(DISTINCT $x)@",
             "count(DISTINCT $x)@",
             "(sum(DISTINCT $i)@)::bigint",
+            "(array_agg($i ORDER BY $x DESC, $1)@)[1]",
+            "(array_agg($i ORDER BY $1)@)[2]",
             "mode() WITHIN GROUP (ORDER BY $r)@",
         ],
         Family::Float => &[

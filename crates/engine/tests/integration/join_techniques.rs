@@ -139,6 +139,12 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
     let halves = ["r.slot % 2 = 0", "r.slot % 2 = 1"]
         .map(|filter| format!("(SELECT * FROM readings r WHERE {filter})"));
     let [even, odd] = &halves;
+    let sums = "SELECT part, sum(amount) AS total FROM readings GROUP BY 1";
+    let outliers = "SELECT count(*), (SELECT min(total) FROM sums), (SELECT max(total) FROM sums)
+        FROM sums WHERE total > (SELECT avg(total) FROM sums)";
+    let joined = "parts JOIN tests USING (serial)";
+    let distinct_counts =
+        "count(DISTINCT class), count(DISTINCT score % 9), count(DISTINCT class % 7)";
     let pairs = [
         (
             format!(
@@ -173,6 +179,16 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
                 "SELECT count(*) FROM ({even} UNION ALL {odd}) u JOIN readings USING (meter, amount)"
             ),
             "SELECT count(*) FROM readings u JOIN readings USING (meter, amount)".into(),
+        ),
+        (
+            format!("WITH sums AS ({sums}) {outliers}"),
+            format!("WITH sums AS MATERIALIZED ({sums}) {outliers}"),
+        ),
+        (
+            format!("SELECT {distinct_counts} FROM {joined}"),
+            format!(
+                "WITH j AS MATERIALIZED (SELECT class, score FROM {joined}) SELECT {distinct_counts} FROM j"
+            ),
         ),
     ];
     for (query, equivalent) in pairs {

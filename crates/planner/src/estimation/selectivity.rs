@@ -5,7 +5,7 @@ use cutwise_expression::{DatetimeFunction, Expr, Function};
 use cutwise_types::{DataType, Value};
 use itertools::izip;
 
-use crate::estimation::profile::{ColumnEstimate, Profile};
+use crate::estimation::profile::{ColumnEstimate, Profile, UNIQUE_RATIO};
 
 const DEFAULT_SELECTIVITY: f64 = 1.0 / 3.0;
 /// A bound on a computed value usually selects exceptions.
@@ -70,6 +70,11 @@ impl Profile {
             multiply(|input| input.local_distinct_count).min(estimate.distinct_count);
         estimate.remote_share =
             inputs.iter().filter_map(|input| input.remote_share).reduce(f32::min);
+        // Truncation to a unit that is as fine as the values merges none of them.
+        estimate.is_nearly_unique = limit < f64::MAX
+            && inputs.iter().any(|input| {
+                input.is_nearly_unique && UNIQUE_RATIO * input.domain_size <= estimate.domain_size
+            });
         estimate
     }
 

@@ -13,6 +13,7 @@ use cutwise_algebra::Plan;
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
 use crate::candidate::Candidate;
+use crate::common_subplans::share_common_subplans;
 use crate::cost::Cost;
 use crate::planner::Planner;
 use crate::search::policy::MAX_CANDIDATE_COUNT;
@@ -49,7 +50,8 @@ impl Planner<'_> {
     pub fn search_plans(&mut self, plan: &Plan, homes: &NodeSet) -> Result<Rc<Candidate>> {
         self.search.candidate_budget = self.policy.get_first_pass_budget();
         let span = self.network.get_span(self.context.coordinator, &Rc::new(homes.clone()));
-        let mut best = self.gather_cheapest(&self.distribute_plan(plan)?)?;
+        let shared_form = share_common_subplans(plan, &self.names);
+        let mut best = self.run_pass(plan, shared_form.as_ref())?;
         for frontier_width in FRONTIER_WIDTHS {
             let score = best.cost.get_score();
             let search_seconds = SEARCH_TIME_SHARE
@@ -63,12 +65,21 @@ impl Planner<'_> {
                 break;
             }
             (search.best_score, search.frontier_width) = (Some(score), frontier_width);
-            let root = self.gather_cheapest(&self.distribute_plan(plan)?)?;
+            let root = self.run_pass(plan, shared_form.as_ref())?;
             if root.cost.get_score() < score {
                 best = root;
             }
         }
         Ok(best)
+    }
+
+    fn run_pass(&self, plan: &Plan, shared_form: Option<&Plan>) -> Result<Rc<Candidate>> {
+        let mut candidates = Vec::new();
+        if let Some(shared_form) = shared_form.filter(|_| self.has_search_budget()) {
+            candidates = self.distribute_plan(shared_form)?;
+        }
+        candidates.extend(self.distribute_plan(plan)?);
+        self.gather_cheapest(&candidates)
     }
 
     /// Fails if the query was cancelled, or its search is too large.

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, pass_fields,
+    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, RelationId,
+    pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
@@ -82,6 +83,20 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
     if let Ok(value) = values.iter().all_equal_value() {
         return plan_holistic_calls(planner, aggregate, value, holistic, mergeable);
     }
+    let mut candidates = Vec::new();
+    if planner.has_search_budget()
+        && holistic.iter().all(|(_, call)| call.is_distinct)
+        && !matches!(aggregate.input, Plan::Reference { .. })
+    {
+        let stages = build_histogram_stages(
+            planner,
+            aggregate,
+            &values,
+            holistic.clone(),
+            mergeable.clone(),
+        );
+        candidates = plan_joint_histogram(planner, &aggregate.input, stages)?;
+    }
     let mut mergeable = Some(mergeable);
     let stages = values.iter().unique().map(|value| {
         let calls =
@@ -94,7 +109,30 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
         .reduce(|left, right| join_groups(planner, JoinKind::Inner, left, right, &keys))
         .unwrap_or_default();
     let results = aggregate.calls.iter().map(|(id, call)| Field::new(*id, call.data_type.clone()));
-    planner.distribute_plan(&joined.select_fields(keys.iter().cloned().chain(results).collect()))
+    let joined = joined.select_fields(keys.iter().cloned().chain(results).collect());
+    candidates.extend(planner.distribute_plan(&joined)?);
+    Ok(candidates)
+}
+
+/// Evaluates `input` once for several `DISTINCT` calls. Each node keeps its distinct combinations of
+/// their values, from which each call takes its own.
+fn plan_joint_histogram(
+    planner: &Planner,
+    input: &Plan,
+    stages: HistogramStages,
+) -> Result<Candidates> {
+    let partials = plan_partial_aggregate(planner, input, &stages.inner_keys, &stages.inner_calls)?;
+    // Duplicates on other nodes matter only to the results of mergeable calls.
+    let value = match stages.inner_calls.is_empty() {
+        true => partials[0].candidate.clone(),
+        false => planner.prune_candidates(merge_groups(planner, &partials[0])).swap_remove(0),
+    };
+    let id = RelationId(planner.names.allocate_index());
+    let reference = Plan::Reference { id, fields: value.profile.list_fields() };
+    let body = reference.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results);
+    planner.names.bind_relations([(id, planner.create_shared_value(&value))], || {
+        planner.distribute_plan(&body)
+    })
 }
 
 /// Lists the ways to merge the partial rows of each group, and compute the results.
@@ -121,7 +159,13 @@ fn plan_holistic_calls(
     mergeable: Vec<NamedCall>,
 ) -> Result<Candidates> {
     let build_stages = |value: &Expr| {
-        build_histogram_stages(planner, aggregate, value, holistic.clone(), mergeable.clone())
+        build_histogram_stages(
+            planner,
+            aggregate,
+            &vec![value.clone(); holistic.len()],
+            holistic.clone(),
+            mergeable.clone(),
+        )
     };
     let stages = build_stages(value);
     let histogram = aggregate.input.clone().aggregate(stages.inner_keys, stages.inner_calls);
@@ -177,15 +221,17 @@ fn aggregate_whole_groups(planner: &Planner, aggregate: &Aggregate) -> Result<Ca
     ))
 }
 
-/// Groups by the keys and `value` first, and then computes `holistic` from that histogram.
+/// Groups by the keys and `values` first, and then computes each of `holistic` from its value.
 fn build_histogram_stages(
     planner: &Planner,
     aggregate: &Aggregate,
-    value: &Expr,
+    values: &[Expr],
     mut holistic: Vec<NamedCall>,
     mergeable: Vec<NamedCall>,
 ) -> HistogramStages {
-    let value_field = planner.allocate_field(value.get_type().clone());
+    let name_value =
+        |value: &Expr| (planner.allocate_field(value.get_type().clone()).id, value.clone());
+    let value_keys = values.iter().unique().map(name_value).collect_vec();
     let multiplicity = planner.allocate_field(DataType::BigInt);
     let mut inner_calls = Vec::new();
     if holistic.iter().any(|(_, call)| takes_multiplicity(call)) {
@@ -193,8 +239,11 @@ fn build_histogram_stages(
     }
     let outer_keys = pass_fields(list_key_fields(&aggregate.group_by));
     let mut results = outer_keys.clone();
-    for (id, call) in &mut holistic {
-        (call.filter, call.is_distinct) = (None, false);
+    for ((id, call), value) in holistic.iter_mut().zip(values) {
+        let (value_id, _) =
+            value_keys.iter().find(|key| key.1 == *value).expect("each value is a key");
+        let value_field = Field::new(*value_id, value.get_type().clone());
+        (call.filter, call.is_distinct) = (None, value_keys.len() > 1);
         if takes_multiplicity(call) {
             call.order_by[0].expr = value_field.to_expr();
             call.multiplicity = Some(multiplicity.to_expr());
@@ -219,8 +268,7 @@ fn build_histogram_stages(
         inner_calls.push((partial.id, call));
         outer_calls.push((total.id, merge));
     }
-    let inner_keys =
-        aggregate.group_by.iter().cloned().chain([(value_field.id, value.clone())]).collect();
+    let inner_keys = aggregate.group_by.iter().cloned().chain(value_keys).collect();
     results.sort_by_key(|(id, _)| aggregate.calls.iter().position(|call| call.0 == *id));
     HistogramStages { inner_keys, inner_calls, outer_keys, outer_calls, results }
 }

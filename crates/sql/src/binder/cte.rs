@@ -4,7 +4,7 @@
 //! recursive or `MATERIALIZED`, or whose copies might break ties differently, is evaluated once.
 
 use cutwise_algebra::{Plan, RelationId};
-use cutwise_expression::Expr;
+use cutwise_expression::{Expr, Function};
 use cutwise_types::{Error, Result, SqlState};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -14,7 +14,8 @@ use super::query::BoundQuery;
 use super::recursion::create_recursion_error;
 use super::scope::Relation;
 use crate::parser::fold_identifier;
-use crate::properties::{depends_on_row_order, is_correlated};
+use crate::predicate::{ColumnSet, references_only};
+use crate::properties::{depends_on_row_order, get_column_set, is_correlated};
 
 #[derive(Default)]
 pub struct Cte {
@@ -30,7 +31,8 @@ pub enum CteKind {
     /// A name that `WITH RECURSIVE` makes visible before its definition is bound.
     #[default]
     Unbound,
-    Copied,
+    /// With the columns of each copy, unless the CTE is `NOT MATERIALIZED`.
+    Copied(Option<Vec<ColumnSet>>),
     /// The definition, which is evaluated once.
     Shared(RelationId, Plan),
     /// As `Shared`, but not even a single use is replaced with the definition, so no expression of
@@ -78,7 +80,7 @@ impl Binder<'_> {
         let BoundQuery { mut plan, names, .. } = query;
         let is_expensive =
             |operator: &Plan| matches!(operator, Plan::Recursive(_) | Plan::Marginals(_));
-        let mut kind = CteKind::Copied;
+        let mut kind = CteKind::Copied(materialized.is_none().then(Vec::new));
         if *materialized == Some(ast::CteAsMaterialized::Materialized) {
             let (id, value) = self.factory.extract_relation(&mut plan)?;
             kind = CteKind::Materialized(id, value);
@@ -95,10 +97,18 @@ impl Binder<'_> {
 
     /// Ends the scope of the CTEs from `first_index` on, and adds those that `plan` shares.
     pub(super) fn close_ctes(&mut self, first_index: usize, mut plan: Plan) -> Result<Plan> {
-        for cte in self.ctes.drain(first_index..).rev() {
+        for cte in self.ctes.split_off(first_index).into_iter().rev() {
             let (id, mut value, max_inlined_count) = match cte.kind {
                 CteKind::Shared(id, value) => (id, value, 1),
                 CteKind::Materialized(id, value) => (id, value, 0),
+                CteKind::Copied(Some(copies))
+                    if copies.len() > 1 && outputs_join_rows(&cte.plan) =>
+                {
+                    for columns in &copies {
+                        plan = self.fence_copy(plan, columns)?;
+                    }
+                    continue;
+                }
                 _ => continue,
             };
             plan = super::check_depth(if count_references(&plan, id) > max_inlined_count {
@@ -113,6 +123,23 @@ impl Binder<'_> {
                     std::mem::take(&mut value).project(columns.collect())
                 })
             })?;
+        }
+        Ok(plan)
+    }
+
+    /// PostgreSQL materializes a CTE with several uses. So if a condition of `plan` relies on the
+    /// validity of the values in one copy's `columns`, this keeps it out of that copy.
+    fn fence_copy(&mut self, mut plan: Plan, columns: &ColumnSet) -> Result<Plan> {
+        let has_unsafe_condition = plan.contains_operator(&|operator| {
+            matches!(operator, Plan::Filter { .. } | Plan::Join(_))
+                && operator
+                    .list_expressions()
+                    .iter()
+                    .any(|expr| requires_valid_values(expr, columns))
+        });
+        if has_unsafe_condition && let Some(copy) = find_definition(&mut plan, columns) {
+            let (id, value) = self.factory.extract_relation(copy)?;
+            *copy = Plan::Let { id, value: Box::new(value), body: Box::new(std::mem::take(copy)) };
         }
         Ok(plan)
     }
@@ -133,7 +160,40 @@ impl Binder<'_> {
             CteKind::WorkingTable(level_count) => *level_count = Some(self.levels.len()),
             _ => {}
         }
-        Ok(Some(Relation::new(self.factory.copy_plan(&cte.plan)?, Some(name), &cte.column_names)))
+        let copy = self.factory.copy_plan(&cte.plan)?;
+        if let CteKind::Copied(Some(copies)) = &mut cte.kind {
+            copies.push(get_column_set(&copy));
+        }
+        Ok(Some(Relation::new(copy, Some(name), &cte.column_names)))
+    }
+}
+
+fn outputs_join_rows(plan: &Plan) -> bool {
+    match plan {
+        Plan::Project { input, .. } | Plan::Filter { input, .. } | Plan::Sort { input, .. } => {
+            outputs_join_rows(input)
+        }
+        _ => matches!(plan, Plan::Join(_)),
+    }
+}
+
+/// Whether `expr` parses, or divides by, a value that it computes from `columns` alone.
+fn requires_valid_values(expr: &Expr, columns: &ColumnSet) -> bool {
+    let operand = match expr.as_call() {
+        Some((Function::Divide | Function::Modulo, [_, divisor])) => Some(divisor),
+        Some((_, [text, ..])) if text.get_type().is_text() && expr.can_fail() => Some(text),
+        _ => None,
+    };
+    operand.is_some_and(|operand| !operand.is_constant() && references_only(expr, columns))
+        || expr.get_arguments().iter().any(|argument| requires_valid_values(argument, columns))
+}
+
+/// Returns the lowest operator that outputs all of `columns`.
+fn find_definition<'a>(plan: &'a mut Plan, columns: &ColumnSet) -> Option<&'a mut Plan> {
+    let outputs_columns = |operator: &Plan| columns.is_subset(&get_column_set(operator));
+    match plan.list_children().iter().position(|child| child.contains_operator(&outputs_columns)) {
+        Some(index) => find_definition(plan.list_children_mut().swap_remove(index), columns),
+        None => outputs_columns(plan).then_some(plan),
     }
 }
 

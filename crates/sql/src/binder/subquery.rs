@@ -1,7 +1,7 @@
 //! Subqueries in expressions. Each becomes a join that adds columns to the enclosing query's rows.
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan};
-use cutwise_expression::{Expr, Field, Function};
+use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
 
@@ -90,6 +90,7 @@ impl Binder<'_> {
 
     /// Applies the conjuncts without subqueries first, which shrinks the subqueries' domains.
     pub(super) fn apply_predicate(&mut self, plan: Plan, predicate: Expr) -> Result<Plan> {
+        let predicate = self.convert_counts_to_existence(predicate);
         let subqueries = self.get_level().subqueries.iter();
         let pending_columns = subqueries.flat_map(Subquery::get_output_columns).collect();
         let conjuncts = simplify_predicate(predicate).split_conjuncts().into_iter();
@@ -97,6 +98,29 @@ impl Binder<'_> {
             conjuncts.partition(|conjunct| references_any(conjunct, &pending_columns));
         let plan = self.attach_subqueries(apply_filters(plan, independent), &dependent)?;
         Ok(apply_filters(plan, dependent))
+    }
+
+    /// Turns `(SELECT count(*) ...) > 0` and its variants into `EXISTS`, which needs only distinct keys.
+    fn convert_counts_to_existence(&mut self, predicate: Expr) -> Expr {
+        let mut references = Vec::new();
+        let conditions =
+            self.get_level().subqueries.iter().flat_map(|subquery| &subquery.conditions);
+        for reader in conditions.chain([&predicate]) {
+            reader.visit(&mut |expr| references.extend(expr.as_column()));
+        }
+        predicate.transform(&mut |expr| {
+            let Some((id, is_negated)) = match_positive_test(&expr) else { return expr };
+            let mut subqueries = self.get_level().subqueries.iter().enumerate();
+            let source = subqueries
+                .find_map(|(index, subquery)| Some((index, find_counted_rows(subquery, id)?)));
+            let Some((index, rows)) =
+                source.filter(|_| references.iter().filter(|&&other| other == id).count() == 1)
+            else {
+                return expr;
+            };
+            self.get_level().subqueries.remove(index);
+            negate_if(is_negated, self.add_mark_join(rows, Expr::boolean(true)))
+        })
     }
 
     fn add_single_join(&mut self, plan: Plan) -> Vec<Expr> {
@@ -254,6 +278,48 @@ impl Binder<'_> {
         let has_null_row = is_nullable.then(|| has_more_rows(value_count));
         Expr::join_disjuncts([has_null_value].into_iter().chain(has_null_row))
     }
+}
+
+/// Matches a comparison that only tells whether a count is positive. Returns the count's column, and
+/// whether the comparison is true for zero.
+fn match_positive_test(expr: &Expr) -> Option<(ColumnId, bool)> {
+    use Function::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, NotEqual};
+    let (comparison, count, bound) = match expr.as_call()? {
+        (function, [Expr::Column(count), bound]) => (function, count, bound),
+        (function, [bound, Expr::Column(count)]) => (function.commute_comparison()?, count, bound),
+        _ => return None,
+    };
+    match (comparison, bound.as_literal()?.as_integer()?) {
+        (Greater | NotEqual, 0) | (GreaterOrEqual, 1) => Some((count.id, false)),
+        (Equal | LessOrEqual, 0) | (Less, 1) => Some((count.id, true)),
+        _ => None,
+    }
+}
+
+/// Returns the rows that `subquery` counts, if its only column `id` is such a count.
+fn find_counted_rows(subquery: &Subquery, id: ColumnId) -> Option<Plan> {
+    let (JoinKind::Single, Plan::Project { input, columns }) = (subquery.kind, &subquery.plan)
+    else {
+        return None;
+    };
+    let Plan::Aggregate(aggregate) = &**input else { return None };
+    let ([column], [(call_id, call)], []) =
+        (&columns[..], &aggregate.calls[..], &aggregate.group_by[..])
+    else {
+        return None;
+    };
+    let is_count = call.function == AggregateFunction::Count
+        && (column.0, column.1.as_column()) == (id, Some(*call_id));
+    let null_tests = call
+        .arguments
+        .iter()
+        .map(|value| Expr::predicate(Function::IsNotNull, vec![value.clone()]));
+    is_count.then(|| {
+        apply_filters(
+            aggregate.input.clone(),
+            call.filter.iter().cloned().chain(null_tests).collect(),
+        )
+    })
 }
 
 /// Returns the comparison, the outer operand and the operand over `plan`.

@@ -6,6 +6,7 @@
 //! NULL-extend a computed value, or where inlining would copy a large expression. Join order and
 //! the placement of aggregates are left to the planner.
 
+mod array_prefixes;
 mod bounds;
 mod constraints;
 mod disjunctive_joins;
@@ -53,6 +54,7 @@ pub fn normalize_plan(
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }
     plan = prune_homes::prune_homes(plan, context)?;
+    plan = array_prefixes::limit_array_inputs(factory, plan)?;
     plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
     plan = prune_columns(inline_projections(plan), &columns);
     Ok(plan.rewrite_bottom_up(&mut exact_product::make_products_exact).select_fields(fields))

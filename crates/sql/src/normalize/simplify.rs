@@ -31,7 +31,10 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
         _ if plan.list_children().first().is_some_and(|input| has_no_rows(input)) => None,
         Plan::Filter { input, predicate } => match simplify_predicate(predicate) {
             predicate @ Expr::Literal { .. } => predicate.is_true().then_some(*input),
-            predicate => Some(input.filter(predicate)),
+            predicate => {
+                let predicate = move_null_tests_to_key(predicate, &input, not_null);
+                Some(input.filter(predicate))
+            }
         },
         Plan::Sort { limit: Some(0), .. } => None,
         Plan::Sort { input, keys, offset, limit } => {
@@ -42,6 +45,21 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
     Ok(match simplified {
         Some(plan) => plan.select_fields(fields),
         None => Plan::empty(fields),
+    })
+}
+
+/// If `input` is a left join, makes each test for its NULL-extended rows a test of its key, which
+/// `push_filters` recognizes as an anti join.
+fn move_null_tests_to_key(predicate: Expr, input: &Plan, not_null: &NotNullColumns) -> Expr {
+    let Plan::Join(join) = input else { return predicate };
+    let key = join.keys.iter().find(|key| !key.nulls_equal && key.right.as_column().is_some());
+    let Some(key) = key.filter(|_| join.kind == JoinKind::Left) else { return predicate };
+    let columns = find_non_null_columns(&join.right, not_null);
+    predicate.transform(&mut |expr| match expr.as_call() {
+        Some((Function::IsNull, [Expr::Column(field)])) if columns.contains(&field.id) => {
+            Expr::predicate(Function::IsNull, vec![key.right.clone()])
+        }
+        _ => expr,
     })
 }
 
