@@ -66,7 +66,11 @@ impl Plan {
                 format_fields(&recursive.fields),
                 recursive.is_distinct
             ),
-            Self::Marginals(marginals) => format!("Marginals {}", marginals.factors),
+            Self::Marginals(marginals) => {
+                let name =
+                    if marginals.is_max_product { "MostProbableStates" } else { "Marginals" };
+                marginals.get_scan().map_or(name.into(), |scan| format!("{name} {scan}"))
+            }
             Self::NodeIndex(id) => format!("NodeIndex [#{}]", id.0),
             Self::At { nodes, .. } => format!("At {}", format_nodes(nodes)),
             Self::Exchange(exchange) => {

@@ -5,6 +5,7 @@ mod builder;
 mod columns;
 mod display;
 mod exchange;
+mod marginals;
 mod plan;
 mod representation;
 mod statistics;
@@ -17,9 +18,9 @@ pub use columns::{ColumnAllocator, rename_columns};
 pub use exchange::{
     Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex,
 };
+pub use marginals::{FactorChanges, FactorSource, InferenceArguments, Marginals};
 pub use plan::{
-    Aggregate, Join, JoinKey, JoinKind, Marginals, Plan, Recursive, RelationId, Scan, ScanColumn,
-    SortKey,
+    Aggregate, Join, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, SortKey,
 };
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{

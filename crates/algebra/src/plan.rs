@@ -1,10 +1,10 @@
 //! Relational operators.
 
 use cutwise_expression::{ColumnId, Expr, Field};
-use cutwise_types::{DataType, NodeSet, TableId, TableSchema, Value};
+use cutwise_types::{NodeSet, TableId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{AggregateCall, Exchange, Lookup, Window};
+use crate::{AggregateCall, Exchange, Lookup, Marginals, Window};
 
 /// A tree of operators over bags of rows. The output columns of an operator have distinct ids.
 ///
@@ -158,38 +158,4 @@ pub struct Recursive {
     pub step: Plan,
     /// Whether a node discards rows that it has already output.
     pub is_distinct: bool,
-}
-
-/// The `marginals` table function. In a distributed plan its rows are on the coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Marginals {
-    /// Reads the columns of [`Self::list_model_columns`], in that order.
-    pub factors: Scan,
-    /// `None` for all variables.
-    pub variables: Option<Vec<String>>,
-    pub evidence: Vec<(String, i32)>,
-    /// The output: `variable`, `state` and `probability`.
-    pub fields: Vec<Field>,
-}
-
-impl Marginals {
-    /// Returns the indexes of [`Self::list_model_columns`], if the table is a factor model.
-    pub fn find_model_columns(schema: &TableSchema) -> Option<[usize; 4]> {
-        let indexes = Self::list_model_columns().into_iter().filter_map(|(name, data_type)| {
-            schema.columns.iter().position(|column| {
-                column.name == name
-                    && cutwise_expression::is_identity_cast(&column.data_type, &data_type)
-            })
-        });
-        indexes.collect::<Vec<_>>().try_into().ok()
-    }
-
-    pub fn list_model_columns() -> [(&'static str, DataType); 4] {
-        [
-            ("factor_id", DataType::BigInt),
-            ("variables", DataType::Text.to_array()),
-            ("states", DataType::Integer.to_array()),
-            ("weight", DataType::Double),
-        ]
-    }
 }

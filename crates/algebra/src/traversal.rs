@@ -5,7 +5,10 @@ use std::convert::Infallible;
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::DataType;
 
-use crate::{Combine, ExchangeKind, FrameBound, JoinKind, Plan, Scan, ScanColumn, WindowFunction};
+use crate::{
+    Combine, ExchangeKind, FactorSource, FrameBound, JoinKind, Plan, Scan, ScanColumn,
+    WindowFunction,
+};
 
 /// The body of `list_children`, or with `mut` of `list_children_mut`.
 macro_rules! list_children {
@@ -14,8 +17,14 @@ macro_rules! list_children {
             Plan::Scan(_)
             | Plan::Values { .. }
             | Plan::Reference { .. }
-            | Plan::Marginals(_)
             | Plan::NodeIndex(_) => Vec::new(),
+            Plan::Marginals(marginals) => {
+                let factors = match &$($mutable)? marginals.factors {
+                    FactorSource::Computed(plan) => Some(plan),
+                    FactorSource::Stored { .. } => None,
+                };
+                (&$($mutable)? marginals.argument_plan).into_iter().chain(factors).collect()
+            }
             Plan::Filter { input, .. }
             | Plan::Project { input, .. }
             | Plan::Sort { input, .. }
@@ -270,7 +279,7 @@ impl Plan {
         let mut scans = Vec::new();
         self.visit_operators(&mut |plan| match plan {
             Self::Scan(scan) => scans.push(scan),
-            Self::Marginals(marginals) => scans.push(&marginals.factors),
+            Self::Marginals(marginals) => scans.extend(marginals.get_scan()),
             Self::Lookup(lookup) => scans.push(&lookup.scan),
             _ => {}
         });

@@ -213,7 +213,11 @@ impl Session {
                 )?;
                 Ok(Plan::Values { fields: relation.fields, rows: relation.batch.to_rows() })
             }
-            Plan::Marginals(marginals) if marginals.factors.table >= FIRST_PROVISIONAL_TABLE_ID => {
+            Plan::Marginals(marginals)
+                if marginals
+                    .get_scan()
+                    .is_some_and(|scan| scan.table >= FIRST_PROVISIONAL_TABLE_ID) =>
+            {
                 Err(Error::unsupported("marginals over a table that is not committed yet"))
             }
             _ => plan.try_map_children(|child| self.inline_provisional_tables(child)),

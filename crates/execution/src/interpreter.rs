@@ -166,9 +166,10 @@ impl<'a> Interpreter<'a> {
                 async { hold_rows(self.run_lookup(stage, lookup, started, inputs, channel).await?) }
                     .boxed()
             }
-            (Plan::Marginals(marginals), ..) => {
-                async { hold_rows(self.compute_marginals(marginals, channel).await?) }.boxed()
+            (Plan::Marginals(marginals), ..) => async {
+                hold_rows(self.compute_marginals(stage, marginals, inputs, channel).await?)
             }
+            .boxed(),
             (Plan::Recursive(recursive), Some(step), _) => async {
                 hold_rows(self.iterate_to_fixpoint(stage, recursive, step, inputs, channel).await?)
             }
@@ -183,13 +184,7 @@ impl<'a> Interpreter<'a> {
             if !stage.is_active {
                 return Ok(Relation::empty(output.rows.fields).into());
             }
-            if !is_last || output.deferred.is_none() {
-                return Ok(output);
-            }
-            let plan =
-                Plan::Reference { id: stage.id.to_output_id(), fields: output.rows.fields.clone() };
-            let pipeline = Pipeline::bind_inputs(plan, &[(stage.id, output)].into());
-            Ok(self.compute_pipeline(stage.id, pipeline, Overflow::Hold).await?)
+            if is_last { self.hold_output(stage.id, output).await } else { Ok(output) }
         };
         let output = self.profiler.profile_stage(stage.id, finish_output).await?;
         if self.program.is_profiled && stage.step.is_none() {
@@ -197,6 +192,16 @@ impl<'a> Interpreter<'a> {
             self.profiler.update_profile(stage.id, |profile| profile.sent_bytes += sent_bytes);
         }
         Ok(output)
+    }
+
+    /// Computes the deferred rows of `output`, which is that of the stage `id`.
+    pub async fn hold_output(&self, id: StageId, output: StageOutput) -> JobResult<StageOutput> {
+        if output.deferred.is_none() {
+            return Ok(output);
+        }
+        let plan = Plan::Reference { id: id.to_output_id(), fields: output.rows.fields.clone() };
+        let pipeline = Pipeline::bind_inputs(plan, &[(id, output)].into());
+        Ok(self.compute_pipeline(id, pipeline, Overflow::Hold).await?)
     }
 
     /// Charges `rows`, the output of `plan`, to the rank's memory.

@@ -69,6 +69,7 @@ impl Expr {
                     function,
                     Format
                         | Substring
+                        | QuoteJsonKey
                         | Overlay
                         | PadLeft
                         | PadRight

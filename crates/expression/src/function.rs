@@ -179,6 +179,9 @@ pub enum TextFunction {
     Lower,
     Upper,
     Initcap,
+    QuoteIdentifier,
+    /// The JSON string of a key. A NUL character, which no text contains, stands for a NULL key.
+    QuoteJsonKey,
     Substring,
     Left,
     Right,

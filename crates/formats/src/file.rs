@@ -9,6 +9,7 @@ use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, Value}
 
 use crate::csv_file::CsvReader;
 use crate::dataset::{list_data_files, parse_partition_values};
+use crate::model_file::ModelReader;
 use crate::options::FileOptions;
 use crate::parquet_file::ParquetReader;
 
@@ -46,9 +47,12 @@ impl PartReader {
         options: FileOptions,
     ) -> Result<Self> {
         let file = File::open(path).map_err(create_read_error)?;
-        let reader: Box<dyn FormatReader> = match is_parquet(path, &file) {
-            true => Box::new(ParquetReader::open(file, columns, options)?),
-            false => Box::new(CsvReader::open(file, columns, options)?),
+        let reader: Box<dyn FormatReader> = match ModelReader::open(path, columns)? {
+            Some(reader) => Box::new(reader),
+            None if is_parquet(path, &file) => {
+                Box::new(ParquetReader::open(file, columns, options)?)
+            }
+            None => Box::new(CsvReader::open(file, columns, options)?),
         };
         let mut column_indexes = reader.get_column_indexes().to_vec();
         let (partition_indexes, partition_values): (Vec<_>, _) =

@@ -1,4 +1,4 @@
-//! External row formats: CSV and Parquet files, `COPY` data and PostgreSQL binary values.
+//! External row formats: CSV, Parquet and model files, `COPY` data and PostgreSQL binary values.
 
 mod arrow_column;
 mod binary_value;
@@ -9,6 +9,7 @@ mod csv_file;
 mod csv_header;
 mod dataset;
 mod file;
+mod model_file;
 mod options;
 mod parquet_file;
 mod parquet_schema;

@@ -7,12 +7,14 @@
 //!
 //! A query recomputes only the messages on the paths from its evidence up to the root, and from
 //! the root down to its query variables (Shafer-Shenoy propagation, which never divides).
+//! The most probable joint state uses the same passes with the weights of `max_weight`.
 
 mod cache;
 mod contract;
 mod forest;
 mod load;
 mod local_stage;
+mod max_weight;
 mod merge;
 mod model;
 mod ordering;
@@ -28,6 +30,6 @@ mod weight;
 mod wire;
 
 pub use cache::InferenceCache;
-pub use query::{RankInput, compute_marginals};
+pub use query::{InferenceQuery, RankInput, StoredModel, compute_marginals};
 pub use runs::ModelFragment;
 pub use sections::SectionStore;

@@ -187,10 +187,15 @@ impl FactorRows {
         };
         let state_indexes: SmallVec<[u32; 32]> =
             self.states.iter().zip(self.scope.iter().cycle()).map(find_state_index).collect();
+        let convert_weight = |(row, &weight): (usize, &f64)| {
+            let names = self.scope.iter().map(|&variable| &*variables.get_variable(variable).name);
+            let states = self.states[row * self.scope.len()..].iter().copied();
+            W::from_double(weight, precision).assign_states(names.zip(states))
+        };
         Table::from_entries(
             self.scope.iter().map(|&variable| variables.get_axis(variable)).collect(),
             &state_indexes,
-            self.weights.iter().map(|&weight| W::from_double(weight, precision)),
+            self.weights.iter().enumerate().map(convert_weight),
         )
     }
 }

@@ -42,9 +42,12 @@ pub struct LocalPass<W> {
 
 impl<W: Weight> LocalPass<W> {
     pub fn run_upward(context: &RankContext) -> Result<Self> {
-        let fragment = context.get_fragment()?;
+        let fragment = context.get_fragment();
         match Self::try_upward(context, fragment) {
-            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+            Err(error)
+                if error.state == SqlState::DATA_CORRUPTED
+                    && context.input.query.stored_model.is_some() =>
+            {
                 context.input.cache.sections.remove_files(fragment.home, fragment.table)?;
                 context.input.cache.clear_slot(context.get_slot(Role::LocalStage));
                 Self::try_upward(context, fragment)
@@ -161,7 +164,9 @@ fn compile_stage<W: Weight>(
         fragment.visit_runs(|run| loader.add_run(run, &[]))?;
         compile_model(loader.build_model(attempt.precision, evidence)?, None)
     };
-    if !cache.sections.needs_sections(fragment.snapshot.count_live_rows()) {
+    if context.input.query.stored_model.is_none()
+        || !cache.sections.needs_sections(fragment.snapshot.count_live_rows())
+    {
         return compile_all_rows();
     }
     match cache.sections.load_fragment(fragment, shared_codes, attempt, evidence) {

@@ -13,7 +13,7 @@ use crate::merge::StageInput;
 use crate::model::IndexedTables;
 use crate::stage::RankContext;
 use crate::table::{Axes, Table};
-use crate::weight::{Weight, round_probability};
+use crate::weight::Weight;
 
 /// Rows of variable, state and probability. The probability is NULL if its rounding is undecided.
 pub struct ResultRows {
@@ -241,14 +241,11 @@ impl<W: Weight> Propagation<W> {
         // Each row is copied once, into a batch.
         let row_bytes = 2 * size_of::<[Value; 3]>() + variable.name.len();
         rows.reservation.grow(row_bytes * belief.weights.len())?;
-        let total =
-            belief.weights.iter().fold(W::default(), |total, weight| total.add(weight)).to_wide();
+        let total = belief.weights.iter().fold(W::default(), |total, weight| total.add(weight));
         belief.visit_entries(|states, weight| {
-            rows.list.push([
-                Value::Text(variable.name.clone()),
-                Value::Integer(variable.states[states[0] as usize].into()),
-                round_probability(&weight.to_wide(), &total).map_or(Value::Null, Value::Float),
-            ]);
+            let state = Value::Integer(variable.states[states[0] as usize].into());
+            let share = weight.compute_share(&total);
+            rows.list.extend(share.map(|share| [Value::Text(variable.name.clone()), state, share]));
         });
         Ok(())
     }

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::Marginals;
 use cutwise_collective::Communicator;
 use cutwise_encoding::decode_batch;
 use cutwise_holders::HolderMap;
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Error, Result, SqlState};
+use cutwise_types::{Batch, Error, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::InferenceCache;
+use crate::max_weight::MaxWeight;
 use crate::model::create_zero_model_error;
 use crate::propagate::create_evidence_error;
 use crate::protocol::{Announcement, Participant};
@@ -22,9 +22,28 @@ use crate::weight::{FastWeight, WideWeight};
 const PRECISION_GROWTH: usize = 8;
 const MAX_PRECISION: usize = 65_536;
 
+pub struct InferenceQuery {
+    /// `None` if the rows were computed for this query. They then have only the model's columns.
+    pub stored_model: Option<StoredModel>,
+    /// Whether the result has only the joint state of greatest weight, with a probability of 1.
+    pub is_max_product: bool,
+    /// `None` for all variables.
+    pub variables: Option<Vec<String>>,
+    pub evidence: Vec<(String, i32)>,
+}
+
+#[derive(Serialize)]
+pub struct StoredModel {
+    pub table: TableId,
+    /// The indexes of `factor_id`, `variables`, `states` and `weight` in the table.
+    pub column_indexes: [usize; 4],
+    /// A view that changes rows has its own cached stages.
+    pub view_name: Option<String>,
+}
+
 #[derive(Clone)]
 pub struct RankInput {
-    pub query: Arc<Marginals>,
+    pub query: Arc<InferenceQuery>,
     /// Spans the homes of the model, and is the same on every rank. The compiled model is reused
     /// for as long as this tree stays the same, so it should not depend on the coordinator.
     pub model_tree: Arc<Tree>,
@@ -44,11 +63,16 @@ pub(crate) struct Attempt {
     /// Set after further refusals. The evidence then narrows the model before it is compiled, so
     /// other evidence cannot reuse the stages.
     pub is_conditioned: bool,
+    pub is_max_product: bool,
 }
 
 impl Attempt {
-    pub const FIRST: Self =
-        Self { precision: FastWeight::PRECISION, is_conservative: false, is_conditioned: false };
+    pub const FIRST: Self = Self {
+        precision: FastWeight::PRECISION,
+        is_conservative: false,
+        is_conditioned: false,
+        is_max_product: false,
+    };
 
     fn choose_after_refusal(self, has_evidence: bool) -> Option<Self> {
         if !self.is_conservative {
@@ -76,7 +100,7 @@ pub async fn compute_marginals(
     control_tree: &Tree,
     input: RankInput,
 ) -> Result<Batch> {
-    let mut attempt = Attempt::FIRST;
+    let mut attempt = Attempt { is_max_product: input.query.is_max_product, ..Attempt::FIRST };
     let mut attempt_index = 0;
     loop {
         match run_attempt(&communicator.open_channel(attempt_index), control_tree, &input, attempt)
@@ -101,9 +125,13 @@ async fn run_attempt(
     let participant =
         Participant { context, tree_channel, result_channel, coordinator: control_tree.root };
     let serve_attempt = async {
-        match attempt.precision {
-            FastWeight::PRECISION => participant.serve_attempt::<FastWeight>().await,
-            _ => participant.serve_attempt::<WideWeight>().await,
+        match (attempt.is_max_product, attempt.precision) {
+            (false, FastWeight::PRECISION) => participant.serve_attempt::<FastWeight>().await,
+            (false, _) => participant.serve_attempt::<WideWeight>().await,
+            (true, FastWeight::PRECISION) => {
+                participant.serve_attempt::<MaxWeight<FastWeight>>().await
+            }
+            (true, _) => participant.serve_attempt::<MaxWeight<WideWeight>>().await,
         }
     };
     let wait_for_outcome = async {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::iter::successors;
 use std::sync::Arc;
 
-use cutwise_algebra::ScanColumn;
 use cutwise_holders::{Holders, KeyCode, compute_text_code};
 use cutwise_topology::Tree;
-use cutwise_types::{Error, NodeId, Result};
+use cutwise_types::{NodeId, Result, TableId};
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -65,19 +64,16 @@ impl RankContext {
     }
 
     pub fn get_slot(&self, role: Role) -> Version {
-        Version::from_content(&(self.input.query.factors.table, self.rank, self.attempt, role))
+        Version::from_content(&(&self.input.query.stored_model, self.rank, self.attempt, role))
     }
 
-    pub fn get_fragment(&self) -> Result<ModelFragment<'_>> {
+    pub fn get_fragment(&self) -> ModelFragment<'_> {
         let RankInput { query, snapshot, .. } = &self.input;
-        let stored_indexes = query.factors.columns.iter().filter_map(|(column, _)| match column {
-            ScanColumn::Stored(index) => Some(*index),
-            _ => None,
-        });
-        let column_indexes = stored_indexes
-            .collect_array()
-            .ok_or_else(|| Error::internal("marginals must scan four stored columns"))?;
-        Ok(ModelFragment { home: self.rank, table: query.factors.table, column_indexes, snapshot })
+        let (table, column_indexes) = match &query.stored_model {
+            Some(model) => (model.table, model.column_indexes),
+            None => (TableId(0), [0, 1, 2, 3]),
+        };
+        ModelFragment { home: self.rank, table, column_indexes, snapshot }
     }
 
     /// Returns the codes of the variables that other ranks hold too, in ascending order.

@@ -6,7 +6,7 @@
 
 use std::hint::select_unpredictable;
 
-use cutwise_types::{FloatFormat, decompose_float};
+use cutwise_types::{FloatFormat, Value, decompose_float};
 use dashu_base::BitTest;
 use dashu_int::{IBig, UBig};
 
@@ -21,6 +21,73 @@ pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
     fn is_zero(&self) -> bool;
     fn multiply(&self, other: &Self) -> Self;
     fn add(&self, other: &Self) -> Self;
+
+    /// Marks the weight of a stored row with the names and states of its `variables`.
+    fn assign_states<'a>(self, _variables: impl Iterator<Item = (&'a str, i32)>) -> Self {
+        self
+    }
+
+    /// Returns the probability of a state with this weight, where `total` is over all states of its
+    /// variable. It is NULL if the precision is too low, and `None` if the result omits the state.
+    fn compute_share(&self, total: &Self) -> Option<Value> {
+        Some(round_probability(&self.to_wide(), &total.to_wide()).map_or(Value::Null, Value::Float))
+    }
+
+    /// Appends what [`Self::to_wide`] leaves out.
+    fn append_suffix(&self, _bytes: &mut Vec<u8>) {}
+
+    /// Reverses [`Self::append_suffix`]. `decode` gets the bytes before the suffix.
+    fn from_suffixed(bytes: &[u8], decode: impl FnOnce(&[u8]) -> WideWeight) -> Option<Self> {
+        Some(Self::from_wide(decode(bytes)))
+    }
+}
+
+pub trait BoundedWeight: Weight {
+    /// Whether the error bounds prove that the exact value is above that of the nonzero `other`.
+    fn exceeds(&self, other: &Self) -> bool;
+    /// Returns a weight whose bounds contain the greater exact value.
+    fn bound_maximum(&self, other: &Self) -> Self;
+}
+
+impl BoundedWeight for FastWeight {
+    #[inline]
+    fn exceeds(&self, other: &Self) -> bool {
+        let error = 4 * u128::from(other.truncation_count);
+        match self.exponent - other.exponent {
+            ..0 => false,
+            0 => self.mantissa > other.mantissa.saturating_add(error),
+            1 => self.mantissa > (other.mantissa >> 1) + error,
+            _ => true,
+        }
+    }
+
+    fn bound_maximum(&self, other: &Self) -> Self {
+        let greater =
+            std::cmp::max_by_key(self, other, |weight| (weight.exponent, weight.mantissa));
+        Self { truncation_count: self.truncation_count.max(other.truncation_count), ..*greater }
+    }
+}
+
+impl BoundedWeight for WideWeight {
+    fn exceeds(&self, other: &Self) -> bool {
+        let gap = self.get_top_exponent() - other.get_top_exponent();
+        if gap.abs() > 1 {
+            return gap > 0;
+        }
+        let (exponent, one) =
+            (self.exponent.min(other.exponent), UBig::ONE << (self.precision - 2));
+        let align = |weight: &Self| &weight.mantissa << (weight.exponent - exponent) as usize;
+        align(self) * &one > align(other) * (one + other.truncation_count)
+    }
+
+    fn bound_maximum(&self, other: &Self) -> Self {
+        let greater =
+            if self.exceeds(&Self { truncation_count: 0, ..other.clone() }) { self } else { other };
+        Self {
+            truncation_count: self.truncation_count.max(other.truncation_count),
+            ..greater.clone()
+        }
+    }
 }
 
 /// The value `mantissa * 2^exponent`, with the top bit of a nonzero `mantissa` set.
@@ -209,7 +276,7 @@ impl Weight for WideWeight {
 }
 
 /// Returns the correctly rounded `weight / total`, or `None` if the error bounds leave it undecided.
-pub fn round_probability(weight: &WideWeight, total: &WideWeight) -> Option<f64> {
+fn round_probability(weight: &WideWeight, total: &WideWeight) -> Option<f64> {
     let one = UBig::ONE << (total.precision - 2);
     let round_ratio = |weight_error: u64, total_error: u64| {
         let numerator = IBig::from(&weight.mantissa * (&one + weight_error));

@@ -42,10 +42,12 @@ impl WireTable {
         let weights: Vec<WideWeight> = table.weights.iter().map(W::to_wide).collect();
         let nonzero_weights = weights.iter().filter(|weight| !weight.is_zero());
         let max_exponent = nonzero_weights.map(WideWeight::get_top_exponent).max().unwrap_or(0);
-        let encode_weight = |weight: &WideWeight| {
+        let encode_weight = |(weight, original): (&WideWeight, &W)| {
             let depth =
                 if weight.is_zero() { 0 } else { max_exponent.abs_diff(weight.get_top_exponent()) };
-            (weight.mantissa.to_le_bytes(), depth)
+            let mut bytes = weight.mantissa.to_le_bytes().into_vec();
+            original.append_suffix(&mut bytes);
+            (bytes.into(), depth)
         };
         Self {
             variables: table.axes.iter().map(|axis| axis.variable).collect(),
@@ -55,7 +57,7 @@ impl WireTable {
                 .map(|weight| weight.truncation_count)
                 .max()
                 .unwrap_or(0),
-            weights: weights.iter().map(encode_weight).collect(),
+            weights: weights.iter().zip(&table.weights).map(encode_weight).collect(),
         }
     }
 
@@ -68,16 +70,19 @@ impl WireTable {
             .filter(|axes| self.has_shape(axes))
             .ok_or_else(|| create_decoding_error("table"))?;
         let decode_weight = |(bytes, depth): &(Box<[u8]>, u64)| {
-            let mantissa = UBig::from_le_bytes(bytes);
-            let exponent = -((depth + mantissa.bit_len() as u64) as i64);
-            W::from_wide(WideWeight {
-                mantissa,
-                exponent,
-                truncation_count: self.max_truncation_count,
-                precision,
+            W::from_suffixed(bytes, |bytes| {
+                let mantissa = UBig::from_le_bytes(bytes);
+                let exponent = -((depth + mantissa.bit_len() as u64) as i64);
+                WideWeight {
+                    mantissa,
+                    exponent,
+                    truncation_count: self.max_truncation_count,
+                    precision,
+                }
             })
         };
-        let weights = self.weights.iter().map(decode_weight).collect();
+        let weights = self.weights.iter().map(decode_weight).collect::<Option<_>>();
+        let weights = weights.ok_or_else(|| create_decoding_error("weight"))?;
         Ok(Arc::new(Table { axes, sparse_states: self.sparse_states, weights }))
     }
 

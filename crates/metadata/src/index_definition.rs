@@ -41,7 +41,7 @@ impl IndexDefinition {
 
     /// Returns the index of the model's variable names, or `None` if the model has a single home.
     pub fn for_marginals(marginals: &Marginals) -> Option<Self> {
-        let factors = &marginals.factors;
+        let factors = marginals.get_scan()?;
         let (ScanColumn::Stored(column), _) = factors.columns.get(1)? else { return None };
         (factors.homes.len() > 1).then(|| Self::for_variables(factors.table, *column))
     }

@@ -77,7 +77,7 @@ impl Planner<'_> {
             Plan::Let { id, value, body } => self.plan_let(*id, value, body)?,
             Plan::Reference { id, fields } => vec![self.plan_reference(*id, fields)?],
             Plan::Recursive(recursive) => plan_recursive(self, recursive)?,
-            Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)],
+            Plan::Marginals(marginals) => vec![self.plan_marginals(plan, marginals)?],
             Plan::At { .. } | Plan::Exchange(_) | Plan::Lookup(_) | Plan::NodeIndex(_) => {
                 return Err(Error::internal("the planner's input is already distributed"));
             }
@@ -158,19 +158,26 @@ impl Planner<'_> {
     }
 
     /// Inference plans its own messages, in about two round trips over the control tree.
-    fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Rc<Candidate> {
+    fn plan_marginals(&self, plan: &Plan, marginals: &Marginals) -> Result<Rc<Candidate>> {
+        let gather_child = |child| self.gather_cheapest(&self.distribute_plan(child)?);
+        let inputs: Candidates =
+            plan.list_children().into_iter().map(gather_child).try_collect()?;
+        let factors = match marginals.get_scan() {
+            Some(scan) => self.create_scan(scan),
+            None => inputs.last().expect("computed factors are the last child").clone(),
+        };
         // A binary variable with one parent has four rows.
-        let row_count = self.create_scan(&marginals.factors).profile.row_count as usize;
-        let variable_count = marginals.variables.as_ref().map_or(row_count / 4, Vec::len);
+        let row_count = factors.profile.row_count as usize;
+        let variable_count = marginals.arguments.variables.as_ref().map_or(row_count / 4, Vec::len);
+        let leaf = self.create_leaf(plan.clone(), 2.0 * variable_count as f64);
         let mut candidate =
-            Rc::unwrap_or_clone(self.create_leaf(plan.clone(), 2.0 * variable_count as f64));
+            self.create_candidate(plan.clone(), inputs, leaf.nodes.clone(), leaf.profile.clone());
+        candidate.lineage = leaf.lineage;
         for (column, count) in candidate.profile.columns.iter_mut().zip([variable_count, 2]) {
             column.estimate = ColumnEstimate::guess(&column.field.data_type, count as f64);
         }
-        let span = self
-            .network
-            .get_span(self.context.coordinator, &Rc::new(marginals.factors.homes.clone()));
+        let span = self.network.get_span(self.context.coordinator, &factors.nodes);
         candidate.cost.latency_seconds += 4.0 * span.latency_seconds;
-        Rc::new(candidate)
+        Ok(Rc::new(candidate))
     }
 }

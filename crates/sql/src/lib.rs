@@ -7,7 +7,6 @@ mod access;
 mod binder;
 mod context;
 mod decorrelate;
-mod identifier;
 mod normalize;
 mod parser;
 mod plan_factory;
@@ -23,7 +22,7 @@ pub use binder::{
 pub use context::{
     BindContext, CatalogObject, CatalogRelation, Description, ObjectKind, Parameter,
 };
-pub use identifier::format_identifier;
+pub use cutwise_types::format_identifier;
 pub use parser::{
     CatalogFunction, MAX_STATEMENT_BYTES, ParsedStatement, REDACTION_MARKER, parse,
     parse_catalog_functions, summarize_invalid_text, truncate_name,

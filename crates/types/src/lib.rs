@@ -18,6 +18,7 @@ mod quote;
 mod schema;
 pub mod simd;
 mod small_numeric;
+mod sql_identifier;
 mod text;
 mod time_zone;
 mod value;
@@ -38,6 +39,7 @@ pub use quote::{quote_identifier, quote_literal};
 pub use schema::{ColumnSchema, ForeignKey, Retention, TableSchema, ViewEnvironment};
 pub use simd::find_set_indexes;
 pub use small_numeric::SmallNumeric;
+pub use sql_identifier::format_identifier;
 pub use text::{
     format_value, format_value_in_zone, parse_value, parse_value_in_zone, truncate_text,
     write_cell, write_digits, write_value,

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Load only the rows whose column cutwise_node is one of these, separated by commas.
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     only_nodes: Option<Vec<String>>,
-    /// CSV files, Parquet files or dataset directories. Loading stops at the first one that fails.
+    /// CSV, Parquet, BIF or UAI files, or dataset directories. Loading stops at the first one that fails.
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
 }

@@ -58,6 +58,56 @@ fn load_splits_a_file_among_its_homes_and_reports_each() {
 }
 
 #[test]
+fn load_reads_bif_and_uai_models() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    node.run_sql(
+        "CREATE TABLE model (weight FLOAT8, factor_id BIGINT, variables TEXT[], states INTEGER[])",
+    )
+    .unwrap();
+    let load_model = |name: &str, text: &str| {
+        node.run_sql("DELETE FROM model WHERE cutwise_node = current_node()").unwrap();
+        workspace.write_file(name, text);
+        workspace.run_cutwise(&["load", "--dsn", &node.dsn, "--table=model", name])
+    };
+    let build_network = |distribution: &str| {
+        format!(
+            "\u{feff}network \"a grid\" {{ property \"a; b\"; }} // A comment.\r
+             variable v0 {{ type discrete [ 2 ] {{ calm, storm }}; property position = (1, 2); }}
+             variable \"v1\" {{ type discrete[3] {{ <5, 5/9, >=9 }}; }} /* Another. */
+             probability ( v0 ) {{ table 0.75, 0.25; }}
+             probability ( v1 | v0 ) {{ {distribution} }}"
+        )
+    };
+    let uai = "BAYES\n2\n2 3\n2\n1 0\n2 0 1\n\n2 0.75 0.25\n6\n0.5 0.5 0\n0.25 0 0.75\n";
+    for (name, text) in [
+        ("rows.bif", &*build_network("(storm) 0.25, 0, 0.75; (calm) 0.5, 0.5, 0;")),
+        ("default.bif", &build_network("default 0.5, 0.5, 0; (storm) 0.25, 0, 0.75;")),
+        ("table.BIF", &build_network("table 0.5 0.25 0.5 0 0 0.75;")),
+        ("model.uai", uai),
+    ] {
+        load_model(name, text).unwrap();
+        let actual =
+            node.run_sql("SELECT probability FROM marginals('model', ARRAY['v1']) ORDER BY state");
+        assert_eq!(actual.unwrap(), "0.4375 0.375 0.1875", "{name}");
+    }
+    assert_failure(
+        load_model("a.bif", &build_network("(calm) 0.5, 0.5, 0;")),
+        "a.bif: line 5: v1 lacks a row",
+    );
+    assert_failure(
+        load_model("a.bif", &build_network("(gale) 1, 0, 0;")),
+        "a state of v0, found \"gale\"",
+    );
+    assert_failure(load_model("a.uai", &uai.replace("0 0.75", "0")), "found the end of the file");
+    assert_failure(
+        load_model("a.uai", &uai.replace("0.5 0.5", "0.5 -1")),
+        "line 10: expected a finite",
+    );
+}
+
+#[test]
 fn sql_prints_tables_csv_and_json() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();

@@ -42,6 +42,7 @@ pub fn build_internal_call(
             build_pair_lookup(oid, column_number, list_index_definitions(catalog))
         }
         ("format_type", [oid, modifier]) => build_type_name(context, oid, modifier),
+        ("to_json", [value]) => build_json_value(value),
         ("json_build_object", _) => build_json_object(arguments),
         _ => Err(Error::internal(format!("the internal function {name} is not implemented"))),
     }
@@ -140,7 +141,7 @@ fn build_json_value(value: &Expr) -> Result<Expr> {
         text = build_call("||", vec![Expr::text("\""), text])?;
         text = build_call("||", vec![text, Expr::text("\"")])?;
     } else if !data_type.is_text() && !data_type.is_integer() && *data_type != DataType::Boolean {
-        return Err(Error::unsupported(format_args!("type {data_type} in json_build_object")));
+        return Err(Error::unsupported(format_args!("type {data_type} in a JSON object")));
     }
     build_call("coalesce", vec![text, Expr::text("null")])
 }

@@ -14,6 +14,7 @@ mod harness;
 mod healing;
 mod join_techniques;
 mod large_writes;
+mod live_inference;
 mod membership;
 mod misestimates;
 mod other_histories;

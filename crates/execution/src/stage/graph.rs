@@ -105,7 +105,10 @@ impl<'p> Builder<'p> {
                 let is_requester = lookup.requesters.contains(self.rank);
                 self.add_pipeline(&mut stage, &lookup.input, is_requester, scope);
             }
-            Plan::Marginals(_) => {}
+            Plan::Marginals(_) => {
+                let children = root.list_children().into_iter();
+                stage.inputs.extend(children.map(|child| self.add_stage(child, is_active, scope)));
+            }
             Plan::Recursive(recursive) if is_collective(root) => {
                 self.add_pipeline(&mut stage, &recursive.base, is_active, scope);
                 let mut scope = scope.clone();

@@ -114,6 +114,16 @@ pub fn transform_texts(
         (Lower, []) => output.add_parts(texts, |text| text)?.make_ascii_lowercase(),
         (Upper, []) => output.add_parts(texts, |text| text)?.make_ascii_uppercase(),
         (Initcap, []) => write_rows!(|output, text| capitalize_words(output, text)),
+        (QuoteIdentifier, []) => {
+            write_rows!(|output, text| append_text(output, &cutwise_types::format_identifier(text)))
+        }
+        (QuoteJsonKey, []) if texts.contains(&"\0") => {
+            return Err(Error::invalid_parameter("field name must not be null"));
+        }
+        (QuoteJsonKey, []) => write_rows!(|output, text| append_text(
+            output,
+            &serde_json::Value::from(text).to_string()
+        )),
         (Reverse, []) => write_rows!(|output, text| match text.is_ascii() {
             true => output.extend(text.bytes().rev()),
             false => append_text(output, &text.chars().rev().collect::<String>()),

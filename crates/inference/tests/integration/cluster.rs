@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{Marginals, Scan, ScanColumn};
 use cutwise_collective::{Communicator, LocalNetwork};
 use cutwise_disk::MemoryDisk;
-use cutwise_expression::{ColumnId, Field};
 use cutwise_holders::{HolderMap, Holders, Sides, compute_text_code};
-use cutwise_inference::{InferenceCache, RankInput, SectionStore, compute_marginals};
+use cutwise_inference::{
+    InferenceCache, InferenceQuery, RankInput, SectionStore, StoredModel, compute_marginals,
+};
 use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, TableSnapshot};
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, DataType, NodeId, Result, TableId, Value};
+use cutwise_types::{Batch, NodeId, Result, TableId, Value};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -27,6 +27,7 @@ pub struct Cluster {
     pub caches: Vec<Arc<InferenceCache>>,
     pub model_tree: Arc<Tree>,
     pub control_tree: Tree,
+    pub is_max_product: bool,
     /// The most payload bytes that one rank sent to another during the last query.
     pub max_link_bytes: usize,
     holders: Vec<Arc<HolderMap>>,
@@ -99,6 +100,7 @@ impl Cluster {
             caches: fragments.iter().map(|_| create_cache()).collect(),
             model_tree: draw_tree(fragments.len(), rng).into(),
             control_tree: draw_tree(fragments.len(), rng),
+            is_max_product: false,
             max_link_bytes: 0,
             holders: Vec::new(),
             next_row_id: 0,
@@ -202,7 +204,11 @@ impl Cluster {
         Ok(batches.iter().flat_map(Batch::to_rows).map(convert_row).collect())
     }
 
-    async fn run_rank(&self, communicator: Communicator, query: Arc<Marginals>) -> Result<Batch> {
+    async fn run_rank(
+        &self,
+        communicator: Communicator,
+        query: Arc<InferenceQuery>,
+    ) -> Result<Batch> {
         let index = communicator.rank().index();
         let input = RankInput {
             query,
@@ -216,22 +222,16 @@ impl Cluster {
         Ok(batch)
     }
 
-    fn build_query(&self, names: Option<&[&str]>, evidence: &[(&str, i32)]) -> Marginals {
-        let types = [
-            DataType::BigInt,
-            DataType::Text.to_array(),
-            DataType::Integer.to_array(),
-            DataType::Double,
-        ];
-        let build_column = |(index, data_type)| {
-            (ScanColumn::Stored(index), Field::new(ColumnId(index as u32), data_type))
-        };
-        let columns = types.into_iter().enumerate().map(build_column).collect();
-        Marginals {
-            factors: Scan { table: TableId(1), columns, homes: self.model_tree.list_members() },
+    fn build_query(&self, names: Option<&[&str]>, evidence: &[(&str, i32)]) -> InferenceQuery {
+        InferenceQuery {
+            stored_model: Some(StoredModel {
+                table: TableId(1),
+                column_indexes: [0, 1, 2, 3],
+                view_name: None,
+            }),
+            is_max_product: self.is_max_product,
             variables: names.map(|names| names.iter().map(|&name| name.into()).collect()),
             evidence: evidence.iter().map(|&(name, state)| (name.into(), state)).collect(),
-            fields: Vec::new(),
         }
     }
 }

@@ -5,6 +5,7 @@ mod errors;
 mod exactness;
 mod mesh;
 mod models;
+mod most_probable;
 mod oracle;
 mod reuse;
 mod scale;

@@ -2,13 +2,13 @@
 //! their partial states merge in any order.
 
 use cutwise_algebra::{AggregateCall, AggregateFunction, SortKey};
-use cutwise_expression::{Coercion, Expr, Finalizer, Function, fold_constants};
+use cutwise_expression::{Coercion, Expr, Finalizer, Function, TextFunction, fold_constants};
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use super::comparison::list_row_elements;
 use super::function::Call;
 use super::scope::Clause;
-use super::{Binder, reject_features};
+use super::{Binder, get_json_type, reject_features};
 
 #[derive(Clone, Copy)]
 enum Definition {
@@ -18,6 +18,7 @@ enum Definition {
     /// Takes `(y, x)`, and skips the rows in which either is NULL.
     Bivariate(Finalizer, &'static [Term]),
     PairCount,
+    JsonObject,
 }
 
 /// A sum of products of the arguments with these indexes.
@@ -58,6 +59,7 @@ fn find_definition(name: &str) -> Option<Definition> {
         "regr_avgx" => Bivariate(Finalizer::Average, &[&[X]]),
         "regr_avgy" => Bivariate(Finalizer::Average, &[&[Y]]),
         "regr_count" => PairCount,
+        "json_object_agg" => JsonObject,
         _ => return None,
     })
 }
@@ -83,6 +85,11 @@ impl LoweredAggregate {
     pub fn into_expr(self, add_call: impl FnMut(AggregateCall) -> Expr) -> Expr {
         let mut columns: Vec<Expr> = self.calls.into_iter().map(add_call).collect();
         match self.finalizer {
+            Some((function, data_type)) if data_type == get_json_type() => {
+                let append = |left, right| Expr::call(function, vec![left, right], DataType::Text);
+                append(append(Expr::text("{ "), columns.remove(0)), Expr::text(" }"))
+                    .cast_to(data_type)
+            }
             Some((function, data_type)) => Expr::call(function, columns, data_type),
             None => columns.remove(0),
         }
@@ -135,9 +142,39 @@ impl Binder<'_> {
                 lower_bivariate(Some(finalizer), terms, template.clone())?
             }
             (Definition::PairCount, [_, _]) => lower_bivariate(None, &[], template.clone())?,
+            (Definition::JsonObject, [key, value]) => {
+                Some(self.lower_json_object(key, value, &template)?)
+            }
             _ => None,
         };
         lowered.ok_or_else(|| call.create_signature_error(&template.arguments))
+    }
+
+    /// Lowers `json_object_agg` to a `string_agg` of the object's members.
+    fn lower_json_object(
+        &self,
+        key: &Expr,
+        value: &Expr,
+        template: &AggregateCall,
+    ) -> Result<LoweredAggregate> {
+        let is_plain_key = key.get_type().is_text() || key.get_type().is_integer();
+        reject_features(&[
+            (template.is_distinct, "DISTINCT in json_object_agg"),
+            (!is_plain_key, "a JSON key other than text or an integer"),
+        ])?;
+        let key =
+            crate::predicate::build_coalesce(key.clone().cast_to(DataType::Text), Expr::text("\0"));
+        let key = self.resolver.resolve_call("_json_key", vec![key])?;
+        let value = self.context.build_internal_call("to_json", std::slice::from_ref(value))?;
+        let member = self.resolver.resolve_call("concat", vec![key, Expr::text(" : "), value])?;
+        let call = AggregateCall {
+            function: AggregateFunction::StringAgg,
+            arguments: vec![member, Expr::text(", ")],
+            data_type: DataType::Text,
+            ..template.clone()
+        };
+        let finalizer = Some((Function::Text(TextFunction::Append), get_json_type()));
+        Ok(LoweredAggregate { calls: vec![call], finalizer })
     }
 
     /// Returns a `count` with the arguments and clauses of `call`.

@@ -8,6 +8,7 @@ mod cte;
 mod data_type;
 mod definition;
 mod expression;
+mod factor_model;
 mod from;
 mod function;
 mod grouping;

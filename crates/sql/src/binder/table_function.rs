@@ -44,8 +44,8 @@ impl Binder<'_> {
 
     pub(super) fn bind_table_function(&mut self, call: &TableCall) -> Result<Relation> {
         let TableCall { name, arguments, has_ordinality, alias } = call;
-        if name == "marginals" && !has_ordinality {
-            return self.bind_marginals(arguments);
+        if matches!(&**name, "marginals" | "most_probable_states") && !has_ordinality {
+            return self.bind_inference(name, arguments);
         }
         let arity = if name == "unnest" { 1 } else { arguments.len().max(1) };
         let arrays =

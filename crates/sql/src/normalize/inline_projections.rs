@@ -41,7 +41,9 @@ fn substitute_definitions(plan: Plan, definitions: &Definitions) -> Plan {
 fn remove_projections(plan: Plan) -> (Plan, Definitions) {
     let mut definitions = Definitions::new();
     let plan = match plan {
-        Plan::UnionAll { .. } | Plan::Recursive(_) => plan.map_children(inline_projections),
+        Plan::UnionAll { .. } | Plan::Recursive(_) | Plan::Marginals(_) => {
+            plan.map_children(inline_projections)
+        }
         Plan::Let { id, value, mut body } => {
             (*body, definitions) = remove_projections(*body);
             Plan::Let { id, value: Box::new(inline_projections(*value)), body }

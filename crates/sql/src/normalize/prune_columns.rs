@@ -63,6 +63,12 @@ impl Pruner {
                 retain_masked(fields, &mask);
                 return plan.map_children(|input| self.prune_to_mask(input, &mask));
             }
+            Plan::Marginals(_) => {
+                return plan.map_children(|child| {
+                    let mask = vec![true; child.get_fields().len()];
+                    self.prune_to_mask(child, &mask)
+                });
+            }
             Plan::Reference { id, ref fields } => {
                 let mask = self.read_masks.entry(id).or_insert_with(|| build_mask(fields));
                 merge_mask(mask, &build_mask(fields));

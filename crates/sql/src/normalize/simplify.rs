@@ -27,7 +27,7 @@ pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
             (!inputs.is_empty()).then_some(Plan::UnionAll { inputs, fields })
         }
         Plan::Aggregate(aggregate) => simplify_aggregate(*aggregate),
-        Plan::Let { .. } => Some(plan),
+        Plan::Let { .. } | Plan::Marginals(_) => Some(plan),
         _ if plan.list_children().first().is_some_and(|input| has_no_rows(input)) => None,
         Plan::Filter { input, predicate } => match simplify_predicate(predicate) {
             predicate @ Expr::Literal { .. } => predicate.is_true().then_some(*input),

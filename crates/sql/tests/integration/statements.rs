@@ -102,9 +102,9 @@ fn marginals_binds_variables_evidence_and_scope() {
     let Plan::Marginals(marginals) = query.plan.list_children()[0] else {
         panic!("{}", query.plan)
     };
-    assert_eq!(marginals.variables, Some(vec!["a".into()]));
-    assert_eq!(marginals.evidence, [("storm".into(), 1)]);
-    assert_eq!(marginals.factors.homes, NodeSet::single(NodeId(1)));
+    assert_eq!(marginals.arguments.variables, Some(vec!["a".into()]));
+    assert_eq!(marginals.arguments.evidence, [("storm".into(), 1)]);
+    assert_eq!(marginals.get_scan().unwrap().homes, NodeSet::single(NodeId(1)));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Prints identifiers as PostgreSQL's catalog functions do.
 
-use cutwise_types::quote_identifier;
+use crate::quote_identifier;
 
 /// The keywords of PostgreSQL 15 that are not valid as a name in every position.
 const RESTRICTED_KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric \

@@ -1,0 +1,71 @@
+//! Inference over views, with arguments from subqueries.
+
+use cutwise_engine::TestCluster;
+
+use crate::harness::{check_script, start_cluster};
+
+/// Two nodes each have a factor with `factor_id` 1.
+async fn start_with_model() -> TestCluster {
+    let cluster = start_cluster().await;
+    let script = "0: CREATE TABLE model (note TEXT, factor_id BIGINT, variables TEXT[], states INTEGER[], weight FLOAT8) => CREATE TABLE
+        0: CREATE TABLE status (variable TEXT, state INTEGER) => CREATE TABLE
+        1: INSERT INTO model VALUES ('prior', 1, '{storm}', '{0}', 0.75), ('prior', 1, '{storm}', '{1}', 0.25) => INSERT 0 2
+        2: INSERT INTO model SELECT NULL, 1, '{storm,feeder}', ARRAY[id / 2, id % 2], (ARRAY[0.875, 0.125, 0.25, 0.75])[id + 1] FROM generate_series(0, 3) AS id => INSERT 0 4";
+    check_script(&cluster, script).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn arguments_come_from_subqueries_of_the_same_snapshot() {
+    let script = r#"0: CREATE VIEW risk AS SELECT probability FROM marginals('model', (SELECT array_agg(DISTINCT variables[1]) FROM model), (SELECT json_object_agg(variable, state) FROM status)) WHERE state = 1 => CREATE VIEW
+        0: SELECT * FROM risk => [0.25]
+        0: SELECT * FROM most_probable_states('model', NULL) ORDER BY 1 => [feeder|0, storm|0]
+        3: INSERT INTO status VALUES ('feeder', 1) => INSERT 0 1
+        0: SELECT * FROM risk => [0.6666666666666666]
+        1: SET cutwise.force_streaming = on; SELECT * FROM risk => [0.6666666666666666]
+        0: WITH observed AS (SELECT json_object_agg(variable, state) AS evidence FROM status) SELECT * FROM most_probable_states('model', ARRAY['storm'], (SELECT evidence FROM observed)), observed => [storm|1|{ "feeder" : 1 }]
+        2: BEGIN; INSERT INTO status VALUES ('feeder', 0); SELECT * FROM risk => 22000 probability zero
+        0: INSERT INTO status VALUES (NULL, 0); SELECT * FROM risk => 22023 field name must not be null
+        0: INSERT INTO status VALUES ('storm', NULL); SELECT * FROM risk => 22023 integer states
+        0: SELECT * FROM status, marginals('model', ARRAY[status.variable]) => 0A000 column reference"#;
+    check_script(&start_with_model().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_is_a_model_whose_factors_keep_their_homes() {
+    let cluster = start_with_model().await;
+    for (definition, expected) in [
+        (
+            "SELECT factor_id, variables, states, CASE note WHEN 'prior' THEN 1 ELSE weight END AS weight FROM model",
+            "0.4375",
+        ),
+        ("SELECT * FROM model WHERE note IS NULL OR states[1] = 1", "0.75"),
+        (
+            "SELECT * FROM model UNION ALL VALUES ('', 1, '{storm}'::text[], '{0}'::integer[], 1)",
+            "0.125",
+        ),
+        (
+            "SELECT factor_id, variables, states, coalesce(prior, weight) AS weight FROM model LEFT JOIN (VALUES ('prior', 1::float8)) AS priors (note, prior) USING (note)",
+            "0.4375",
+        ),
+        ("SELECT DISTINCT cutwise_node, * FROM model", "0.28125"),
+    ] {
+        let script = format!(
+            "0: DROP VIEW IF EXISTS scenario; CREATE VIEW scenario AS {definition} => CREATE VIEW
+             3: SELECT probability FROM marginals('scenario', ARRAY['feeder']) WHERE state = 1 => [{expected}]
+             3: SELECT probability FROM marginals('model', ARRAY['feeder']) WHERE state = 1 => [0.28125]"
+        );
+        check_script(&cluster, &script).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_changes_rows_of_a_fragment_that_has_sections() {
+    let script = "2: INSERT INTO model SELECT NULL, 2 + id / 2, ARRAY['v' || id / 2], ARRAY[id % 2], 1 FROM generate_series(0, 19999) AS id => INSERT 0 20000
+        0: CREATE VIEW scenario AS SELECT factor_id, variables, states, CASE WHEN variables = '{v7}' THEN weight + 2 * states[1] ELSE weight END AS weight FROM model => CREATE VIEW
+        0: SELECT probability FROM marginals('model', ARRAY['v7']) => [0.5, 0.5]
+        0: SELECT probability FROM marginals('scenario', ARRAY['v7']) ORDER BY state => [0.25, 0.75]
+        0: SELECT * FROM most_probable_states('scenario', NULL) WHERE state <> 0 => [v7|1]
+        0: SELECT count(*), max(state) FROM most_probable_states('model', NULL) => [10002|0]";
+    check_script(&start_with_model().await, script).await;
+}
