@@ -22,6 +22,12 @@ public class JdbcClient {
             printRows("column", metadata.getColumns(null, "public", TABLE, "%"),
                 "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "IS_NULLABLE");
             printRows("key", metadata.getPrimaryKeys(null, "public", TABLE), "COLUMN_NAME");
+            connection.createStatement().execute("CREATE TABLE jdbc_notes (reading BIGINT REFERENCES " + TABLE + ")");
+            printRows("schema", metadata.getSchemas(), "TABLE_SCHEM");
+            printRows("reference", metadata.getImportedKeys(null, "public", "jdbc_notes"),
+                "FKCOLUMN_NAME", "PKTABLE_NAME", "PKCOLUMN_NAME");
+            printRows("index", metadata.getIndexInfo(null, "public", TABLE, false, true), "INDEX_NAME", "COLUMN_NAME");
+            printRows("type", metadata.getTypeInfo(), "TYPE_NAME", "DATA_TYPE");
         }
     }
 

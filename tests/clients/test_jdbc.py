@@ -16,7 +16,9 @@ def test_driver_creates_loads_and_queries_a_table(dsn):
     output = subprocess.check_output(
         [*command, jdbc_url, url.username, url.password], text=True
     )
-    assert output.splitlines() == [
+    lines = output.splitlines()
+    assert {"type int8 -5", "type uuid 1111", "type _interval 2003"} <= set(lines)
+    assert [line for line in lines if not line.startswith("type ")] == [
         *["100 4.950 2024-02-29T12:00 meter 99"] * 7,
         "fetched 100",
         "table jdbc_readings TABLE",
@@ -25,4 +27,8 @@ def test_driver_creates_loads_and_queries_a_table(dsn):
         "column taken_at timestamp 29 YES",
         "column name varchar 20 YES",
         "key id",
+        "schema pg_catalog",
+        "schema public",
+        "reference reading jdbc_readings id",
+        "index jdbc_readings_pkey id",
     ]

@@ -121,6 +121,11 @@ pub enum CatalogChange {
     },
     /// Moves one vote, if the mesh has room for a wider spacing of the voters.
     SpreadVoters,
+    /// Fails with 40001 unless the current definition equals `old`, apart from its id.
+    ReplaceTable {
+        old: Arc<TableSchema>,
+        new: Arc<TableSchema>,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -170,6 +175,7 @@ impl CatalogSnapshot {
             SetRetention { table_name, retention } => {
                 self.get_table_mut(table_name).map(|table| table.retention = retention.clone())
             }
+            ReplaceTable { old, new } => self.replace_table(old, new),
             CreateView { view, or_replace } => self.create_view(view, *or_replace),
             DropView { name, if_exists, cascade } => match self.views.remove(name) {
                 Some(_) => self.drop_dependent_objects(name, *cascade),
@@ -231,8 +237,8 @@ impl CatalogSnapshot {
             Transaction { id, changes } => {
                 let previous_tables = self.tables.clone();
                 changes.iter().try_for_each(|change| self.apply_in_place(change))?;
-                for (name, table) in &previous_tables {
-                    if self.get_table(name).is_none_or(|current| current.id != table.id) {
+                for table in previous_tables.values() {
+                    if self.get_table_by_id(table.id).is_none() {
                         self.keep_dropped_table(table, *id);
                     }
                 }

@@ -17,6 +17,7 @@ mod identity;
 mod placement;
 mod recovery_state;
 mod snapshot;
+mod table_replacement;
 mod voters;
 
 pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};

@@ -22,6 +22,8 @@ impl Session {
         let user = self.get_user();
         let is_open_to_all = match statement {
             Insert(_) | Update(_) | Delete(_) | Truncate(_) | CopyIn(_) => true,
+            Statement::CreateFilledTable { is_temporary, .. } => *is_temporary,
+            Statement::DropTemporaryTables(_) => true,
             Access(AccessStatement::AlterRole { name, change: RoleChange::Options(options) }) => {
                 name.as_ref().is_none_or(|name| *name == *user)
                     && options.attributes.is_empty()

@@ -11,7 +11,7 @@ use cutwise_sql::{
     BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
     OutputColumn, ParsedStatement, Privilege,
 };
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TimeZone};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone};
 use parking_lot::Mutex;
 
 use crate::Node;
@@ -39,6 +39,7 @@ pub struct SessionContext {
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
     pub activity: Option<Arc<ActivityReport>>,
     pub process_id: i32,
+    pub temporary_tables: Vec<Arc<TableSchema>>,
     pub user: Arc<str>,
     pub is_administrator: bool,
     pub settings: Settings,
@@ -59,6 +60,7 @@ impl SessionContext {
             requested_activity: Arc::default(),
             activity: None,
             process_id: 0,
+            temporary_tables: Vec::new(),
             user: "".into(),
             is_administrator: true,
             settings: Settings::default(),
@@ -113,6 +115,10 @@ impl BindContext for SessionContext {
         let message =
             format!("permission denied for {kind} {relation}: role \"{user}\" lacks {privilege}");
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    fn get_temporary_table(&self, name: &str) -> Option<Arc<TableSchema>> {
+        self.temporary_tables.iter().find(|table| table.name == name).cloned()
     }
 
     fn get_nodes(&self) -> NodeSet {

@@ -189,7 +189,7 @@ fn find_committed_table(
     written: &TableSchema,
 ) -> Result<Arc<TableSchema>> {
     let table = if written.id < FIRST_PROVISIONAL_TABLE_ID {
-        catalog.get_table_by_id(written.id)
+        catalog.get_table_by_id(written.id).filter(|table| table.primary_key == written.primary_key)
     } else {
         catalog.get_table(&written.name).filter(|table| {
             table.columns.starts_with(&written.columns)

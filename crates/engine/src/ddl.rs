@@ -20,6 +20,19 @@ impl Session {
         &mut self,
         mut statement: Statement,
     ) -> Result<StatementResult> {
+        if self.get_routed_home().is_some() {
+            return Err(Error::unsupported("DDL in a transaction that writes to another node"));
+        }
+        if let Statement::ReplaceTable { old, new } = &statement
+            && old.primary_key != new.primary_key
+        {
+            Box::pin(self.validate_primary_key(old, &new.primary_key)).await?;
+            let is_committed = old.id < FIRST_PROVISIONAL_TABLE_ID;
+            self.transaction
+                .writes
+                .keyed_table_names
+                .extend(is_committed.then(|| old.name.clone()));
+        }
         let catalog = match self.transaction.writes.catalog.clone() {
             Some(catalog) => catalog,
             None => {
@@ -61,6 +74,14 @@ impl Session {
         writes.tables.retain(|&id, _| {
             changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
         });
+        if let CatalogChange::ReplaceTable { old, new } = &change {
+            let names = writes.keyed_table_names.iter_mut().filter(|name| **name == old.name);
+            names.for_each(|name| name.clone_from(&new.name));
+            writes
+                .tables
+                .entry(old.id)
+                .and_modify(|table| Arc::make_mut(table).schema = new.clone());
+        }
         writes.catalog = Some(Arc::new(changed));
         let confirmation = build_retention_confirmation(&change);
         writes.catalog_changes.push(change);
@@ -87,6 +108,9 @@ pub fn build_catalog_change(
             CatalogChange::AddColumn { table_name: table.name.clone(), column, if_not_exists },
             "ALTER TABLE",
         ),
+        Statement::ReplaceTable { old, new } => {
+            (CatalogChange::ReplaceTable { old, new }, "ALTER TABLE")
+        }
         Statement::SetRetention { table, retention } => (
             CatalogChange::SetRetention { table_name: table.name.clone(), retention },
             "ALTER TABLE",

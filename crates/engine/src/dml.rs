@@ -9,6 +9,7 @@ use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
 use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 
 use crate::routing::{Operation, encode_rows};
+use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 use crate::transaction::TransactionStatus;
 use crate::upsert::upsert_rows;
 use crate::write_set::TableWrites;
@@ -30,7 +31,7 @@ impl Session {
         let is_bulk =
             on_conflict.is_none() && returning.is_none() && rows.row_count > MAX_ROUTED_ROW_COUNT;
         match home {
-            Some(home) if !self.select_home(home)? => {
+            Some(home) if !self.select_home(&table, home)? => {
                 let on_conflict = on_conflict.map(|clause| clause.with_home(&self.node.get_name()));
                 rows = self.insert_rows(&table, rows, on_conflict).await?;
             }
@@ -51,8 +52,9 @@ impl Session {
         is_update: bool,
     ) -> Result<StatementResult> {
         let rows = match modification.home {
-            Some(home) if self.select_home(home)? => {
+            Some(home) if self.select_home(&modification.table, home)? => {
                 let Modification { table, plan, returning, .. } = modification;
+                let plan = self.inline_provisional_tables(plan)?;
                 let operation = Operation::Modify { table: table.id, is_update, plan, returning };
                 return self.forward_statement(home, operation).await;
             }
@@ -71,8 +73,8 @@ impl Session {
         &mut self,
         deletes: Vec<Modification>,
     ) -> Result<StatementResult> {
-        self.select_home(self.node.get_id())?;
         for delete in &deletes {
+            self.select_home(&delete.table, self.node.get_id())?;
             self.delete_matching_rows(delete).await?;
         }
         Ok(StatementResult::from_tag("TRUNCATE TABLE"))
@@ -97,7 +99,7 @@ impl Session {
                 None => Some(self.node.get_id()),
             };
             match home {
-                Some(home) if self.select_home(home)? => {
+                Some(home) if self.select_home(&copy.table, home)? => {
                     self.forward_rows(home, copy.table.id, &rows).await
                 }
                 Some(_) => self.buffer_copied_rows(&copy.table, rows).await,
@@ -124,7 +126,9 @@ impl Session {
         let transaction = &self.transaction;
         let writes = &transaction.writes.tables[&table.id];
         // A savepoint could not undo a spill, and DDL could still change the table.
-        let can_spill = transaction.savepoints.is_empty() && transaction.writes.catalog.is_none();
+        let can_spill = transaction.savepoints.is_empty()
+            && transaction.writes.catalog.is_none()
+            && table.id < FIRST_TEMPORARY_TABLE_ID;
         if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
             self.spill_rows(table).await?;
         }
@@ -133,7 +137,7 @@ impl Session {
 
     /// A node with an old disk may bind a statement before it knows every node. Its catalog is
     /// current once it has read a fragment.
-    async fn evaluate_source(&mut self, plan: Plan) -> Result<Batch> {
+    pub(crate) async fn evaluate_source(&mut self, plan: Plan) -> Result<Batch> {
         let has_scan = !plan.list_scans().is_empty();
         let rows = self.evaluate_plan(plan).await?;
         let list_current_nodes = || self.node.catalog.get_snapshot().list_started_nodes();
@@ -147,6 +151,7 @@ impl Session {
     /// Returns the columns that follow the row id in the plan's output.
     async fn delete_matching_rows(&mut self, modification: &Modification) -> Result<Batch> {
         let mut rows = self.evaluate_source(modification.plan.clone()).await?;
+        self.check_key_is_unchanged(&modification.table)?;
         let row_ids = rows.columns.remove(0);
         self.modify_writes(&modification.table, move |writes| {
             writes
@@ -158,17 +163,19 @@ impl Session {
     }
 
     /// Returns the rows that were written.
-    async fn insert_rows(
+    pub(crate) async fn insert_rows(
         &mut self,
         table: &Arc<TableSchema>,
         rows: Batch,
         on_conflict: Option<OnConflict>,
     ) -> Result<Batch> {
+        self.check_key_is_unchanged(table)?;
         check_not_null(table, &rows)?;
         // The store checks primary keys at commit. A longer transaction also checks them here, so
         // that the offending statement fails.
         let checks_early = self.transaction.status != TransactionStatus::Idle
-            || self.transaction.writes.catalog.is_some();
+            || self.transaction.writes.catalog.is_some()
+            || table.id >= FIRST_TEMPORARY_TABLE_ID;
         let writes = self.get_table_writes(table);
         if table.primary_key.is_empty()
             || (on_conflict.is_none() && (!checks_early || writes.is_spilled))
@@ -202,10 +209,23 @@ impl Session {
         Ok(result)
     }
 
+    /// Fails if `table` got its primary key after the transaction's earlier writes to it.
+    fn check_key_is_unchanged(&self, table: &TableSchema) -> Result<()> {
+        let writes = self.transaction.writes.tables.get(&table.id);
+        if writes.is_none_or(|writes| writes.schema.primary_key == table.primary_key) {
+            return Ok(());
+        }
+        let message =
+            format!("a concurrent transaction changed the primary key of \"{}\"", table.name);
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
+    }
+
     fn get_table_writes(&mut self, table: &Arc<TableSchema>) -> &mut TableWrites {
         let entry = self.transaction.writes.tables.entry(table.id);
-        let writes =
-            Arc::make_mut(entry.or_insert_with(|| Arc::new(TableWrites::new(table.clone()))));
+        let writes = Arc::make_mut(entry.or_insert_with(|| {
+            let temporary_rows = self.temporary_tables.tables.get(&table.id).cloned();
+            temporary_rows.unwrap_or_else(|| Arc::new(TableWrites::new(table.clone())))
+        }));
         writes.schema = table.clone();
         writes
     }
@@ -235,10 +255,12 @@ impl Session {
 }
 
 pub fn check_not_null(table: &TableSchema, rows: &Batch) -> Result<()> {
-    let mut columns = table.columns.iter().zip(&rows.columns);
-    match columns.find(|(schema, column)| !schema.is_nullable && column.count_nulls() > 0) {
+    let mut columns = table.columns.iter().zip(&rows.columns).enumerate();
+    match columns
+        .find(|(index, (_, column))| table.requires_value(*index) && column.count_nulls() > 0)
+    {
         None => Ok(()),
-        Some((column, _)) => Err(Error::new(
+        Some((_, (column, _))) => Err(Error::new(
             SqlState::NOT_NULL_VIOLATION,
             format!(
                 "null value in column \"{}\" of relation \"{}\" violates not-null constraint",

@@ -36,6 +36,7 @@ impl Session {
             Some(&Scan { table, ref homes, .. })
                 if is_readable && *homes == NodeSet::single(self.node.get_id()) =>
             {
+                self.claim_snapshot()?;
                 self.stream_fragment(query.plan, table).await?
             }
             _ => {

@@ -27,9 +27,11 @@ pub fn create_genesis(
 }
 
 fn add_relation(catalog: &CatalogSnapshot, statement: Statement) -> Result<Arc<CatalogSnapshot>> {
-    if !matches!(statement, Statement::CreateTable { .. } | Statement::CreateView { .. }) {
+    if !matches!(statement, Statement::CreateTable { .. } | Statement::CreateView { .. })
+        && !matches!(&statement, Statement::ReplaceTable { old, new } if old.columns == new.columns)
+    {
         return Err(Error::unsupported(
-            "in an initial schema, a statement other than CREATE TABLE or CREATE VIEW",
+            "in an initial schema, a statement other than CREATE TABLE, CREATE VIEW or ALTER TABLE that adds a key",
         ));
     }
     let (change, _) = build_catalog_change(statement, "", 0)?;

@@ -1,6 +1,7 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
 mod activity;
+mod added_keys;
 mod audit_log;
 mod authorization;
 mod bind_context;
@@ -34,6 +35,7 @@ mod session;
 mod settings;
 mod system_tables;
 mod table_locks;
+mod temporary_tables;
 mod test_cluster;
 mod transaction;
 mod upsert;

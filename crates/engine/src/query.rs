@@ -31,6 +31,9 @@ impl Session {
         // while the fragment is catching up.
         let reads_committed_table =
             query.plan.list_scans().iter().any(|scan| scan.table < FIRST_PROVISIONAL_TABLE_ID);
+        if reads_committed_table {
+            self.claim_snapshot()?;
+        }
         let batch = if reads_committed_table && self.transaction.writes.catalog.is_none() {
             self.evaluate_in_mesh(query.plan).await?
         } else {
@@ -77,6 +80,7 @@ impl Session {
 
     async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
         if let Some(home) = self.find_query_home(&plan) {
+            let plan = self.inline_provisional_tables(plan)?;
             return Box::pin(self.forward_query(home, plan)).await;
         }
         // A query that waits for other nodes must not block this node's writers.
@@ -160,18 +164,18 @@ impl Session {
         );
         for &table in tables {
             let snapshot = committed.get(&table).cloned().unwrap_or_default();
-            context.tables.insert(
-                table,
-                Arc::new(self.transaction.writes.overlay_snapshot(table, snapshot)?),
-            );
+            let snapshot = match self.list_temporary_tables().get(&table) {
+                Some(rows) => rows.overlay_snapshot(snapshot)?,
+                None => self.transaction.writes.overlay_snapshot(table, snapshot)?,
+            };
+            context.tables.insert(table, Arc::new(snapshot));
         }
         Ok(context)
     }
 
     fn build_request(&self, plan: Plan) -> Result<QueryRequest> {
         let writes = &self.transaction.writes;
-        let plan =
-            if writes.catalog.is_some() { self.inline_provisional_tables(plan)? } else { plan };
+        let plan = self.inline_provisional_tables(plan)?;
         let reads_own_writes =
             plan.list_scans().iter().any(|scan| writes.tables.contains_key(&scan.table));
         let overlay = reads_own_writes.then(|| {
@@ -204,7 +208,7 @@ impl Session {
     }
 
     /// Replaces the scans of tables that no other node knows yet with their rows.
-    fn inline_provisional_tables(&self, plan: Plan) -> Result<Plan> {
+    pub(crate) fn inline_provisional_tables(&self, plan: Plan) -> Result<Plan> {
         match &plan {
             Plan::Scan(scan) if scan.table >= FIRST_PROVISIONAL_TABLE_ID => {
                 let relation = execute_local(
@@ -218,7 +222,7 @@ impl Session {
                     .get_scan()
                     .is_some_and(|scan| scan.table >= FIRST_PROVISIONAL_TABLE_ID) =>
             {
-                Err(Error::unsupported("marginals over a table that is not committed yet"))
+                Err(Error::unsupported("marginals over a temporary or uncommitted table"))
             }
             _ => plan.try_map_children(|child| self.inline_provisional_tables(child)),
         }

@@ -25,6 +25,7 @@ use crate::routing::Binding;
 use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
 };
+use crate::temporary_tables::TemporaryTables;
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
@@ -53,6 +54,7 @@ pub struct Session {
     pub(crate) login: Option<Login>,
     pub prepared_statements: PreparedStatements,
     pub(crate) cursors: BTreeMap<String, Cursor>,
+    pub(crate) temporary_tables: TemporaryTables,
     pub(crate) initial_settings: Settings,
     pub(crate) committed_settings: Settings,
     pub(crate) transaction: Transaction,
@@ -93,6 +95,7 @@ impl Session {
             node,
             prepared_statements: PreparedStatements::default(),
             cursors: BTreeMap::new(),
+            temporary_tables: TemporaryTables::default(),
             initial_settings: settings.clone(),
             committed_settings: settings,
             transaction: Transaction::default(),
@@ -381,9 +384,10 @@ impl Session {
             Statement::SetTopology { json, is_forced } => {
                 self.set_topology(json, is_forced).await?
             }
-            _ if self.get_routed_home().is_some() => {
-                return Err(Error::unsupported("DDL in a transaction that writes to another node"));
+            Statement::CreateFilledTable { schema, if_not_exists, is_temporary, source } => {
+                self.create_filled_table(schema, if_not_exists, is_temporary, source).await?
             }
+            Statement::DropTemporaryTables(tables) => self.drop_temporary_tables(tables),
             ddl => self.execute_ddl(ddl).await?,
         }))
     }
@@ -396,6 +400,7 @@ impl Session {
         self.reset_settings(None)?;
         self.deallocate_statements(None)?;
         self.close_cursors(None)?;
+        self.drop_temporary_tables(self.list_temporary_tables().into_keys());
         Ok(StatementResult::from_tag("DISCARD ALL"))
     }
 
@@ -458,6 +463,11 @@ impl Session {
             requested_activity: Arc::default(),
             activity: None,
             process_id: self.entry.process_id,
+            temporary_tables: self
+                .list_temporary_tables()
+                .values()
+                .map(|table| table.schema.clone())
+                .collect(),
             user: self.get_user(),
             is_administrator: self.is_administrator(),
             prepared_statements: self.prepared_statements.clone(),

@@ -97,6 +97,8 @@ const DEFINITIONS: &[Definition] = &[
     define("integer_datetimes", "on", Domain::Fixed(&[]), "Timestamps are integers."),
     define("standard_conforming_strings", "on", Domain::Fixed(&["true"]), "A backslash in a string literal is an ordinary character."),
     define("max_identifier_length", "63", Domain::Fixed(&[]), "The longest identifier that clients should generate."),
+    define("max_index_keys", "32", Domain::Fixed(&[]), "The most key columns that clients should list."),
+    define("jit", "off", Domain::Fixed(&["false"]), "No query is compiled to machine code."),
     define("search_path", "public", Domain::Fixed(&["public, pg_catalog", "$user, public", "\"$user\", public"]), "The only schema of user tables."),
     define("transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
     define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),

@@ -53,6 +53,9 @@ pub struct Transaction {
     pub restored_savepoint_id: Option<u64>,
     /// Whether a statement has run for which PostgreSQL takes a snapshot.
     pub has_snapshot: bool,
+    /// Under `REPEATABLE READ`, how many more statements may read tables. No snapshot outlasts its
+    /// statement, so there is only one.
+    pub remaining_read_count: Option<usize>,
 }
 
 /// `None` where the transaction changed nothing.
@@ -105,9 +108,20 @@ impl Session {
     /// As [`Self::commit_implicit_transaction`], but logs no error, because the caller may retry.
     pub(crate) async fn attempt_implicit_commit(&mut self) -> Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
+            let temporary_tables = self
+                .detach_temporary_tables()
+                .await
+                .inspect_err(|_| self.roll_back_transaction())?;
+            let keyed_table_names = std::mem::take(&mut self.transaction.writes.keyed_table_names);
             self.commit_routed_writes().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_cursors();
+            if let Some(tables) = temporary_tables {
+                self.temporary_tables = tables;
+            }
+            if !keyed_table_names.is_empty() {
+                Box::pin(self.confirm_primary_keys(keyed_table_names)).await?;
+            }
         }
         Ok(())
     }
@@ -230,8 +244,17 @@ impl Session {
         is_session: bool,
     ) -> Result<StatementResult> {
         match modes.isolation_level {
+            Some(IsolationLevel::RepeatableRead)
+                if !is_session
+                    && !self.transaction.has_snapshot
+                    && modes.is_read_only.unwrap_or(self.is_read_only()) =>
+            {
+                self.transaction.remaining_read_count = Some(1);
+            }
             Some(IsolationLevel::RepeatableRead) => {
-                return Err(Error::unsupported("isolation level REPEATABLE READ"));
+                return Err(Error::unsupported(
+                    "isolation level REPEATABLE READ, other than at the start of a read-only transaction,",
+                ));
             }
             Some(IsolationLevel::Serializable) => {
                 return Err(Error::unsupported("isolation level SERIALIZABLE"));
@@ -243,6 +266,15 @@ impl Session {
             self.change_setting(name, Some(format_boolean(is_read_only)), false)?;
         }
         Ok(StatementResult::from_tag("SET"))
+    }
+
+    /// Is called before each statement that reads a committed table.
+    pub(crate) fn claim_snapshot(&mut self) -> Result<()> {
+        if let Some(count) = &mut self.transaction.remaining_read_count {
+            let feature = "a second statement that reads tables under REPEATABLE READ";
+            *count = count.checked_sub(1).ok_or_else(|| Error::unsupported(feature))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn get_settings(&self) -> &Settings {
@@ -285,6 +317,9 @@ impl Session {
     fn change_access_mode(&mut self, is_read_only: bool) -> Result<()> {
         let message = match &self.transaction {
             _ if is_read_only || !self.is_read_only() => None,
+            Transaction { remaining_read_count: Some(_), .. } => {
+                Some("a REPEATABLE READ transaction must stay read-only")
+            }
             Transaction { savepoints, .. } if !savepoints.is_empty() => {
                 Some("cannot set transaction read-write mode inside a read-only transaction")
             }

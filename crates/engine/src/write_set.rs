@@ -19,13 +19,19 @@ pub struct WriteSet {
     /// committed catalog that it was derived from.
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
-    /// The tables that have writes on another home. Then the other fields are empty.
+    /// The tables that have writes on another home. Then no permanent table has any here.
     pub routed_tables: BTreeSet<TableId>,
+    pub dropped_temporary_tables: BTreeSet<TableId>,
+    /// The names of the committed tables that got a primary key.
+    pub keyed_table_names: Vec<String>,
 }
 
 impl WriteSet {
     pub fn is_empty(&self) -> bool {
-        self.catalog_changes.is_empty() && self.tables.is_empty() && self.routed_tables.is_empty()
+        self.catalog_changes.is_empty()
+            && self.tables.is_empty()
+            && self.routed_tables.is_empty()
+            && self.dropped_temporary_tables.is_empty()
     }
 
     /// Returns `snapshot`, a fragment on this node, as the transaction sees it.
@@ -177,7 +183,15 @@ impl TableWrites {
         Ok(())
     }
 
-    fn estimate_bytes(&self) -> usize {
+    /// Whether many small insertions or deletions have accumulated.
+    pub fn needs_compaction(&self) -> bool {
+        const MAX_PART_COUNT: usize = 64;
+        let row_count: usize = self.inserted.parts.iter().map(Part::row_count).sum();
+        self.inserted.parts.len() > MAX_PART_COUNT
+            || self.deleted_row_ids.iter().nth(row_count / 2).is_some()
+    }
+
+    pub fn estimate_bytes(&self) -> usize {
         const COLUMN_OVERHEAD_BYTES: usize = 128;
         const KEY_ENTRY_BYTES: usize = 80;
         self.inserted_bytes

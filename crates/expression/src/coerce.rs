@@ -60,6 +60,7 @@ pub(crate) enum Category {
     Datetime,
     Interval,
     Array,
+    Uuid,
     Internal,
 }
 
@@ -68,6 +69,7 @@ pub(crate) fn get_category(data_type: &DataType) -> Category {
         DataType::Boolean => Category::Boolean,
         DataType::Interval => Category::Interval,
         DataType::Time => Category::Datetime,
+        DataType::Uuid => Category::Uuid,
         DataType::Array(_) => Category::Array,
         DataType::ExactFloat => Category::Internal,
         _ if data_type.is_text() => Category::String,
@@ -85,7 +87,7 @@ pub(crate) fn is_preferred_type(data_type: &DataType) -> bool {
 fn get_rank(data_type: &DataType) -> u8 {
     match data_type {
         DataType::Integer | DataType::Timestamp => 1,
-        DataType::BigInt | DataType::TimestampTz => 2,
+        DataType::BigInt | DataType::Oid | DataType::TimestampTz => 2,
         DataType::Numeric(_) => 3,
         DataType::Real => 4,
         DataType::Double => 5,
@@ -123,7 +125,7 @@ pub fn is_identity_cast(source: &DataType, target: &DataType) -> bool {
     use DataType::*;
     match (source, target) {
         (Array(source), Array(target)) => is_identity_cast(source, target),
-        (SmallInt, Integer | BigInt) | (Integer, BigInt) | (Real, Double) => true,
+        (SmallInt, Integer | BigInt) | (Integer | Oid, BigInt) | (Real, Double) => true,
         (Numeric(_), Numeric(None)) | (Text | Varchar(_), Text | Varchar(None)) => true,
         (Timestamp, TimestampTz) | (TimestampTz, Timestamp) => true,
         _ => source == target,

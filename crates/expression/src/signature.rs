@@ -21,6 +21,7 @@ pub enum TypePattern {
     Text,
     Date,
     Time,
+    Uuid,
     Timestamp,
     TimestampTz,
     Interval,
@@ -47,6 +48,7 @@ impl TypePattern {
             Self::Text => DataType::Text,
             Self::Date => DataType::Date,
             Self::Time => DataType::Time,
+            Self::Uuid => DataType::Uuid,
             Self::Timestamp => DataType::Timestamp,
             Self::TimestampTz => DataType::TimestampTz,
             Self::Interval => DataType::Interval,
@@ -103,6 +105,7 @@ macro_rules! define {
 
 // The mixed float overloads make `REAL` with any other number resolve to `DOUBLE PRECISION`.
 const COMPARISON: &[Overload] = overloads! {
+    (Uuid, Uuid) -> Bool,
     (Bool, Bool) -> Bool, (Int2, Int2) -> Bool, (Int4, Int4) -> Bool, (Int8, Int8) -> Bool,
     (Numeric, Numeric) -> Bool, (Float4, Float4) -> Bool, (Float8, Float8) -> Bool,
     (Float4, Float8) -> Bool, (Float8, Float4) -> Bool, (Text, Text) -> Bool, (Date, Date) -> Bool,
@@ -240,7 +243,6 @@ const TEXT: &[Definition] = define! {
     "upper" => Upper: [(Text) -> Text];
     "initcap" => Initcap: [(Text) -> Text];
     "quote_ident" => QuoteIdentifier: [(Text) -> Text];
-    "_json_key" => QuoteJsonKey: [(Text) -> Text];
     "substring" | "substr" => Substring: [(Text, Int4) -> Text, (Text, Int4, Int4) -> Text];
     "left" => Left: [(Text, Int4) -> Text];
     "right" => Right: [(Text, Int4) -> Text];

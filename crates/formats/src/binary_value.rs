@@ -20,7 +20,7 @@ pub fn encode_binary_value(value: &Value, data_type: &DataType, output: &mut Vec
     match (value, data_type) {
         (Value::Boolean(value), _) => output.put_u8(u8::from(*value)),
         (Value::Integer(value), DataType::SmallInt) => output.put_i16(*value as i16),
-        (Value::Integer(value), DataType::Integer) => output.put_i32(*value as i32),
+        (Value::Integer(value), DataType::Integer | DataType::Oid) => output.put_i32(*value as i32),
         (Value::Integer(days), DataType::Date) => {
             output.put_i32(shift_finite(*days, -EPOCH_DAYS, data_type) as i32)
         }
@@ -31,6 +31,9 @@ pub fn encode_binary_value(value: &Value, data_type: &DataType, output: &mut Vec
         (Value::Float(value), DataType::Real) => output.put_f32(*value as f32),
         (Value::Float(value), _) => output.put_f64(*value),
         (Value::Numeric(numeric), _) => encode_numeric(numeric, output),
+        (Value::Text(text), DataType::Uuid) => {
+            output.put_u128(cutwise_types::parse_uuid(text).expect("a UUID value is valid"))
+        }
         (Value::Text(text), _) => output.put_slice(text.as_bytes()),
         (Value::Interval(interval), _) => {
             output.put_i64(interval.microseconds);
@@ -110,6 +113,8 @@ fn read_value(input: &mut &[u8], data_type: &DataType) -> Option<Result<Value>> 
         DataType::SmallInt => Ok(Value::Integer(input.try_get_i16().ok()?.into())),
         DataType::Integer => Ok(Value::Integer(input.try_get_i32().ok()?.into())),
         DataType::BigInt => Ok(Value::Integer(input.try_get_i64().ok()?)),
+        DataType::Oid => Ok(Value::Integer(input.try_get_u32().ok()?.into())),
+        DataType::Uuid => Ok(cutwise_types::format_uuid(input.try_get_u128().ok()?).into()),
         DataType::Real => Ok(Value::Float(input.try_get_f32().ok()?.into())),
         DataType::Double => Ok(Value::Float(input.try_get_f64().ok()?)),
         DataType::Date => decode_datetime(input.try_get_i32().ok()?.into(), data_type),

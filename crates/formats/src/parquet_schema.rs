@@ -162,6 +162,5 @@ fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
 }
 
 fn format_uuid(bytes: &[u8]) -> String {
-    let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-    [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
+    cutwise_types::format_uuid(bytes.iter().fold(0, |bits, &byte| bits << 8 | u128::from(byte)))
 }

@@ -16,6 +16,10 @@ pub trait BindContext {
     /// unqualified name.
     fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>>;
 
+    fn get_temporary_table(&self, _name: &str) -> Option<Arc<TableSchema>> {
+        None
+    }
+
     /// Fails if `relation` is a user's table or view on which the current role lacks `privilege`.
     fn check_privilege(&self, _relation: &str, _privilege: Privilege) -> Result<()> {
         Ok(())
@@ -93,6 +97,7 @@ pub enum ObjectKind {
     Type,
     Schema,
     Role,
+    Function,
 }
 
 pub struct CatalogObject {

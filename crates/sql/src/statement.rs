@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{
-    ColumnSchema, DataType, NodeId, Retention, TableSchema, Value, ViewEnvironment,
+    ColumnSchema, DataType, NodeId, Retention, TableId, TableSchema, Value, ViewEnvironment,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,19 @@ pub enum Statement {
     CreateTable {
         schema: TableSchema,
         if_not_exists: bool,
+    },
+    /// A temporary table, or a table with the rows of `source`.
+    CreateFilledTable {
+        schema: TableSchema,
+        if_not_exists: bool,
+        is_temporary: bool,
+        source: Option<Plan>,
+    },
+    DropTemporaryTables(Vec<TableId>),
+    /// Renames the table or a column, drops a column, or adds a key.
+    ReplaceTable {
+        old: Arc<TableSchema>,
+        new: Arc<TableSchema>,
     },
     DropTable {
         names: Vec<String>,

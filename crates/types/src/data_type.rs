@@ -25,11 +25,18 @@ pub enum DataType {
     ExactFloat,
     /// A time of day. Stored catalogs number the variants, so new ones come last.
     Time,
+    /// Its values are their canonical text, which sorts as the 16 bytes do.
+    Uuid,
+    /// An unsigned 32-bit integer. Only catalog queries have it, where a client needs this very type.
+    Oid,
 }
 
 impl DataType {
+    /// PostgreSQL's one-byte `"char"`, which only catalog queries use. No declaration has this length.
+    pub const CATALOG_CHAR: Self = Self::Varchar(Some(u32::MAX));
+
     pub fn is_integer(&self) -> bool {
-        matches!(self, Self::SmallInt | Self::Integer | Self::BigInt)
+        matches!(self, Self::SmallInt | Self::Integer | Self::BigInt | Self::Oid)
     }
 
     pub fn is_float(&self) -> bool {
@@ -71,6 +78,7 @@ impl DataType {
         match self {
             Self::SmallInt => i16::MIN.into()..=i16::MAX.into(),
             Self::Integer => i32::MIN.into()..=i32::MAX.into(),
+            Self::Oid => 0..=u32::MAX.into(),
             _ => i64::MIN..=i64::MAX,
         }
     }
@@ -99,6 +107,8 @@ impl std::fmt::Display for DataType {
             Self::TimestampTz => "timestamp with time zone",
             Self::Time => "time without time zone",
             Self::Interval => "interval",
+            Self::Uuid => "uuid",
+            Self::Oid => "oid",
             Self::ExactFloat => "exact_float",
         })
     }

@@ -21,6 +21,7 @@ mod small_numeric;
 mod sql_identifier;
 mod text;
 mod time_zone;
+mod uuid;
 mod value;
 
 pub use batch::Batch;
@@ -45,4 +46,5 @@ pub use text::{
     write_cell, write_digits, write_value,
 };
 pub use time_zone::{TimeZone, format_offset};
+pub use uuid::{format_uuid, parse_uuid};
 pub use value::{Interval, MICROSECONDS_PER_DAY, Value};

@@ -25,7 +25,7 @@ const fn define(
     PostgresType { data_type, name, oid, array_oid, length }
 }
 
-pub static POSTGRES_TYPES: [PostgresType; 14] = [
+pub static POSTGRES_TYPES: [PostgresType; 15] = [
     define(DataType::Boolean, "bool", 16, 1000, 1),
     define(DataType::SmallInt, "int2", 21, 1005, 2),
     define(DataType::Integer, "int4", 23, 1007, 4),
@@ -40,6 +40,7 @@ pub static POSTGRES_TYPES: [PostgresType; 14] = [
     define(DataType::Timestamp, "timestamp", 1114, 1115, 8),
     define(DataType::TimestampTz, "timestamptz", 1184, 1185, 8),
     define(DataType::Interval, "interval", 1186, 1187, 16),
+    define(DataType::Uuid, "uuid", 2950, 2951, 16),
 ];
 
 impl DataType {
@@ -52,6 +53,9 @@ impl DataType {
     /// Returns 0 for a type that clients never see.
     pub fn get_oid(&self) -> u32 {
         match self {
+            _ if *self == Self::CATALOG_CHAR => 18,
+            Self::Oid => 26,
+            Self::Array(element_type) if **element_type == Self::Oid => 1028,
             Self::Array(element_type) => {
                 element_type.find_entry().map_or(0, |entry| entry.array_oid)
             }

@@ -10,7 +10,8 @@ use crate::{DataType, Interval, NodeSet, TableId};
 pub struct TableSchema {
     pub id: TableId,
     pub name: String,
-    /// Columns are only appended. Rows stored before a column was added read it as NULL.
+    /// Columns are only appended, and a dropped one keeps its index.
+    /// Rows stored before a column was added read it as NULL.
     pub columns: Vec<ColumnSchema>,
     /// Column indexes; empty if the table has no primary key.
     pub primary_key: Vec<usize>,
@@ -27,6 +28,25 @@ pub struct ColumnSchema {
     pub is_nullable: bool,
     /// The SQL text of the `DEFAULT` expression.
     pub default_sql: Option<String>,
+}
+
+impl TableSchema {
+    /// Whether a write must give column `index` a value. Only `is_nullable` is a fact about the
+    /// stored rows, because a primary key can be added while other nodes write.
+    pub fn requires_value(&self, index: usize) -> bool {
+        !self.columns[index].is_nullable || self.primary_key.contains(&index)
+    }
+}
+
+impl ColumnSchema {
+    /// Returns the replacement of the dropped column `index`. No statement can spell its name.
+    pub fn to_dropped(&self, index: usize) -> Self {
+        Self { name: format!("\0{index}"), is_nullable: true, default_sql: None, ..self.clone() }
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.name.starts_with('\0')
+    }
 }
 
 /// An unenforced `REFERENCES` clause.

@@ -7,6 +7,7 @@ use cutwise_types::{Column, Error, NodeId, Result, SqlState, TableSchema};
 use crate::Session;
 use crate::session::CATALOG_REFRESH_TIMEOUT;
 use crate::settings::SCOPE;
+use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 
 impl Session {
     /// Returns the node that all `names` have, or `None` if there are no rows.
@@ -51,10 +52,15 @@ impl Session {
         })
     }
 
-    /// Fails unless the transaction may write to `home`. Returns whether that is another node.
-    pub(crate) fn select_home(&self, home: NodeId) -> Result<bool> {
+    /// Fails unless the transaction may write to `table` on `home`. Returns whether that is another node.
+    pub(crate) fn select_home(&self, table: &TableSchema, home: NodeId) -> Result<bool> {
+        if table.id >= FIRST_TEMPORARY_TABLE_ID {
+            return Ok(false);
+        }
         let topology = self.node.catalog.get_snapshot().topology.clone();
-        let has_writes = !self.transaction.writes.is_empty();
+        let writes = &self.transaction.writes;
+        let has_writes = writes.catalog.is_some()
+            || writes.tables.keys().any(|&id| id < FIRST_TEMPORARY_TABLE_ID);
         let current_home = self.get_routed_home().or(has_writes.then(|| self.node.get_id()));
         if let Some(current_home) = current_home.filter(|&current_home| current_home != home) {
             return Err(create_two_homes_error(

@@ -1,4 +1,4 @@
-//! The system tables of queries and sessions.
+//! The system tables of queries, sessions and settings.
 
 use std::time::Duration;
 
@@ -68,6 +68,16 @@ pub fn list_sessions(context: &SessionContext) -> CatalogRelation {
         .add_column("state_changed_at", |session| session.state_timestamp.map(Timestamp))
         .add_column("held_bytes", |session| session.held_bytes as i64)
         .add_column("query", |session| session.sql.clone())
+        .build()
+}
+
+pub fn list_settings(context: &SessionContext) -> CatalogRelation {
+    TableBuilder::new(crate::settings::list_definitions())
+        .add_column("name", |setting| setting.name.to_owned())
+        .add_column("setting", |setting| {
+            context.settings.get_value(setting.name).ok().map(str::to_owned)
+        })
+        .add_column("description", |setting| setting.description.to_owned())
         .build()
 }
 

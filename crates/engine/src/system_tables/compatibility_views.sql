@@ -34,7 +34,8 @@ CREATE VIEW pg_catalog.pg_class AS
 SELECT *, 2200 AS relnamespace, 10 AS relowner,
     -- psql looks for keys and foreign keys only if these are true.
     relkind = 'r' AS relhasindex, relkind = 'r' AS relhastriggers,
-    'p' AS relpersistence, 'd' AS relreplident, 0 AS relam, 0 AS relchecks, 0 AS reloftype,
+    'p' AS relpersistence, 'd' AS relreplident, 0 AS relchecks, 0 AS reloftype,
+    CASE relkind WHEN 'i' THEN 403 ELSE 0 END AS relam, 0 AS relpages, -1::real AS reltuples,
     0 AS reltype, 0 AS reltablespace, 0 AS reltoastrelid, false AS relhasrules,
     false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
     NULL::text AS relpartbound,
@@ -75,6 +76,7 @@ CREATE VIEW pg_catalog.pg_attribute AS
 SELECT table_oid AS attrelid, column_name AS attname, ordinal_position AS attnum,
     type_oid AS atttypid, type_modifier AS atttypmod, type_length AS attlen,
     NOT is_nullable AS attnotnull, column_default IS NOT NULL AS atthasdef,
+    (data_type LIKE '%[]')::integer AS attndims,
     false AS attisdropped, 0 AS attcollation, '' AS attidentity, '' AS attgenerated,
     'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, NULL::text[] AS attacl
 FROM cutwise.columns;
@@ -88,20 +90,41 @@ CREATE VIEW pg_catalog.pg_constraint AS
 SELECT oid, constraint_name AS conname, table_oid AS conrelid,
     CASE WHEN referenced_oid IS NULL THEN 'p' ELSE 'f' END AS contype,
     coalesce(referenced_oid, 0) AS confrelid, 2200 AS connamespace, 0 AS conparentid,
-    CASE WHEN referenced_oid IS NULL THEN oid ELSE 0 END AS conindid,
+    coalesce((
+        SELECT oid FROM cutwise.constraints AS keys
+        WHERE referenced_oid IS NULL
+            AND table_oid = coalesce(constraints.referenced_oid, constraints.table_oid)
+    ), 0) AS conindid,
+    'a' AS confupdtype, 'a' AS confdeltype, 's' AS confmatchtype,
     column_positions::smallint[] AS conkey, nullif(referenced_positions, '{}')::smallint[] AS confkey,
     false AS condeferrable, false AS condeferred
 FROM cutwise.constraints;
 
 CREATE VIEW pg_catalog.pg_type AS
-SELECT *, 11 AS typnamespace, 'b' AS typtype, ',' AS typdelim, false AS typnotnull,
-    0 AS typbasetype, -1 AS typtypmod, 0 AS typcollation, 0 AS typrelid, NULL::text AS typdefault
+SELECT oid, typname, typelem, typarray, typlen, 11 AS typnamespace, 'b'::"char" AS typtype,
+    ','::"char" AS typdelim, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
+    0 AS typcollation, 0 AS typrelid, NULL::text AS typdefault,
+    (function_prefix || 'in')::regproc AS typinput, (function_prefix || 'out')::regproc AS typoutput,
+    (function_prefix || 'recv')::regproc AS typreceive, (function_prefix || 'send')::regproc AS typsend
 FROM (
-    SELECT oid, short_name AS typname, 0 AS typelem, array_oid AS typarray, type_length AS typlen
+    SELECT oid, short_name AS typname, 0 AS typelem, array_oid AS typarray, type_length AS typlen,
+        function_prefix
     FROM cutwise.types
     UNION ALL
-    SELECT array_oid, '_' || short_name, oid, 0, -1 FROM cutwise.types
+    SELECT array_oid, '_' || short_name, oid, 0, -1, 'array_' FROM cutwise.types
 ) AS types;
+
+CREATE VIEW pg_catalog.pg_am AS
+SELECT 403 AS oid, 'cutwise' AS amname;
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT 'public' AS schemaname, table_name AS tablename, constraint_name AS indexname,
+    NULL::text AS tablespace, pg_get_indexdef(oid) AS indexdef
+FROM cutwise.constraints
+WHERE referenced_oid IS NULL;
+
+CREATE VIEW pg_catalog.pg_settings AS
+SELECT name, setting, description AS short_desc FROM cutwise.settings;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT 'public' AS schemaname, table_name AS tablename
@@ -125,17 +148,21 @@ FROM cutwise.sessions LEFT JOIN cutwise.roles USING (role_name);
 
 -- These kinds of objects do not exist.
 
-CREATE VIEW pg_catalog.pg_am AS
-SELECT 0 AS oid, '' AS amname WHERE false;
-
 CREATE VIEW pg_catalog.pg_collation AS
 SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
+
+CREATE VIEW pg_catalog.pg_depend AS
+SELECT 0 AS classid, 0 AS objid, 0 AS objsubid, 0 AS refclassid, 0 AS refobjid, 0 AS refobjsubid,
+    '' AS deptype WHERE false;
 
 CREATE VIEW pg_catalog.pg_description AS
 SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
 
 CREATE VIEW pg_catalog.pg_enum AS
 SELECT 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
+
+CREATE VIEW pg_catalog.pg_extension AS
+SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion WHERE false;
 
 CREATE VIEW pg_catalog.pg_inherits AS
 SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false;
@@ -147,6 +174,11 @@ CREATE VIEW pg_catalog.pg_policy AS
 SELECT 0 AS oid, '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive,
     '{}'::bigint[] AS polroles, '' AS polqual, '' AS polwithcheck WHERE false;
 
+CREATE VIEW pg_catalog.pg_proc AS
+SELECT 0 AS oid, '' AS proname, 0 AS pronamespace, '' AS prokind, false AS proretset,
+    0 AS prorettype, NULL::regtype[] AS proargtypes, NULL::regtype[] AS proallargtypes,
+    NULL::text[] AS proargmodes, NULL::text[] AS proargnames, '' AS proargdefaults WHERE false;
+
 CREATE VIEW pg_catalog.pg_publication AS
 SELECT 0 AS oid, '' AS pubname, false AS puballtables WHERE false;
 
@@ -155,6 +187,9 @@ SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
 
 CREATE VIEW pg_catalog.pg_publication_rel AS
 SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid, '' AS prqual, '{}'::bigint[] AS prattrs WHERE false;
+
+CREATE VIEW pg_catalog.pg_range AS
+SELECT 0 AS rngtypid, 0 AS rngsubtype, 0 AS rngmultitypid WHERE false;
 
 CREATE VIEW pg_catalog.pg_rewrite AS
 SELECT 0 AS oid, '' AS rulename, 0 AS ev_class, '' AS ev_enabled WHERE false;
@@ -173,6 +208,10 @@ SELECT 0 AS oid, '' AS spcname WHERE false;
 CREATE VIEW pg_catalog.pg_trigger AS
 SELECT 0 AS oid, 0 AS tgrelid, 0 AS tgparentid, '' AS tgname, '' AS tgenabled,
     false AS tgisinternal, 0 AS tgconstraint WHERE false;
+
+CREATE VIEW information_schema.schemata AS
+SELECT 'cutwise' AS catalog_name, nspname AS schema_name, 'cutwise' AS schema_owner
+FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
 SELECT 'cutwise' AS table_catalog, 'public' AS table_schema, table_name,

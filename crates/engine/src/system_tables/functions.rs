@@ -11,6 +11,7 @@ use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, Value};
 use super::objects::{compute_oid, list_roles};
 use super::schema::{describe_columns, describe_constraints, format_names};
 use crate::bind_context::SessionContext;
+use crate::settings::find_definition;
 
 pub static CATALOG_FUNCTIONS: LazyLock<Vec<CatalogFunction>> = LazyLock::new(|| {
     parse_catalog_functions(include_str!("functions.sql")).expect("functions.sql is valid")
@@ -42,6 +43,19 @@ pub fn build_internal_call(
             build_pair_lookup(oid, column_number, list_index_definitions(catalog))
         }
         ("format_type", [oid, modifier]) => build_type_name(context, oid, modifier),
+        ("set_config", [name, value, _]) if name.is_constant() && value.is_constant() => {
+            if let (Value::Text(name), Value::Text(value)) =
+                (evaluate_constant(name)?, evaluate_constant(value)?)
+                && find_definition(&name)?.normalize_value(&value)?
+                    != context.settings.get_value(&name)?
+            {
+                return Err(Error::unsupported(
+                    "changing a setting with set_config instead of SET",
+                ));
+            }
+            Ok(value.clone())
+        }
+        ("set_config", _) => Err(Error::unsupported("a column reference in set_config")),
         ("to_json", [value]) => build_json_value(value),
         ("json_build_object", _) => build_json_object(arguments),
         _ => Err(Error::internal(format!("the internal function {name} is not implemented"))),

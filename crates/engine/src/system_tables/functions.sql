@@ -7,6 +7,17 @@ RETURN 'PostgreSQL ' || current_setting('server_version');
 CREATE FUNCTION pg_backend_pid()
 LANGUAGE internal;
 
+CREATE FUNCTION current_schemas(includes_implicit boolean)
+RETURN CASE includes_implicit WHEN true THEN ARRAY['pg_catalog', 'public'] WHEN false THEN ARRAY['public'] END;
+
+-- The catalog lists no temporary table.
+CREATE FUNCTION pg_my_temp_schema()
+RETURN 0::oid;
+
+-- Accepts only the value that the setting already has, because a query has no effects.
+CREATE FUNCTION set_config(name text, value text, is_local boolean)
+LANGUAGE internal;
+
 CREATE FUNCTION pg_is_in_recovery()
 RETURN false;
 

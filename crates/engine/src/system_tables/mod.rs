@@ -57,6 +57,7 @@ pub fn read_system_table(
         "constraints" => schema::list_constraints(&context.catalog),
         "roles" => access::list_roles(&context.catalog),
         "privileges" => access::list_privileges(&context.catalog),
+        "settings" => activity::list_settings(context),
         "types" => schema::list_types(),
         _ => return None,
     })
@@ -94,6 +95,8 @@ trait SqlValue {
     fn into_value(self) -> Value;
 }
 
+struct Oid(u32);
+
 /// Microseconds since 1970-01-01 UTC.
 struct Timestamp(i64);
 
@@ -114,6 +117,7 @@ macro_rules! implement_sql_value {
 implement_sql_value!(bool, DataType::Boolean, Value::Boolean);
 implement_sql_value!(i64, DataType::BigInt, Value::Integer);
 implement_sql_value!(i32, DataType::Integer, |number: i32| Value::Integer(number.into()));
+implement_sql_value!(Oid, DataType::Oid, |Oid(number)| Value::Integer(number.into()));
 implement_sql_value!(f64, DataType::Double, Value::Float);
 implement_sql_value!(String, DataType::Text, Value::from);
 implement_sql_value!(Vec<String>, DataType::Text.to_array(), |texts: Self| Value::Array(

@@ -2,7 +2,7 @@
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{CatalogObject, ObjectKind};
-use cutwise_types::hash_text;
+use cutwise_types::{POSTGRES_TYPES, hash_text};
 
 use super::COMPATIBILITY_VIEWS;
 use super::schema::describe_constraints;
@@ -25,6 +25,7 @@ pub fn list_objects(catalog: &CatalogSnapshot, kind: ObjectKind) -> Vec<CatalogO
         ObjectKind::Role => list_roles(catalog).collect(),
         ObjectKind::Schema => SCHEMAS.map(|(oid, name)| create_object(oid, None, name)).into(),
         ObjectKind::Type => Vec::new(),
+        ObjectKind::Function => list_type_functions().collect(),
     }
 }
 
@@ -38,6 +39,24 @@ fn list_relations(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObje
         .map(|name| create_object(compute_oid(name), Some("public"), name))
         .chain(keys.map(|key| create_object(key.oid, Some("public"), &key.name)))
         .chain(system_views)
+}
+
+/// Returns the start of the names of the input and output functions of the type `type_name`.
+pub fn format_function_prefix(type_name: &str) -> String {
+    match type_name {
+        "bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "varchar" => {
+            type_name.into()
+        }
+        _ => format!("{type_name}_"),
+    }
+}
+
+fn list_type_functions() -> impl Iterator<Item = CatalogObject> {
+    let prefixes =
+        POSTGRES_TYPES.iter().map(|entry| entry.name).chain(["array"]).map(format_function_prefix);
+    let names = prefixes
+        .flat_map(|prefix| ["in", "out", "recv", "send"].map(|suffix| format!("{prefix}{suffix}")));
+    names.map(|name| create_object(compute_oid(&name), Some("pg_catalog"), &name))
 }
 
 pub fn list_roles(catalog: &CatalogSnapshot) -> impl Iterator<Item = CatalogObject> {

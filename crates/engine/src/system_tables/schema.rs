@@ -6,9 +6,9 @@ use cutwise_types::{
     ColumnSchema, DataType, POSTGRES_TYPES, TableSchema, Value, format_value, quote_identifier,
 };
 
-use super::TableBuilder;
-use super::objects::compute_oid;
+use super::objects::{compute_oid, format_function_prefix};
 use super::operations::join_names;
+use super::{Oid, TableBuilder};
 use crate::bind_context::SessionContext;
 
 pub struct Constraint {
@@ -51,14 +51,21 @@ pub fn list_tables(catalog: &CatalogSnapshot) -> CatalogRelation {
 pub fn describe_columns(
     context: &SessionContext,
 ) -> impl Iterator<Item = (&String, i64, ColumnSchema)> {
-    let tables = context.catalog.tables.values().map(|table| (&table.name, table.columns.clone()));
+    let tables = context.catalog.tables.values().map(|table| {
+        let mut columns = table.columns.clone();
+        table.primary_key.iter().for_each(|&index| columns[index].is_nullable = false);
+        (&table.name, columns)
+    });
     let views = context
         .catalog
         .views
         .values()
         .filter_map(|view| Some((&view.name, describe_view(context, &view.name)?)));
     tables.chain(views).flat_map(|(name, columns)| {
-        (1i64..).zip(columns).map(move |(position, column)| (name, position, column))
+        (1i64..)
+            .zip(columns)
+            .filter(|(_, column)| !column.is_dropped())
+            .map(move |(position, column)| (name, position, column))
     })
 }
 
@@ -71,7 +78,7 @@ pub fn list_columns(context: &SessionContext) -> CatalogRelation {
         .add_column("is_nullable", |(.., column)| column.is_nullable)
         .add_column("column_default", |(.., column)| column.default_sql.clone())
         .add_column("table_oid", |(name, ..)| compute_oid(name))
-        .add_column("type_oid", |(.., column)| i64::from(column.data_type.get_oid()))
+        .add_column("type_oid", |(.., column)| Oid(column.data_type.get_oid()))
         .add_column("type_modifier", |(.., column)| i64::from(column.data_type.get_modifier()))
         .add_column("type_length", |(.., column)| i64::from(column.data_type.get_length()))
         .build()
@@ -175,5 +182,6 @@ pub fn list_types() -> CatalogRelation {
         .add_column("oid", |entry| i64::from(entry.oid))
         .add_column("array_oid", |entry| i64::from(entry.array_oid))
         .add_column("type_length", |entry| i64::from(entry.length))
+        .add_column("function_prefix", |entry| format_function_prefix(entry.name))
         .build()
 }

@@ -26,6 +26,7 @@ mod replica_changes;
 mod retention;
 mod roles;
 mod routed_writes;
+mod schema_changes;
 mod sessions;
 mod stages;
 mod stale_catalogs;

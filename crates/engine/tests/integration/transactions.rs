@@ -163,3 +163,15 @@ async fn read_only_transaction_stays_read_only_after_a_query() {
         1: BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; RELEASE first; SHOW transaction_read_only => [off]";
     check_on_new_cluster(&script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeatable_read_never_shows_a_second_snapshot() {
+    check_on_new_cluster(
+        "0: BEGIN ISOLATION LEVEL REPEATABLE READ => 0A000
+         0: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT count(*) FROM counters => [0]
+         0: SELECT count(*) FROM pg_tables => [2]
+         0: SELECT count(*) FROM counters => 0A000 second statement
+         1: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION READ WRITE => 25001",
+    )
+    .await;
+}

@@ -87,13 +87,15 @@ impl ColumnEstimate {
         let (value_bytes, max_distinct_count) = match data_type {
             DataType::Boolean => (0.125, 2.0),
             DataType::SmallInt | DataType::Date => (1.5, 65_536.0),
-            DataType::Integer | DataType::BigInt | DataType::Numeric(_) => (3.0, f64::MAX),
+            DataType::Integer | DataType::BigInt | DataType::Oid | DataType::Numeric(_) => {
+                (3.0, f64::MAX)
+            }
             DataType::Real | DataType::Time | DataType::Timestamp | DataType::TimestampTz => {
                 (4.0, f64::MAX)
             }
             DataType::Double | DataType::Interval => (8.0, f64::MAX),
             DataType::Text | DataType::Varchar(_) | DataType::ExactFloat => (10.0, f64::MAX),
-            DataType::Array(_) => (24.0, f64::MAX),
+            DataType::Uuid | DataType::Array(_) => (24.0, f64::MAX),
         };
         let distinct_count = distinct_count.clamp(1.0, max_distinct_count);
         Self {

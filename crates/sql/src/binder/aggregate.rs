@@ -164,7 +164,7 @@ impl Binder<'_> {
         ])?;
         let key =
             crate::predicate::build_coalesce(key.clone().cast_to(DataType::Text), Expr::text("\0"));
-        let key = self.resolver.resolve_call("_json_key", vec![key])?;
+        let key = Expr::call(Function::Text(TextFunction::QuoteJsonKey), vec![key], DataType::Text);
         let value = self.context.build_internal_call("to_json", std::slice::from_ref(value))?;
         let member = self.resolver.resolve_call("concat", vec![key, Expr::text(" : "), value])?;
         let call = AggregateCall {

@@ -17,6 +17,8 @@ use crate::parser::{parse_data_type, parse_object_name};
 use crate::predicate::{build_coalesce, count_nodes};
 use crate::{CatalogObject, ObjectKind, format_identifier};
 
+/// The pseudo-type that clients exclude when they list functions.
+const TRIGGER_OID: i64 = 2279;
 const COMPARISONS: [&str; 8] = ["=", "<>", "<", "<=", ">", ">=", "in", "is not distinct from"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,7 +31,7 @@ pub enum CatalogType {
     Json,
 }
 
-const CATALOG_TYPES: [(&str, CatalogType); 7] = [
+const CATALOG_TYPES: [(&str, CatalogType); 8] = [
     ("oid", CatalogType::Oid),
     ("regclass", CatalogType::ObjectName(ObjectKind::Relation)),
     ("regtype", CatalogType::ObjectName(ObjectKind::Type)),
@@ -37,6 +39,7 @@ const CATALOG_TYPES: [(&str, CatalogType); 7] = [
     ("regrole", CatalogType::ObjectName(ObjectKind::Role)),
     ("_pg_array_entry", CatalogType::ArrayEntry),
     ("json", CatalogType::Json),
+    ("regproc", CatalogType::ObjectName(ObjectKind::Function)),
 ];
 
 impl CatalogType {
@@ -110,6 +113,39 @@ pub fn build_lookup(
 }
 
 impl Binder<'_> {
+    /// Binds a cast to `"char"` or to an array of a catalog type. Returns `None` for another `target`.
+    pub(super) fn bind_other_catalog_cast(
+        &mut self,
+        operand: &ast::Expr,
+        target: &ast::DataType,
+    ) -> Result<Option<Expr>> {
+        let element_type = match target {
+            ast::DataType::Custom(name, _) if name.to_string().ends_with("\"char\"") => {
+                let text = self.bind_coerced(operand, &DataType::Text, Coercion::Implicit)?;
+                let first = self
+                    .resolver
+                    .resolve_call("left", vec![text, super::literal::build_integer(1)])?;
+                return Ok(Some(first.cast_to(DataType::CATALOG_CHAR)));
+            }
+            ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) => {
+                CatalogType::from_syntax(element)
+            }
+            _ => None,
+        };
+        let Some(element_type) = element_type else { return Ok(None) };
+        let array_type = element_type.to_data_type().to_array();
+        if element_type == CatalogType::Oid {
+            return self
+                .bind_coerced(operand, &DataType::Oid.to_array(), Coercion::Explicit)
+                .map(Some);
+        }
+        match self.bind_operand(operand)? {
+            Operand::Unknown(None) => Ok(Some(Expr::null(array_type))),
+            Operand::Typed(array) if *array.get_type() == array_type => Ok(Some(array)),
+            _ => Err(Error::unsupported(format_args!("a conversion to {target}"))),
+        }
+    }
+
     pub(super) fn bind_catalog_cast(
         &mut self,
         operand: &ast::Expr,
@@ -214,6 +250,9 @@ impl Binder<'_> {
     }
 
     fn find_oid(&self, kind: ObjectKind, name: &str) -> Option<i64> {
+        if kind == ObjectKind::Type && name == "trigger" {
+            return Some(TRIGGER_OID);
+        }
         if kind == ObjectKind::Type {
             return Some(bind_data_type(&parse_data_type(name).ok()?).ok()?.get_oid().into());
         }
@@ -254,6 +293,7 @@ fn create_missing_object_error(kind: ObjectKind, name: Arc<str>) -> Error {
         }
         ObjectKind::Type => (SqlState::UNDEFINED_OBJECT, "type"),
         ObjectKind::Schema => (SqlState::UNDEFINED_OBJECT, "schema"),
+        ObjectKind::Function => (SqlState::UNDEFINED_FUNCTION, "function"),
         ObjectKind::Role => (SqlState::UNDEFINED_OBJECT, "role"),
     };
     Error::new(state, format!("{noun} \"{name}\" does not exist"))

@@ -32,6 +32,7 @@ pub fn bind_data_type(syntax: &ast::DataType) -> Result<DataType> {
             DataType::Double
         }
         Syntax::Text => DataType::Text,
+        Syntax::Uuid => DataType::Uuid,
         Syntax::Varchar(length)
         | Syntax::CharacterVarying(length)
         | Syntax::CharVarying(length) => match length {

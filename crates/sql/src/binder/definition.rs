@@ -1,19 +1,21 @@
 //! Definitions of tables.
 
+use cutwise_algebra::Plan;
 use cutwise_types::{
     ColumnSchema, DataType, Error, ForeignKey, Interval, NodeSet, Result, Retention, SqlState,
     TableId, TableSchema, TimeZone, format_value, parse_value, quote_literal,
 };
 use itertools::Itertools;
-use sqlparser::ast::{self, AlterTableOperation, ColumnOption, TableConstraint};
+use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
+use super::catalog_type::CatalogType;
 use super::data_type::bind_data_type;
 use super::naming::{get_unqualified_name, split_object_name};
 use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
 use super::{Binder, HOME_COLUMN_NAME, create_syntax_error, reject_features};
-use crate::Statement;
 use crate::parser::{create_limit_error, fold_identifier, format_expression};
+use crate::{OutputColumn, Statement};
 
 /// Returns the name of a table or view in the only user schema.
 pub fn get_public_name(name: &ast::ObjectName) -> Result<String> {
@@ -43,16 +45,37 @@ fn parse_retention(text: &str) -> Result<Option<Interval>> {
     Ok(parse_value(text, &DataType::Interval)?.as_interval())
 }
 
+pub fn check_column_name(name: &str) -> Result<()> {
+    if name == HOME_COLUMN_NAME {
+        let message = format!("column name \"{name}\" conflicts with a system column name");
+        return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+    }
+    Ok(())
+}
+
+pub fn find_key_columns(schema: &TableSchema, columns: &[ast::IndexColumn]) -> Result<Vec<usize>> {
+    let names = columns.iter().map(|column| match &column.column.expr {
+        ast::Expr::Identifier(name) => fold_identifier(name),
+        expr => expr.to_string(),
+    });
+    find_column_indexes(schema, &names.collect_vec())
+}
+
 impl Binder<'_> {
     pub(super) fn bind_create_table(&mut self, create: &ast::CreateTable) -> Result<Statement> {
         reject_features(&[
-            (create.temporary, "a temporary table"),
+            (
+                create.on_commit.is_some_and(|action| action != ast::OnCommit::PreserveRows),
+                "ON COMMIT DROP or DELETE ROWS",
+            ),
             (create.or_replace || create.external, "CREATE OR REPLACE or EXTERNAL TABLE"),
-            (create.query.is_some(), "CREATE TABLE AS (use CREATE TABLE and then INSERT)"),
+            (
+                create.query.is_some() && !create.columns.is_empty(),
+                "a column list in CREATE TABLE AS",
+            ),
             (create.like.is_some() || create.clone.is_some(), "CREATE TABLE LIKE"),
             (create.inherits.is_some(), "table inheritance"),
             (create.partition_by.is_some() || create.partition_of.is_some(), "table partitioning"),
-            (create.columns.is_empty(), "a table without columns"),
         ])?;
         if create.columns.len() > MAX_COLUMN_COUNT {
             return Err(create_limit_error("table columns", MAX_COLUMN_COUNT));
@@ -70,6 +93,14 @@ impl Binder<'_> {
             pinned_nodes: None,
             retention: None,
         };
+        let source = create
+            .query
+            .as_ref()
+            .map(|query| self.bind_table_source(query, &mut schema))
+            .transpose()?;
+        let has_rows = create.with_data.as_ref().is_none_or(|clause| clause.data);
+        let source = source.filter(|_| has_rows);
+        reject_features(&[(schema.columns.is_empty(), "a table without columns")])?;
         reject_duplicate_names(schema.columns.iter().map(|column| &column.name))?;
         self.bind_constraints(create, &mut schema)?;
         match &create.table_options {
@@ -79,21 +110,68 @@ impl Binder<'_> {
             }
             options => return Err(create_syntax_error(format!("invalid table options {options}"))),
         }
-        Ok(Statement::CreateTable { schema, if_not_exists: create.if_not_exists })
+        let (if_not_exists, is_temporary) = (create.if_not_exists, create.temporary);
+        if is_temporary {
+            let has_options = schema.pinned_nodes.is_some() || schema.retention.is_some();
+            reject_features(&[(has_options, "an option of a temporary table")])?;
+            schema.pinned_nodes = Some(NodeSet::single(self.context.get_current_node()));
+        }
+        let is_home =
+            schema.pinned_nodes.iter().all(|homes| homes.contains(self.context.get_current_node()));
+        reject_features(&[(
+            source.is_some() && !is_home,
+            "CREATE TABLE AS without a fragment on the connected node",
+        )])?;
+        Ok(match is_temporary || source.is_some() {
+            true => Statement::CreateFilledTable { schema, if_not_exists, is_temporary, source },
+            false => Statement::CreateTable { schema, if_not_exists },
+        })
     }
 
-    fn bind_column_definition(&mut self, definition: &ast::ColumnDef) -> Result<ColumnSchema> {
+    /// Gives `schema` the columns of `query`.
+    fn bind_table_source(&mut self, query: &ast::Query, schema: &mut TableSchema) -> Result<Plan> {
+        let query = self.bind_result_query(query)?;
+        for OutputColumn { name, data_type } in query.columns {
+            check_column_name(&name)?;
+            let data_type =
+                CatalogType::from_data_type(&data_type).map_or(data_type, |_| DataType::Text);
+            schema.columns.push(ColumnSchema {
+                name,
+                data_type,
+                is_nullable: true,
+                default_sql: None,
+            });
+        }
+        Ok(query.plan)
+    }
+
+    /// Returns `None` if none of `names` is a temporary table.
+    pub(super) fn bind_temporary_drop(
+        &self,
+        names: &[ast::ObjectName],
+    ) -> Result<Option<Statement>> {
+        let mut tables = Vec::new();
+        for name in names {
+            let (schema, name) = split_object_name(name)?;
+            tables
+                .extend(self.find_temporary_table(schema.as_deref(), &name).map(|table| table.id));
+        }
+        let is_mixed = (1..names.len()).contains(&tables.len());
+        reject_features(&[(is_mixed, "dropping temporary and other tables in one statement")])?;
+        Ok((!tables.is_empty()).then_some(Statement::DropTemporaryTables(tables)))
+    }
+
+    pub(super) fn bind_column_definition(
+        &mut self,
+        definition: &ast::ColumnDef,
+    ) -> Result<ColumnSchema> {
         let mut column = ColumnSchema {
             name: fold_identifier(&definition.name),
             data_type: bind_data_type(&definition.data_type)?,
             is_nullable: true,
             default_sql: None,
         };
-        if column.name == HOME_COLUMN_NAME {
-            let message =
-                format!("column name \"{HOME_COLUMN_NAME}\" conflicts with a system column name");
-            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
-        }
+        check_column_name(&column.name)?;
         for option in &definition.options {
             match &option.option {
                 ColumnOption::Null | ColumnOption::ForeignKey(_) => {}
@@ -144,11 +222,7 @@ impl Binder<'_> {
         for constraint in &create.constraints {
             match constraint {
                 TableConstraint::PrimaryKey(key) => {
-                    let names = key.columns.iter().map(|column| match &column.column.expr {
-                        ast::Expr::Identifier(name) => fold_identifier(name),
-                        expr => expr.to_string(),
-                    });
-                    primary_keys.push(find_column_indexes(schema, &names.collect_vec())?);
+                    primary_keys.push(find_key_columns(schema, &key.columns)?);
                 }
                 TableConstraint::ForeignKey(key) => {
                     let names = key.columns.iter().map(fold_identifier).collect_vec();
@@ -171,7 +245,7 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn bind_foreign_key(
+    pub(super) fn bind_foreign_key(
         &mut self,
         schema: &TableSchema,
         columns: Vec<usize>,
@@ -221,7 +295,7 @@ impl Binder<'_> {
         Ok((get_unqualified_name(key)?, value.as_text().unwrap_or_default().into()))
     }
 
-    fn apply_table_options(
+    pub(super) fn apply_table_options(
         &mut self,
         options: &[ast::SqlOption],
         schema: &mut TableSchema,
@@ -266,51 +340,6 @@ impl Binder<'_> {
             })
         };
         text.split(',').map(str::trim).map(find_node).collect()
-    }
-
-    pub(super) fn bind_alter_table(&mut self, alter: &ast::AlterTable) -> Result<Statement> {
-        let table = self.find_table(&alter.name)?;
-        match &alter.operations[..] {
-            [
-                AlterTableOperation::AddColumn {
-                    if_not_exists,
-                    column_def,
-                    column_position: None,
-                    ..
-                },
-            ] => {
-                let column = self.bind_column_definition(column_def)?;
-                let changes_rows = !column.is_nullable || column.default_sql.is_some();
-                reject_features(&[(changes_rows, "adding a column with NOT NULL or DEFAULT")])?;
-                Ok(Statement::AddColumn { table, column, if_not_exists: *if_not_exists })
-            }
-            [AlterTableOperation::SetOptionsParens { options }] => {
-                let mut schema = TableSchema::clone(&table);
-                self.apply_table_options(options, &mut schema)?;
-                reject_features(&[(
-                    schema.pinned_nodes != table.pinned_nodes,
-                    "changing a table's nodes",
-                )])?;
-                Ok(Statement::SetRetention { table, retention: schema.retention })
-            }
-            [AlterTableOperation::ResetOptions { options }] => {
-                for option in options {
-                    if !matches!(
-                        get_unqualified_name(option)?.as_str(),
-                        "retention" | "retention_column"
-                    ) {
-                        return Err(Error::unsupported(format_args!(
-                            "resetting table option {option}"
-                        )));
-                    }
-                }
-                Ok(Statement::SetRetention { table, retention: None })
-            }
-            operations => Err(Error::unsupported(format_args!(
-                "ALTER TABLE {}",
-                operations.iter().join(", ")
-            ))),
-        }
     }
 
     pub(super) fn bind_create_index(&mut self, create: &ast::CreateIndex) -> Result<Statement> {

@@ -142,6 +142,9 @@ impl Binder<'_> {
                 if let Some(target) = CatalogType::from_syntax(data_type) {
                     return self.bind_catalog_cast(expr, target);
                 }
+                if let Some(cast) = self.bind_other_catalog_cast(expr, data_type)? {
+                    return Ok(cast);
+                }
                 let (data_type, precision) = bind_cast_type(data_type)?;
                 let cast = self.bind_cast(expr, &data_type)?;
                 match precision {

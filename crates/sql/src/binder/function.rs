@@ -154,6 +154,21 @@ impl Binder<'_> {
             ("current_setting", [name, rest @ ..]) if rest.len() < 2 => {
                 self.bind_current_setting(name, rest.first().copied())
             }
+            ("parse_ident", [text]) => {
+                let (text, data_type) = (
+                    self.bind_constant(text, &DataType::Text, "parse_ident")?,
+                    DataType::Text.to_array(),
+                );
+                let Some(text) = text.as_text() else { return Ok(Expr::null(data_type)) };
+                let name = crate::parser::parse_object_name(text).map_err(|_| {
+                    Error::invalid_parameter(format!(
+                        "string is not a valid identifier: \"{text}\""
+                    ))
+                })?;
+                let parts =
+                    name.0.iter().filter_map(|part| Some(fold_identifier(part.as_ident()?).into()));
+                Ok(Expr::literal(Value::Array(parts.collect()), data_type))
+            }
             // Its second argument is a keyword.
             ("normalize", _) => Err(Error::unsupported("function normalize")),
             ("pg_typeof", [operand]) => {

@@ -26,7 +26,7 @@ fn is_default_keyword(syntax: &ast::Expr) -> bool {
 /// No `names` select every column.
 fn list_target_columns(table: &TableSchema, names: &[String]) -> Result<Vec<usize>> {
     if names.is_empty() {
-        Ok((0..table.columns.len()).collect())
+        Ok(table.columns.iter().positions(|column| !column.is_dropped()).collect())
     } else {
         find_column_indexes(table, names)
     }

@@ -1,6 +1,7 @@
 //! Resolves names and types by PostgreSQL's rules, and builds plans.
 
 mod aggregate;
+mod alteration;
 mod catalog_function;
 mod catalog_type;
 mod comparison;
@@ -111,6 +112,7 @@ struct Binder<'a> {
     visible_column_counts: BTreeMap<String, usize>,
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
+    reads_temporary_table: bool,
     barrier: ViewBarrier,
     nesting_depth: usize,
     /// Covers the cells of `VALUES` lists that are not literals.
@@ -134,6 +136,7 @@ impl<'a> Binder<'a> {
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
+            reads_temporary_table: false,
             barrier: ViewBarrier::default(),
             nesting_depth: 0,
             computed_values: create_scratch_reservation(),

@@ -66,6 +66,11 @@ impl Binder<'_> {
                 cascade: is_cascade,
                 ..
             } => {
+                if object_type == ast::ObjectType::Table
+                    && let Some(statement) = self.bind_temporary_drop(names)?
+                {
+                    return Ok(statement);
+                }
                 let names = names.iter().map(get_public_name).try_collect()?;
                 match object_type {
                     ast::ObjectType::Table => {

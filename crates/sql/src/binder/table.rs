@@ -54,12 +54,28 @@ pub fn reject_duplicate_names<'a>(names: impl IntoIterator<Item = &'a String>) -
 fn build_table_scope(table: &TableSchema, name: &str, exprs: impl Iterator<Item = Expr>) -> Scope {
     let names = table.columns.iter().map(|column| column.name.as_str()).chain([HOME_COLUMN_NAME]);
     let mut scope = Scope::new(Some(name), names.zip(exprs));
-    scope.columns[table.columns.len()].is_hidden = true;
+    for (index, column) in scope.columns.iter_mut().enumerate() {
+        column.is_hidden = table.columns.get(index).is_none_or(ColumnSchema::is_dropped);
+    }
     scope
 }
 
 impl Binder<'_> {
+    /// A temporary table hides a permanent one of its name, except from views.
+    pub(super) fn find_temporary_table(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+    ) -> Option<Arc<TableSchema>> {
+        let is_visible = !self.is_in_view && matches!(schema, None | Some("pg_temp"));
+        self.context.get_temporary_table(name).filter(|_| is_visible)
+    }
+
     fn find_relation(&mut self, schema: Option<&str>, name: &str) -> Result<CatalogRelation> {
+        if let Some(table) = self.find_temporary_table(schema, name) {
+            self.reads_temporary_table = true;
+            return Ok(CatalogRelation::Table(table));
+        }
         self.relation_names.insert(name.into());
         self.context.get_relation(schema, name)?.ok_or_else(|| {
             let name = schema.into_iter().chain([name]).join(".");
@@ -119,7 +135,8 @@ impl Binder<'_> {
 
     /// Removes the columns that the relation `name` got after the enclosing view was created.
     fn hide_added_columns(&mut self, name: String, scope: &mut Scope) {
-        let column_count = scope.columns.iter().filter(|column| !column.is_hidden).count();
+        let column_count =
+            scope.columns.iter().rposition(|column| !column.is_hidden).map_or(0, |index| index + 1);
         if let Some(&visible_count) = self.visible_column_counts.get(&name) {
             scope.columns.drain(visible_count.min(column_count)..column_count);
         }

@@ -42,6 +42,22 @@ impl Binder<'_> {
         Ok(Some(array))
     }
 
+    /// Binds a scalar function in `FROM`, which has one row.
+    fn bind_scalar_relation(&mut self, call: &TableCall) -> Result<Relation> {
+        let TableCall { name, arguments, has_ordinality, alias } = call;
+        let value = match self.bind_catalog_call(name, arguments, false)? {
+            Some(value) => value,
+            None => self.bind_call(name, arguments)?,
+        };
+        let row = [value].into_iter().chain(has_ordinality.then(|| Expr::bigint(1))).collect();
+        let column_name = alias.as_ref().map_or(name.clone(), |alias| fold_identifier(&alias.name));
+        Ok(Relation::new(
+            self.build_values(vec![row])?,
+            Some(name),
+            [column_name, "ordinality".into()],
+        ))
+    }
+
     pub(super) fn bind_table_function(&mut self, call: &TableCall) -> Result<Relation> {
         let TableCall { name, arguments, has_ordinality, alias } = call;
         if matches!(&**name, "marginals" | "most_probable_states") && !has_ordinality {
@@ -52,11 +68,7 @@ impl Binder<'_> {
             arguments.chunks(arity).map(|arguments| self.bind_set_function(name, arguments));
         let arrays =
             arrays.collect::<Result<Option<Vec<Expr>>>>()?.filter(|arrays| !arrays.is_empty());
-        let arrays = arrays.ok_or_else(|| {
-            let message =
-                format!("table function {name} with {} arguments does not exist", arguments.len());
-            Error::new(SqlState::UNDEFINED_FUNCTION, message)
-        })?;
+        let Some(arrays) = arrays else { return self.bind_scalar_relation(call) };
         let mut names = vec![name.clone(); arrays.len()];
         if let ([column_name], Some(alias)) = (&mut names[..], alias) {
             *column_name = fold_identifier(&alias.name);

@@ -32,6 +32,7 @@ impl Binder<'_> {
         }
         let query = self.bind_query(&*parse_query(&sql)?)?;
         reject_duplicate_names(&query.names)?;
+        reject_features(&[(self.reads_temporary_table, "a view of a temporary table")])?;
         let name = get_public_name(&create.name)?;
         reject_features(&[(
             create.or_replace && self.relation_names.contains(&name),

@@ -48,7 +48,7 @@ fn errors_name_their_cause() {
             "retention_column",
         ),
         ("CREATE TABLE t (a int CHECK (a > 0))", SqlState::UNSUPPORTED, "CHECK"),
-        ("CREATE TABLE t (a uuid)", SqlState::UNSUPPORTED, "uuid"),
+        ("CREATE TABLE t (a inet)", SqlState::UNSUPPORTED, "inet"),
         ("CREATE UNIQUE INDEX ON notes (id)", SqlState::UNSUPPORTED, "unique"),
         ("CREATE SEQUENCE counter", SqlState::UNSUPPORTED, "CREATE SEQUENCE"),
         ("SELECT 'a'\n'b'", SqlState::UNSUPPORTED, "continues"),

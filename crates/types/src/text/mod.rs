@@ -27,7 +27,7 @@ pub fn format_value(value: &Value, data_type: &DataType) -> String {
 pub fn parse_value_in_zone(text: &str, data_type: &DataType, zone: &TimeZone) -> Result<Value> {
     Ok(match data_type {
         DataType::Boolean => Value::Boolean(parse_boolean(text)?),
-        DataType::SmallInt | DataType::Integer | DataType::BigInt => {
+        DataType::SmallInt | DataType::Integer | DataType::BigInt | DataType::Oid => {
             Value::Integer(parse_integer(text, data_type)?)
         }
         DataType::Numeric(None) => Value::Numeric(text.parse()?),
@@ -40,6 +40,7 @@ pub fn parse_value_in_zone(text: &str, data_type: &DataType, zone: &TimeZone) ->
         DataType::Date | DataType::Time | DataType::Timestamp | DataType::TimestampTz => {
             Value::Integer(datetime::parse_datetime(text, data_type, zone)?)
         }
+        DataType::Uuid => crate::format_uuid(crate::parse_uuid(text)?).into(),
         DataType::Interval => Value::Interval(interval::parse_interval(text)?),
         DataType::Array(element_type) => array::parse_array(text, element_type, zone)?,
     })

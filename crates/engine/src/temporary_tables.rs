@@ -1,0 +1,118 @@
+//! Temporary tables and `CREATE TABLE AS`.
+//!
+//! A temporary table is a write set that never reaches the store. A transaction changes a copy of
+//! it, which replaces the session's at the commit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cutwise_algebra::Plan;
+use cutwise_sql::Statement;
+use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
+
+use crate::activity::SharedReservation;
+use crate::write_set::TableWrites;
+use crate::{Session, StatementResult};
+
+/// Follows the provisional ids, so that queries treat a temporary table as an uncommitted one.
+pub const FIRST_TEMPORARY_TABLE_ID: TableId = TableId(3 << 30);
+
+#[derive(Default)]
+pub struct TemporaryTables {
+    pub tables: BTreeMap<TableId, Arc<TableWrites>>,
+    created_count: u32,
+    _reservation: Option<SharedReservation>,
+}
+
+impl Session {
+    /// Returns the temporary tables with the transaction's own changes.
+    pub(crate) fn list_temporary_tables(&self) -> BTreeMap<TableId, Arc<TableWrites>> {
+        let writes = &self.transaction.writes;
+        let tables = self
+            .temporary_tables
+            .tables
+            .iter()
+            .chain(writes.tables.range(FIRST_TEMPORARY_TABLE_ID..));
+        let remaining = tables.filter(|(id, _)| !writes.dropped_temporary_tables.contains(id));
+        remaining.map(|(&id, table)| (id, table.clone())).collect()
+    }
+
+    pub(crate) async fn create_filled_table(
+        &mut self,
+        schema: TableSchema,
+        if_not_exists: bool,
+        is_temporary: bool,
+        source: Option<Plan>,
+    ) -> Result<StatementResult> {
+        // The query runs first, because it may start the statement again.
+        let rows = match source {
+            Some(plan) => Some(self.evaluate_source(plan).await?),
+            None => None,
+        };
+        let name = schema.name.clone();
+        let creation = match is_temporary {
+            true => self.create_temporary_table(schema),
+            false => {
+                (self.execute_ddl(Statement::CreateTable { schema, if_not_exists: false }).await)
+                    .map(|_| self.get_catalog().tables[&name].clone())
+            }
+        };
+        match (creation, rows) {
+            (Ok(table), Some(rows)) => {
+                let rows = self.insert_rows(&table, rows, None).await?;
+                Ok(StatementResult::from_tag(format!("SELECT {}", rows.row_count)))
+            }
+            (Err(error), _) if !if_not_exists || error.state != SqlState::DUPLICATE_TABLE => {
+                Err(error)
+            }
+            _ => Ok(StatementResult::from_tag("CREATE TABLE")),
+        }
+    }
+
+    fn create_temporary_table(&mut self, schema: TableSchema) -> Result<Arc<TableSchema>> {
+        if self.list_temporary_tables().values().any(|table| table.schema.name == schema.name) {
+            let message = format!("relation \"{}\" already exists", schema.name);
+            return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
+        }
+        let id = TableId(FIRST_TEMPORARY_TABLE_ID.0 + self.temporary_tables.created_count);
+        self.temporary_tables.created_count += 1;
+        let schema = Arc::new(TableSchema { id, ..schema });
+        self.transaction.writes.tables.insert(id, Arc::new(TableWrites::new(schema.clone())));
+        Ok(schema)
+    }
+
+    pub(crate) fn drop_temporary_tables(
+        &mut self,
+        tables: impl IntoIterator<Item = TableId>,
+    ) -> StatementResult {
+        self.transaction.writes.dropped_temporary_tables.extend(tables);
+        StatementResult::from_tag("DROP TABLE")
+    }
+
+    /// Removes the changes of temporary tables from the transaction. If there are any, returns the
+    /// session's tables for after the commit.
+    pub(crate) async fn detach_temporary_tables(&mut self) -> Result<Option<TemporaryTables>> {
+        let changed = self.transaction.writes.tables.range(FIRST_TEMPORARY_TABLE_ID..);
+        let fragmented = changed.filter(|(_, table)| table.needs_compaction());
+        for schema in Vec::from_iter(fragmented.map(|(_, table)| table.schema.clone())) {
+            self.modify_writes(&schema, |table| {
+                table.take_inserted_rows().map(|rows| table.insert_rows(rows))
+            })
+            .await?;
+        }
+        let (tables, writes) = (self.list_temporary_tables(), &mut self.transaction.writes);
+        let has_writes = !writes.tables.split_off(&FIRST_TEMPORARY_TABLE_ID).is_empty();
+        if std::mem::take(&mut writes.dropped_temporary_tables).is_empty() && !has_writes {
+            return Ok(None);
+        }
+        // The transaction's reservation already covers the new rows.
+        let mut reservation = self.node.resources.memory.create_reservation();
+        reservation.grow_unconditionally(tables.values().map(|table| table.estimate_bytes()).sum());
+        let _reservation = Some(self.entry.track_reservation(reservation));
+        Ok(Some(TemporaryTables {
+            tables,
+            created_count: self.temporary_tables.created_count,
+            _reservation,
+        }))
+    }
+}
