@@ -131,7 +131,8 @@ impl Planner<'_> {
             return self.create_leaf(Plan::empty(scan.get_fields()), 0.0);
         }
         let statistics = self.context.statistics.get_table(scan.table);
-        let profile = profile_scan(scan, statistics.as_deref(), self.names.allocate_index());
+        let mut profile = profile_scan(scan, statistics.as_deref(), self.names.allocate_index());
+        profile.is_pessimistic = self.options.is_conservative;
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);

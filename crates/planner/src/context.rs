@@ -88,9 +88,11 @@ pub struct PlannerOptions {
     pub early_stopping: bool,
     /// The attempts of this query in which those rows did not suffice.
     pub failed_prefix_count: u32,
-    /// Relies less on estimates: aggregates below every join that may repeat rows, and assumes that
-    /// key filters remove most rows. Set after an optimistic plan has failed.
+    /// Aggregates below every join that may repeat rows, and estimates joins pessimistically. Set
+    /// after a plan has failed by a wrong estimate of a join.
     pub is_conservative: bool,
+    /// Assumes that key filters remove most rows. Set for the last plan that is tried before a refusal.
+    pub assumes_dangling_keys: bool,
     /// Allows `Lookup`, whose slices are cached between queries.
     pub lookup: bool,
     /// Divides a join of two inputs with one home each between both homes.
@@ -131,6 +133,7 @@ impl Default for PlannerOptions {
             early_stopping: true,
             failed_prefix_count: 0,
             is_conservative: false,
+            assumes_dangling_keys: false,
             lookup: true,
             duplex_join: true,
             threshold_top_k: true,

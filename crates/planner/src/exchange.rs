@@ -98,8 +98,13 @@ impl Planner<'_> {
         let largest_share = largest_sender
             .map_or(input.profile.largest_share.min(remote_share), |(_, share)| share);
         let largest_bytes = get_bytes(largest_share).max(collective.terminal_bytes);
-        let transfer =
+        let mut transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
+        if matches!(input.combine, Combine::Top { .. }) && input.nodes.len() > 1 {
+            // Each relay receives all its rows before it sends the first ones.
+            transfer.latency_seconds +=
+                (self.network.get_span(sink, &input.nodes).hop_count - 1.0) * transfer.busy_seconds;
+        }
         let kind = ExchangeKind::Reduce {
             route: 0,
             combine: input.combine.clone(),

@@ -44,9 +44,9 @@ pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery
     if planned.refusal.is_none() {
         return Ok(planned);
     }
-    let is_conservative = !context.options.is_conservative;
-    let other =
-        plan_with_options(plan, context, PlannerOptions { is_conservative, ..context.options })?;
+    let options =
+        PlannerOptions { is_conservative: false, assumes_dangling_keys: true, ..context.options };
+    let other = plan_with_options(plan, context, options)?;
     let is_affordable =
         other.refusal.is_none() && other.prediction.seconds <= context.time_budget.as_secs_f64();
     Ok(if is_affordable { other } else { planned })

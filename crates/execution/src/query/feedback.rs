@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Measurements describe another query only if its inputs differ in size by less than this factor.
-const MAX_SIZE_RATIO: f64 = 2.0;
+pub(super) const MAX_SIZE_RATIO: f64 = 2.0;
 
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
@@ -24,6 +24,8 @@ pub(super) struct KnownSizes {
     pub exchange_sizes: BTreeMap<u32, ObservedSize>,
     pub failed_prefix_count: u32,
     pub is_conservative: bool,
+    /// Whether a sizing pass after a failed attempt found a scan far larger than assumed.
+    pub has_corrected_scans: bool,
     pub source: SizeSource,
 }
 
@@ -72,7 +74,10 @@ impl KnownSizes {
             (fingerprint, size)
         }));
         self.failed_prefix_count += feedback.failed_prefix_count;
-        self.is_conservative |= !feedback.allows_optimistic_plan;
+        // An oversize exchange that no scan explains is due to a join.
+        let explained_count = usize::from(self.has_corrected_scans);
+        self.is_conservative |=
+            !feedback.allows_optimistic_plan || feedback.replan_count > explained_count;
         self
     }
 }
@@ -95,7 +100,14 @@ impl ShapeFeedback {
 
     pub(super) fn record_sizes(&self, shape: u32, sizes: KnownSizes) {
         if sizes.source == SizeSource::ThisQuery {
-            self.0.lock().put(shape, KnownSizes { source: SizeSource::EarlierQuery, ..sizes });
+            self.0.lock().put(
+                shape,
+                KnownSizes {
+                    source: SizeSource::EarlierQuery,
+                    has_corrected_scans: false,
+                    ..sizes
+                },
+            );
         }
     }
 }

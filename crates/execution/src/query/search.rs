@@ -1,7 +1,10 @@
 //! Calls the planner, and decides whether its input is worth a sizing pass.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
+use cutwise_algebra::ScanSize;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_job::{JobResult, MeshView};
 use cutwise_metadata::{SetupPolicy, StatisticsView};
@@ -11,11 +14,12 @@ use cutwise_planner::{
 use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_topology::Graph;
 use cutwise_types::{Error, SqlState, TableId};
-use tokio::time::Instant;
+use futures::future::maybe_done;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::QueryRun;
-use super::feedback::{KnownSizes, SizeSource};
+use super::feedback::{KnownSizes, MAX_SIZE_RATIO, SizeSource};
 use super::planning::classify_error;
 
 /// The time of a sizing pass beyond its round trip.
@@ -41,22 +45,43 @@ impl QueryRun<'_> {
         };
         let is_measurable = self.request.options.planner.sizing_pass && !scans.is_empty();
         if sizes.source != SizeSource::ThisQuery {
+            let mut sizing = pin!(maybe_done(async {
+                match is_measurable {
+                    true => self.run_sizing_pass(&scans, catalog, &graph).await,
+                    false => Ok(Vec::new()),
+                }
+            }));
             if !self.retrier.get_feedback().has_misestimate() {
-                let max_seconds = match is_measurable && self.request.plan.list_scans().len() > 1 {
+                let is_join = is_measurable && self.request.plan.list_scans().len() > 1;
+                let max_seconds = match is_join {
                     true => self.compute_max_unmeasured_seconds(sizes.source, &graph),
                     false => f64::INFINITY,
                 };
-                let planned = search(sizes.clone(), max_seconds).await?;
-                if planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
-                    return Ok(planned);
+                // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
+                let start_sizing = async {
+                    sleep(Duration::from_secs_f64(SIZING_SECONDS / 2.0)).await;
+                    sizing.as_mut().await
+                };
+                tokio::select! {
+                    biased;
+                    planned = search(sizes.clone(), max_seconds) => {
+                        let planned = planned?;
+                        if planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
+                            return Ok(planned);
+                        }
+                    }
+                    () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => {}
                 }
             }
-            let (start_time, mut scan_sizes) = (Instant::now(), Vec::new());
-            if is_measurable {
-                scan_sizes = self.run_sizing_pass(&scans, catalog, &graph).await?;
-                self.record_step(start_time, "Sizing pass".to_owned());
-            }
+            sizing.as_mut().await;
+            let scan_sizes = sizing.take_output().expect("the sizing pass has finished")?;
             sizes.set_scan_sizes(scan_sizes);
+            let is_underestimate = |(scan, size): (&FilteredScan, &Option<ScanSize>)| {
+                size.as_ref()
+                    .is_some_and(|size| size.row_count > MAX_SIZE_RATIO * scan.assumed_row_count)
+            };
+            sizes.has_corrected_scans = self.retrier.get_feedback().replan_count > 0
+                && scans.iter().zip(&sizes.scan_sizes).any(is_underestimate);
             *self.known_sizes.lock() = Some(sizes.clone());
         }
         let planned = search(sizes.clone(), f64::INFINITY).await?;

@@ -13,6 +13,7 @@ use cutwise_topology::Graph;
 use cutwise_types::NodeSet;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::QueryRun;
 
@@ -76,7 +77,9 @@ impl QueryRun<'_> {
             timeout: self.get_time_limit(),
             waits_for_completion: false,
         };
+        let start_time = Instant::now();
         let output = self.retrier.run_preparatory_job(job).await?;
+        self.record_step(start_time, "Sizing pass".to_owned());
         Ok(decode_message(&output.profile.unwrap_or_default())?)
     }
 }

@@ -31,6 +31,8 @@ pub struct Profile {
     /// Fact: that node is this function of `partition_keys`.
     pub partitioner: Option<Partitioner>,
     pub reductions: Reductions,
+    /// Whether joins assume that several keys are correlated, and that the most frequent key matches.
+    pub is_pessimistic: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -181,6 +183,7 @@ impl Profile {
             partition_keys: None,
             partitioner: None,
             reductions: Reductions::default(),
+            is_pessimistic: false,
         }
     }
 

@@ -31,6 +31,7 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
         column.signature = compute_hash(field.id);
         match *scan_column {
             ScanColumn::Stored(index) => {
+                column.determinants.source = Some((scan.table, index as u32));
                 let key = Rc::new(Expr::column(ColumnId(index as u32), field.data_type.clone()));
                 column.origin =
                     Origin::Stored { scan_index, table: scan.table, key, is_code_only: false };

@@ -2,6 +2,7 @@
 //! high if they come from few stored rows, or have matched few join keys.
 
 use cutwise_expression::Expr;
+use cutwise_types::TableId;
 use itertools::Itertools;
 
 use crate::estimation::profile::{ColumnProfile, Profile};
@@ -30,6 +31,8 @@ pub struct Determinants {
     pub key: Option<Determinant>,
     /// The rows of that scan before any filter.
     pub scanned_row_count: f64,
+    /// The stored column that the column is, or is computed from.
+    pub source: Option<(TableId, u32)>,
     /// One bit for each scan that has this column or an equal one.
     pub equal_scans: u64,
     /// The rows of the largest of those scans.

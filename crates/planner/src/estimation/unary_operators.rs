@@ -1,6 +1,6 @@
 //! Derives the [`Profile`] of an operator with one input.
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{Plan, WindowFunction};
 use cutwise_expression::{ArrayFunction, Expr, Function, ZonedFunction};
 use cutwise_types::Value;
 
@@ -50,6 +50,12 @@ pub fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
             // Every function with arguments but `ntile` returns values of the first.
             if let Some(value) = call.arguments.first().filter(|value| !value.is_constant()) {
                 column.estimate = input.estimate_expr(value);
+            } else if matches!(call.function, WindowFunction::RowNumber | WindowFunction::Rank) {
+                let partition_size = row_count / input.count_keys(&window.partition_by).total;
+                column.estimate = ColumnEstimate {
+                    range: Some((0.0, partition_size)),
+                    ..ColumnEstimate::guess(&call.data_type, partition_size)
+                };
             }
         }
     }

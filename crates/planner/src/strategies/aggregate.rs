@@ -14,6 +14,7 @@ use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
 use crate::joins::measure::coalesce_count;
 use crate::planner::Planner;
+use crate::strategies::duplicates::aggregate_weighted_rows;
 use crate::strategies::group_join::defer_unmatched_groups;
 use crate::strategies::percentile::narrow_percentiles;
 
@@ -66,6 +67,10 @@ pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candid
         candidates = planner.distribute_plan(&plan)?;
     }
     candidates.extend(plan_calls(planner, aggregate)?);
+    let mut candidates = plan_calls(planner, aggregate)?;
+    if let Some(rewritten) = aggregate_weighted_rows(planner, aggregate) {
+        candidates.extend(planner.distribute_plan(&rewritten)?);
+    }
     Ok(candidates)
 }
 

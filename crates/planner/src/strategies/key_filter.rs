@@ -69,9 +69,9 @@ pub fn is_selective(
         || assume_matched_share(planner, &key_match) <= MAX_MATCHED_SHARE
 }
 
-/// The estimates assume that the smaller key set lies in the larger. A conservative plan does not.
+/// The estimates assume that the smaller key set lies in the larger, which justifies no refusal.
 fn assume_matched_share(planner: &Planner, key_match: &KeyMatch) -> f64 {
-    let assumes_dangling_keys = planner.options.is_conservative && !key_match.is_filtered;
+    let assumes_dangling_keys = planner.options.assumes_dangling_keys && !key_match.is_filtered;
     let max_share = if assumes_dangling_keys { 1.0 - MAX_MATCHED_SHARE } else { 1.0 };
     key_match.get_matched_share(0).min(max_share)
 }

@@ -148,6 +148,19 @@ fn create_lookup(
 fn replace_scan(planner: &Planner, pipeline: &Candidate, slices: &Rc<Candidate>) -> Rc<Candidate> {
     match pipeline.inputs.first() {
         Some(input) if pipeline.as_shared_value().is_some() => replace_scan(planner, input, slices),
+        Some(input) if matches!(pipeline.operator, Plan::Filter { .. }) => {
+            let rows = replace_scan(planner, input, slices);
+            // The filter's selectivity may have been measured.
+            let mut profile = rows.profile.clone();
+            profile.narrow_rows(
+                &pipeline.profile,
+                pipeline.profile.row_count / input.profile.row_count,
+            );
+            Rc::new(Candidate {
+                profile,
+                ..planner.derive_candidate(pipeline.operator.clone(), &rows)
+            })
+        }
         Some(input) => {
             planner.apply_operator(pipeline.operator.clone(), &replace_scan(planner, input, slices))
         }

@@ -64,7 +64,7 @@ pub fn plan_prefix_join(
     let prefix_joins = list_prefix_joins(planner, input, keys, limit);
     planner.search.is_in_prefix_join.set(false);
     let get_score = |prefix_join: &Candidate| prefix_join.cost.get_score();
-    let max_score = get_score(full_plan) / f64::from(2 + 4 * failure_count);
+    let max_score = get_score(full_plan) / 2.0 / GROWTH_FACTOR.powi(failure_count as i32);
     let prefix_joins = prefix_joins?.into_iter();
     Ok((prefix_joins.min_by(|left, right| get_score(left).total_cmp(&get_score(right)))).filter(
         |prefix_join| planner.policy.make_choice(get_score(prefix_join) < max_score, limit),

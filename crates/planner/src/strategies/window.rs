@@ -7,22 +7,16 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
 use crate::candidate::{Candidate, Candidates};
-use crate::joins::block::is_join_tree;
-use crate::joins::block_search::plan_row_set;
 use crate::planner::Planner;
+use crate::strategies::duplicates::plan_limited_copies;
 
 /// Plans `window` followed by a filter on `predicate`.
 pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Result<Candidates> {
     let mut inputs = planner.distribute_plan(&window.input)?;
-    // A partition's first row does not depend on duplicates, so a join need not be enumerated.
-    if let Some((1, call_index)) = window.find_rank_limit(predicate)
+    if let Some((limit @ 1.., call_index)) = window.find_rank_limit(predicate)
         && window.calls[call_index].1.function == WindowFunction::RowNumber
-        && is_join_tree(&window.input, false)
     {
-        let row_sets = plan_row_set(planner, &window.input)?;
-        inputs.extend(
-            row_sets.iter().map(|rows| planner.select_fields(rows, window.input.get_fields())),
-        );
+        inputs.extend(plan_limited_copies(planner, &window.input, limit as u64, None)?);
     }
     let window = Window { input: Plan::default(), ..window.clone() };
     // A row's rank on its node is at most its true rank.

@@ -65,13 +65,58 @@ fn estimates_follow_skew_correlation_and_arbitrary_predicates() {
 }
 
 #[test]
-fn first_row_of_each_partition_does_not_enumerate_a_join() {
+fn windows_that_read_few_duplicates_do_not_enumerate_a_join() {
     let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
     fixture.model_table("events", Some(1), 1_000_000, &[("kind", 10, 1.0), ("day", 1000, 1.0)]);
-    let plan = fixture.bind_query(
-        "SELECT day FROM (SELECT a.day, row_number() OVER (PARTITION BY kind ORDER BY a.day) AS n
-         FROM events a JOIN events b USING (kind)) numbered WHERE n = 1",
+    for (output, call, condition) in [
+        ("day", "row_number()", "n = 1"),
+        ("day", "row_number()", "n <= 3"),
+        ("count(*)", "lag(a.day)", "day - n < 7"),
+    ] {
+        let plan = fixture.bind_query(&format!(
+            "SELECT {output} FROM (SELECT a.day, {call} OVER (PARTITION BY kind ORDER BY a.day) AS n
+             FROM events a JOIN events b USING (kind)) numbered WHERE {condition}"
+        ));
+        let prediction = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction;
+        assert!(prediction.seconds < 1.0, "{condition}: {prediction:?}");
+    }
+}
+
+#[test]
+fn series_ranks_and_self_joins_on_composite_keys_have_their_sizes() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    fixture.model_table(
+        "contracts",
+        Some(1),
+        26_000,
+        &[("meter", 24_000, 1.0), ("day", 3000, 1.0)],
     );
-    let prediction = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction;
-    assert!(prediction.seconds < 1.0, "{prediction:?}");
+    for (source, expected) in [
+        (
+            "generate_series(TIMESTAMP '2024-03-25', TIMESTAMP '2024-03-31 23:00', INTERVAL '1 hour') g",
+            168,
+        ),
+        ("contracts a JOIN contracts b USING (meter, day)", 26_000),
+        (
+            "(SELECT rank() OVER (PARTITION BY day ORDER BY meter) AS n FROM contracts) r WHERE n <= 2",
+            6000,
+        ),
+    ] {
+        let plan = fixture.bind_query(&format!("SELECT * FROM {source}"));
+        let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+        let text = planned.explanation.unwrap().lines.join("\n");
+        let (_, estimate) = text.split_once("estimated rows=").unwrap();
+        assert_eq!(estimate.split([' ', ')']).next(), Some(&*expected.to_string()), "{text}");
+    }
+}
+
+#[test]
+fn no_directory_is_elected_for_a_key_that_every_node_has() {
+    let grid = crate::grid::create_grid();
+    let plan = grid.bind_query(
+        "SELECT max(total) FROM (SELECT count(*) AS total FROM (SELECT hour, minutes FROM faults
+         UNION ALL SELECT hour, minutes FROM faults) u GROUP BY hour, minutes) totals",
+    );
+    let root = grid.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root.to_string();
+    assert!(!root.contains("ToNode"), "{root}");
 }

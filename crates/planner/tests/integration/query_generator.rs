@@ -104,6 +104,9 @@ const QUERIES: &[&str] = &[
     "SELECT DISTINCT ON (1) @.a, @.x {} ORDER BY 1, 2 DESC",
     "SELECT * FROM (SELECT @.d, rank() OVER w n, dense_rank() OVER w {} \
      WINDOW w AS (PARTITION BY @.s ORDER BY @.x)) u WHERE n <= 3",
+    "SELECT * FROM (SELECT @.x, row_number() OVER (PARTITION BY @.s ORDER BY @.a) n {}) u WHERE n <= 3",
+    "SELECT k, count(*), count(q), sum(p - k), max(q) FROM (SELECT @.a k, lag(@.x) OVER w p, lead(@.b, 2) OVER w q {} \
+     WINDOW w AS (PARTITION BY @.s ORDER BY @.x)) u WHERE p <> 1 GROUP BY k",
     "SELECT @.a {} EXCEPT ALL SELECT a FROM t2",
     "SELECT k, count(*), sum(v) FROM (SELECT @.a k, @.d v {} UNION ALL SELECT x, d FROM t3) u GROUP BY k",
     "SELECT u.k, count(t0.a) FROM (SELECT @.a k {}) u FULL JOIN t0 ON t0.b = u.k GROUP BY 1",
