@@ -237,7 +237,11 @@ async fn refresh_subject(
                 retrier = create_retrier(base);
             }
             Ok(_) => {}
-            Err(error) if error.state == SqlState::OUT_OF_MEMORY && stale.is_none() => {
+            Err(error)
+                if matches!(error.state, SqlState::OUT_OF_MEMORY | SqlState::LIMIT_EXCEEDED)
+                    && is_index
+                    && stale.is_none() =>
+            {
                 let publication = Publication { version, content: Content::OversizeIndex };
                 metadata.store_publication(subject, publication.clone(), None);
                 return Ok(publication);

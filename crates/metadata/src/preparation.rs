@@ -35,7 +35,11 @@ pub async fn prepare_all_subjects(metadata: &Arc<Metadata>) -> Result<()> {
     };
     let subjects = futures::stream::iter(subjects).map(Ok);
     subjects.try_for_each_concurrent(CONCURRENT_TABLE_COUNT, refresh_table).await?;
-    prepare_indexes(metadata, Urgency::Awaited).await
+    // A query can do without any index, and the leader tries again.
+    if let Err(error) = prepare_indexes(metadata, Urgency::Awaited).await {
+        tracing::warn!(%error, "ANALYZE could not build every holder index");
+    }
+    Ok(())
 }
 
 /// On the leader, prepares the indexes again whenever statistics have changed.

@@ -13,6 +13,7 @@ mod full_disks;
 mod harness;
 mod healing;
 mod join_techniques;
+mod key_changes;
 mod large_writes;
 mod live_inference;
 mod membership;
