@@ -102,6 +102,16 @@ pub(crate) async fn find_domains(
         .collect())
 }
 
+/// Returns a value that changes only when the table has changed enough to search its domains again.
+pub(crate) fn describe_table(
+    schema: &TableSchema,
+    table: &TableStatistics,
+) -> impl Clone + Eq + use<> {
+    let columns = list_key_columns(schema, table).into_iter().map(|column| column.column_index);
+    let sizes = [table.row_count, table.fragment_row_counts.len() as u64].map(u64::checked_ilog2);
+    (schema.id, sizes, columns.collect_vec())
+}
+
 fn list_key_columns(schema: &TableSchema, table: &TableStatistics) -> Vec<KeyColumn> {
     let columns = schema.columns.iter().zip(&table.columns).enumerate();
     columns

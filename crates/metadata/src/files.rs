@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::coverage::Coverage;
 use crate::epoch::{ChargedHolders, Epoch, EpochKeys, LoadedKeys, SideScan};
-use crate::{Publication, Subject, SubjectId};
+use crate::{DescribedRows, Publication, Subject, SubjectId};
 
 const FORMAT_VERSION: u8 = 2;
 const MANIFEST_SUFFIX: &str = ".manifest";
@@ -32,7 +32,7 @@ const REWRITE_DIVISOR: usize = 16;
 pub(crate) struct Manifest {
     pub subject: Subject,
     pub publication: Publication,
-    pub own_row_count: Option<u64>,
+    pub own_rows: Option<DescribedRows>,
     /// The parts of the epoch that `publication` names: this node's, and the copies that it keeps.
     pub epochs: Vec<StoredEpoch>,
 }

@@ -97,12 +97,21 @@ pub enum Content {
     OversizeIndex,
 }
 
+/// The rows of a node's own fragment that a table's statistics describe.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct DescribedRows {
+    row_count: u64,
+    row_id_limit: u64,
+    /// Whether one of them has the least or greatest value of a column in the whole table.
+    has_bound: bool,
+}
+
 #[derive(Clone)]
 struct Entry {
     subject: Arc<Subject>,
     publication: Publication,
-    /// The rows of this node's fragments that the publication describes.
-    own_row_count: Option<u64>,
+    /// `None` for an index, and if this node took no part in the refresh.
+    own_rows: Option<DescribedRows>,
     last_use_time: Instant,
     /// How many of the latest queries, without a gap, guessed the holders of a key wrongly.
     consecutive_patch_count: u32,
@@ -113,11 +122,11 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(subject: Subject, publication: Publication, own_row_count: Option<u64>) -> Self {
+    fn new(subject: Subject, publication: Publication, own_rows: Option<DescribedRows>) -> Self {
         Self {
             subject: Arc::new(subject),
             publication,
-            own_row_count,
+            own_rows,
             last_use_time: Instant::now(),
             consecutive_patch_count: 0,
             last_sharing_time: None,
@@ -210,10 +219,10 @@ impl Metadata {
         &self,
         subject: &Subject,
         publication: Publication,
-        own_row_count: Option<u64>,
+        own_rows: Option<DescribedRows>,
     ) {
         let id = subject.compute_id();
-        let mut entry = Entry::new(subject.clone(), publication, own_row_count);
+        let mut entry = Entry::new(subject.clone(), publication, own_rows);
         let mut entries = self.entries.lock();
         if let Some(previous) = entries.get(&id) {
             entry.last_use_time = previous.last_use_time;

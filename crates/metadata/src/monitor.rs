@@ -18,6 +18,8 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A query asks for a refresh at most this often; otherwise a node asks once per check.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// A deleted value stays in the range of a column for about this long.
+const DELETION_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
 const INDEX_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Queries that were planned before its replacement may still name an index.
 const REPLACED_RETENTION: Duration = Duration::from_secs(60);
@@ -122,9 +124,22 @@ async fn is_stale(metadata: &Metadata, id: SubjectId, entry: &Entry) -> Result<b
     let pin = node.store.pin(node.id, &entry.subject.list_tables(), None).await?;
     match (&*entry.subject, &entry.publication.content) {
         (Subject::Table(table), Content::Table(statistics)) => {
-            let row_count = pin.snapshots[table].count_live_rows();
+            let snapshot = &pin.snapshots[table];
+            let may_have_lost_bound = match entry.own_rows {
+                Some(rows) => {
+                    rows.has_bound
+                        && snapshot.select_row_range(0..rows.row_id_limit).count_live_rows()
+                            != rows.row_count
+                }
+                None => statistics.fragment_row_counts.iter().any(|(home, _)| *home == node.id),
+            };
+            if may_have_lost_bound && entry.last_refresh_time.elapsed() >= DELETION_REFRESH_INTERVAL
+            {
+                return Ok(true);
+            }
+            let row_count = snapshot.count_live_rows();
             let described_count =
-                entry.own_row_count.unwrap_or(row_count.min(statistics.row_count));
+                entry.own_rows.map_or(row_count.min(statistics.row_count), |rows| rows.row_count);
             let mean_count =
                 statistics.row_count / statistics.fragment_row_counts.len().max(1) as u64;
             Ok(row_count.abs_diff(described_count) > described_count.max(mean_count.min(512)) / 2)

@@ -60,15 +60,15 @@ fn restore_subject(metadata: &Metadata, manifest: Manifest) {
     for (rank, epoch) in metadata.files.read_epochs(&manifest, &store.memory) {
         store.insert_epoch(id, rank, epoch);
     }
-    let Manifest { subject, publication, own_row_count, .. } = manifest;
-    let entry = Entry::new(subject, publication, own_row_count);
+    let Manifest { subject, publication, own_rows, .. } = manifest;
+    let entry = Entry::new(subject, publication, own_rows);
     metadata.entries.lock().entry(id).or_insert(entry);
 }
 
 async fn save_subject(metadata: &Metadata, id: SubjectId) -> Result<()> {
     let (entry, files) = (metadata.entries.lock().get(&id).cloned(), metadata.files.clone());
     let is_oversize = |entry: &Entry| matches!(entry.publication.content, Content::OversizeIndex);
-    let Some(Entry { subject, publication, own_row_count, .. }) =
+    let Some(Entry { subject, publication, own_rows, .. }) =
         entry.filter(|entry| !is_oversize(entry))
     else {
         return run_blocking(move || files.remove_subject(id)).await;
@@ -76,11 +76,7 @@ async fn save_subject(metadata: &Metadata, id: SubjectId) -> Result<()> {
     let (epochs, mut blobs) = (metadata.epochs.list_ranks(id, publication.version), Vec::new());
     let epochs =
         epochs.iter().filter_map(|(rank, epoch)| StoredEpoch::new(id, *rank, epoch, &mut blobs));
-    let manifest = Manifest {
-        subject: (*subject).clone(),
-        publication,
-        own_row_count,
-        epochs: epochs.collect(),
-    };
+    let manifest =
+        Manifest { subject: (*subject).clone(), publication, own_rows, epochs: epochs.collect() };
     run_blocking(move || files.write_manifest(&manifest, &blobs)).await
 }

@@ -11,12 +11,12 @@ use cutwise_types::{Result, TableId, TableSchema};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
-use crate::domains::find_domains;
+use crate::domains::{describe_table, find_domains};
 use crate::leader::{Urgency, obtain_publication};
 use crate::requests::MetadataRequest;
-use crate::{IndexDefinition, Metadata, RefreshRequest, Subject, Version};
+use crate::{IndexDefinition, Metadata, RefreshRequest, Subject};
 
-/// Indexes are prepared once no statistics have changed for this long, or for `MAX_DELAY` if they
+/// Indexes are prepared once no table has changed much for this long, or for `MAX_DELAY` if tables
 /// keep changing.
 const QUIET_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DELAY: Duration = Duration::from_secs(60);
@@ -42,29 +42,31 @@ pub async fn prepare_all_subjects(metadata: &Arc<Metadata>) -> Result<()> {
     Ok(())
 }
 
-/// On the leader, prepares the indexes again whenever statistics have changed.
+/// On the leader, prepares the indexes again whenever a table has changed much.
 pub(crate) async fn maintain_indexes(metadata: Arc<Metadata>) {
     metadata.persistence.wait_until_restored().await;
-    let list_versions = || -> Vec<(TableId, Version)> {
+    let describe_tables = || {
         let catalog = metadata.node.catalog.get_snapshot();
-        let tables = catalog.tables.values().map(|schema| schema.id);
-        tables.filter_map(|id| Some((id, metadata.get_version(&Subject::Table(id))?))).collect()
+        let describe = |schema: &Arc<TableSchema>| {
+            Some(describe_table(schema, &*metadata.get_table(schema.id)?))
+        };
+        Vec::from_iter(catalog.tables.values().filter_map(describe))
     };
-    let (mut prepared_versions, mut previous_versions) = (Vec::new(), Vec::new());
+    let (mut prepared_tables, mut previous_tables) = (Vec::new(), Vec::new());
     let mut current_time = Instant::now();
     loop {
         sleep(QUIET_INTERVAL).await;
         if metadata.find_leader() != metadata.node.id {
             continue;
         }
-        let versions = list_versions();
-        let is_quiet = std::mem::replace(&mut previous_versions, versions.clone()) == versions;
-        if versions == prepared_versions {
+        let tables = describe_tables();
+        let is_quiet = std::mem::replace(&mut previous_tables, tables.clone()) == tables;
+        if tables == prepared_tables {
             current_time = Instant::now();
         } else if is_quiet || current_time.elapsed() > MAX_DELAY {
             let start_time = Instant::now();
             match prepare_indexes(&metadata, Urgency::Background).await {
-                Ok(()) => prepared_versions = versions,
+                Ok(()) => prepared_tables = tables,
                 Err(error) => tracing::debug!(%error, "cannot prepare the holder indexes"),
             }
             sleep(start_time.elapsed() * IDLE_TIME_RATIO).await;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::epoch_copy::start_copy;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::{Content, IndexDefinition, Metadata, Publication, Subject, Version};
+use crate::{Content, DescribedRows, IndexDefinition, Metadata, Publication, Subject, Version};
 
 /// Every node decodes each folded key, and has it in memory.
 const MAX_FOLDED_KEY_COUNT: usize = 2_000_000;
@@ -48,7 +48,7 @@ impl RefreshProgram {
         rank: &Rank,
         communicator: &Communicator,
     ) -> JobResult<()> {
-        let content = match &self.subject {
+        let (content, own_rows) = match &self.subject {
             Subject::Table(table) => gather_statistics(rank, communicator, *table).await?,
             Subject::Index(definition) => {
                 if let Method::FillDirectory { chunk_count } = self.method {
@@ -57,18 +57,12 @@ impl RefreshProgram {
                     rank.deliver_answer(Default::default(), 0);
                     return Ok(());
                 }
-                self.refresh_index(metadata, rank, communicator, definition).await?
+                (self.refresh_index(metadata, rank, communicator, definition).await?, None)
             }
         };
-        let own_row_count =
-            rank.local.tables.values().map(|snapshot| snapshot.count_live_rows()).sum();
         if rank.id() == rank.node.id {
             let publication = Publication { version: self.version, content };
-            metadata.store_publication(
-                &self.subject,
-                publication,
-                rank.is_pinned().then_some(own_row_count),
-            );
+            metadata.store_publication(&self.subject, publication, own_rows);
         }
         rank.deliver_answer(Default::default(), communicator.get_logical_time());
         Ok(())
@@ -233,15 +227,22 @@ async fn gather_statistics(
     rank: &Rank,
     communicator: &Communicator,
     table: TableId,
-) -> Result<Content> {
+) -> Result<(Content, Option<DescribedRows>)> {
     let schema = rank.catalog.get_table_by_id(table);
     let column_count = schema.map_or(0, |schema| schema.columns.len());
     let (home, tree) = (rank.id(), &rank.control_tree);
     let snapshot = rank.local.tables.get(&table).cloned().unwrap_or_default();
-    let summary = run_compute(move || Ok(summarize_fragment(home, column_count, &snapshot)));
-    let total =
-        communicator.reduce(tree, summary.await?, |total, other| total.merge(&other)).await?;
+    let row_id_limit = snapshot.next_row_id();
+    let summary =
+        run_compute(move || Ok(summarize_fragment(home, column_count, &snapshot))).await?;
+    let own = summary.finish();
+    let total = communicator.reduce(tree, summary, |total, other| total.merge(&other)).await?;
     let statistics =
         communicator.broadcast(tree, total.as_ref().map(FragmentSummary::finish)).await?;
-    Ok(Content::Table(Arc::new(statistics)))
+    let has_bound = own.columns.iter().zip(&statistics.columns).any(|(own, total)| {
+        let ranges = own.range.as_ref().zip(total.range.as_ref());
+        ranges.is_some_and(|(own, total)| own.0 == total.0 || own.1 == total.1)
+    });
+    let own_rows = DescribedRows { row_count: own.row_count, row_id_limit, has_bound };
+    Ok((Content::Table(Arc::new(statistics)), rank.is_pinned().then_some(own_rows)))
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use cutwise_algebra::{ColumnStatistics, TableStatistics};
 use cutwise_encoding::encode_batch;
 use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
-use cutwise_types::{Batch, NodeId, Value};
+use cutwise_types::{Batch, NodeId, Result, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::frequencies::{
@@ -28,7 +28,7 @@ pub struct FragmentSummary {
     columns: Vec<ColumnSummary>,
 }
 
-/// Includes the deleted rows that no compaction has removed yet.
+/// Except in the range, includes the deleted rows that no compaction has removed yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct ColumnSummary {
     zone: Zone,
@@ -60,6 +60,12 @@ pub fn summarize_fragment(
                 ..ColumnSummary::default()
             }));
         }
+        if summary.zone.range.as_ref().is_some_and(|(low, _)| is_number(low)) {
+            summary.zone.range = find_live_range(snapshot, column_index).ok().flatten();
+            if summary.zone.range.is_none() {
+                summary.zone.null_count = summary.zone.row_count;
+            }
+        }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
         summary.fragment_width_sum = summary.compute_range_width();
         summary.equal_pairs = estimate_frequencies(
@@ -76,6 +82,38 @@ pub fn summarize_fragment(
         fragment_row_counts: (row_count > 0).then_some((home, row_count)).into_iter().collect(),
         columns: (0..column_count).map(summarize_column).collect(),
     }
+}
+
+fn is_number(value: &Value) -> bool {
+    matches!(value, Value::Integer(_) | Value::Float(_) | Value::Numeric(_))
+}
+
+/// Leaves out deleted values, because the range is copied to every node. Reads a segment only if it
+/// has deleted rows and might widen the range of the others.
+fn find_live_range(
+    snapshot: &TableSnapshot,
+    column_index: usize,
+) -> Result<Option<(Value, Value)>> {
+    let mut parts = Vec::from_iter(snapshot.parts.iter().enumerate());
+    parts.sort_by_key(|(index, part)| {
+        (part.deleted.is_some(), (snapshot.parts.len() - index).min(*index))
+    });
+    let mut total = Zone::default();
+    for (_, part) in parts {
+        let stored_zone = match &part.rows {
+            PartRows::Segment(segment) => segment.get_zone(column_index),
+            PartRows::Memory(_) => None,
+        };
+        let mut widened = total.clone();
+        stored_zone.inspect(|zone| widened.merge(zone));
+        if stored_zone.is_some() && (part.deleted.is_none() || widened.range == total.range) {
+            total = widened;
+        } else {
+            let rows = part.read_live(&[column_index], 0..part.row_count())?;
+            total.merge(&Zone::from_column(&rows.columns[0]));
+        }
+    }
+    Ok(total.range)
 }
 
 /// Returns `None` if the part lacks the column.
@@ -114,9 +152,6 @@ impl FragmentSummary {
             let null_share = column.zone.null_count as f64 / stored_row_count;
             let distinct_count = column.estimate_distinct_count(column.fragment_distinct_sum);
             let holder_count = column.fragment_distinct_sum as f64 / distinct_count.max(1) as f64;
-            let is_number = |value: &Value| {
-                matches!(value, Value::Integer(_) | Value::Float(_) | Value::Numeric(_))
-            };
             ColumnStatistics {
                 distinct_count,
                 fragment_distinct_sum: column.fragment_distinct_sum,

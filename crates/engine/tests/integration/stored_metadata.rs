@@ -221,3 +221,27 @@ async fn statistics_copy_no_stored_text_to_other_nodes() {
         assert!(!content.windows(6).any(|bytes| bytes == b"secret"), "{name}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deleted_value_leaves_the_statistics_of_other_nodes_within_a_minute() {
+    const SALARY: f64 = 987_654.321;
+    let schema = "CREATE TABLE staff (salary FLOAT8) WITH (nodes = 's001')";
+    let cluster = TestCluster::start(crate::harness::build_ring(), schema, 1).await.unwrap();
+    let insert =
+        format!("INSERT INTO staff SELECT generate_series(1, 9000) UNION ALL SELECT {SALARY}");
+    for (statement, is_expected) in
+        [(&*insert, true), ("DELETE FROM staff WHERE salary > 9000", false)]
+    {
+        cluster.run_sql(NODES[1], statement).await.unwrap();
+        sleep(Duration::from_secs(if is_expected { 12 } else { 60 })).await;
+        let disk = cluster.get_disk(NODES[3]);
+        let has_value = |name: &String| {
+            disk.read_file(name)
+                .unwrap()
+                .unwrap()
+                .windows(8)
+                .any(|bytes| bytes == SALARY.to_le_bytes())
+        };
+        assert_eq!(list_metadata_files(&disk).iter().any(has_value), is_expected, "{statement}");
+    }
+}
