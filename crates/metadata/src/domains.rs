@@ -11,7 +11,7 @@ use cutwise_catalog::CatalogSnapshot;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_holders::{KeyCode, MAX_SIDE_COUNT, NULL_CODE};
 use cutwise_runtime::run_compute;
-use cutwise_types::{Result, TableId, TableSchema, mix_bits};
+use cutwise_types::{DataType, Result, TableId, TableSchema, mix_bits};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,9 @@ fn list_key_columns(schema: &TableSchema, table: &TableStatistics) -> Vec<KeyCol
     let columns = schema.columns.iter().zip(&table.columns).enumerate();
     columns
         .filter(|(_, (column, statistics))| {
-            (column.data_type.is_integer() || column.data_type.is_text())
+            (column.data_type.is_integer()
+                || column.data_type.is_text()
+                || column.data_type == DataType::Uuid)
                 && has_few_holders(table, statistics)
         })
         .map(|(column_index, (column, statistics))| {
