@@ -67,7 +67,6 @@ pub fn plan_aggregate(planner: &Planner, aggregate: &Aggregate) -> Result<Candid
         candidates = planner.distribute_plan(&plan)?;
     }
     candidates.extend(plan_calls(planner, aggregate)?);
-    let mut candidates = plan_calls(planner, aggregate)?;
     if let Some(rewritten) = aggregate_weighted_rows(planner, aggregate) {
         candidates.extend(planner.distribute_plan(&rewritten)?);
     }
