@@ -18,6 +18,7 @@ The latencies are the worst of ten inserts and ten queries a second on another t
 | Update 10%, with a conflict each second | The conflicting writer got 53000, which ended the run | 114 s, 0.59 s, 0.29 s |
 | A replica returns with an empty disk | Not reached | 0.33 s, 0.32 s |
 
+A second run of the new version was worse, with at most 0.83 s for an insert and 0.39 s for a query.
 The deleted set has an entropy of 0.47 bits a row, or 3.5 MB, which takes 14 s on the link.
 
 ## Options for the row ids
