@@ -119,6 +119,7 @@ fn list_key_columns(schema: &TableSchema, table: &TableStatistics) -> Vec<KeyCol
             (column.data_type.is_integer()
                 || column.data_type.is_text()
                 || column.data_type == DataType::Uuid)
+                && !column.is_dropped()
                 && has_few_holders(table, statistics)
         })
         .map(|(column_index, (column, statistics))| {

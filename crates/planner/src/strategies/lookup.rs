@@ -117,8 +117,8 @@ fn create_lookup(
         total_bytes: VERSION_BYTES,
     };
     let transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
-    // The keys go out before the rows come back.
-    let seconds = 2.0 * (cold_seconds + transfer.latency_seconds) * missing_share;
+    // The keys go out before the other columns come back, so each byte of a slice crosses once.
+    let seconds = (cold_seconds + 2.0 * transfer.latency_seconds) * missing_share;
     let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
     // A new key costs a request and its reply. With filtered keys, every query has one.
     let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
