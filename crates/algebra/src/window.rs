@@ -18,6 +18,20 @@ pub struct Window {
 }
 
 impl Window {
+    /// Returns `None` unless each call is a mergeable aggregate of its whole partition.
+    pub fn list_partition_aggregates(&self) -> Option<Vec<(ColumnId, AggregateCall)>> {
+        let calls = self.calls.iter().map(|(id, call)| {
+            let WindowFunction::Aggregate(aggregate) = &call.function else { return None };
+            let has_one_peer_group = self.order_by.is_empty() && call.frame.unit != FrameUnit::Rows;
+            let is_whole = [&call.frame.start, &call.frame.end].into_iter().all(|bound| {
+                *bound == FrameBound::Unbounded
+                    || *bound == FrameBound::CurrentRow && has_one_peer_group
+            });
+            (is_whole && aggregate.is_mergeable()).then(|| (*id, (**aggregate).clone()))
+        });
+        calls.collect()
+    }
+
     /// Returns a number that the rank of each row that satisfies `predicate` does not exceed, and
     /// the index of the call that computes the rank. Returns `None` unless all calls are ranks, which
     /// depend on earlier rows only, so that rows beyond the limit can be dropped from the input.

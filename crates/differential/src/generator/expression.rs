@@ -151,6 +151,11 @@ impl QueryGenerator<'_> {
             (2, _, true) => POSITIONAL_FUNCTIONS,
             _ => list_aggregate_templates(family),
         };
+        if !is_total_order && self.choices.draw_boolean(30) {
+            return self
+                .expand_template(templates, scope, family, 1)
+                .replace('@', &format!(" OVER ({partition})"));
+        }
         let frame = self.choices.draw_item(if is_total_order { ROW_FRAMES } else { PEER_FRAMES });
         self.expand_template(templates, scope, family, 1)
             .replace('@', &format!(" OVER ({partition}{order}{frame})"))

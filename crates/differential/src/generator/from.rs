@@ -100,6 +100,10 @@ impl QueryGenerator<'_> {
                     families,
                 )
             }
+            9 if self.choices.draw_boolean(40) => (
+                "generate_series(TIMESTAMP '2024-01-01', '2024-03-01', '9 days')".into(),
+                vec![Family::Timestamp],
+            ),
             19 if allows_lateral => {
                 let array = self.generate_expression(preceding, Family::Array, 1);
                 let functions = [
@@ -188,6 +192,13 @@ impl QueryGenerator<'_> {
         let mut distinguishable = right_columns.iter().chain(left_columns).collect_vec();
         distinguishable.retain(|column| Family::DISTINGUISHABLE.contains(&column.family));
         match self.choices.draw_index(20) {
+            6..12 if family == Family::Timestamp => {
+                let (time, start) = self.choices.draw_item(&[(&left, &right), (&right, &left)]);
+                let (lower, upper) =
+                    self.choices.draw_item(&[(">=", "<"), (">", "<"), (">=", "<=")]);
+                let width = self.draw_band_width(family).unwrap_or_default();
+                format!("{time} {lower} {start} AND {time} {upper} {start} + {width}")
+            }
             12 if let Some(width) = self.draw_band_width(family) => {
                 (match self.choices.draw_index(3) {
                     0 => format!("{left} BETWEEN {right} AND {right} + {width}"),

@@ -190,6 +190,12 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
                 "WITH j AS MATERIALIZED (SELECT class, score FROM {joined}) SELECT {distinct_counts} FROM j"
             ),
         ),
+        (
+            "SELECT count(*) FROM (SELECT amount, max(amount) OVER (PARTITION BY slot % 5) AS peak FROM readings) r
+             WHERE 2 * amount > peak".into(),
+            "SELECT count(*) FROM readings JOIN (SELECT slot % 5 AS phase, max(amount) AS peak FROM readings GROUP BY 1) p
+             ON phase = slot % 5 WHERE 2 * amount > peak".into(),
+        ),
     ];
     for (query, equivalent) in pairs {
         check_equivalent_cost(&cluster, &query, &equivalent).await;

@@ -1,9 +1,7 @@
 //! Computes aggregates over whole partitions without sorting: the rows are stored while they are
 //! grouped, and then joined with their groups.
 
-use cutwise_algebra::{
-    FrameBound, FrameUnit, Join, JoinKey, JoinKind, Plan, Window, WindowFunction,
-};
+use cutwise_algebra::{Join, JoinKey, JoinKind, Plan, Window};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::Result;
 
@@ -15,16 +13,8 @@ use crate::stream::{Flow, Input, Sink};
 
 /// Returns `None` unless each call of `window` is a mergeable aggregate of its whole partition.
 pub(super) fn find_partition_aggregation(window: &Window) -> Option<Aggregation> {
-    let calls = window.calls.iter().map(|(_, call)| {
-        let WindowFunction::Aggregate(aggregate) = &call.function else { return None };
-        let has_one_peer_group = window.order_by.is_empty() && call.frame.unit != FrameUnit::Rows;
-        let is_whole = [&call.frame.start, &call.frame.end].into_iter().all(|bound| {
-            *bound == FrameBound::Unbounded
-                || *bound == FrameBound::CurrentRow && has_one_peer_group
-        });
-        (is_whole && aggregate.is_mergeable()).then(|| (**aggregate).clone())
-    });
-    Some(Aggregation { keys: window.partition_by.clone(), calls: calls.collect::<Option<_>>()? })
+    let calls = window.list_partition_aggregates()?.into_iter().map(|(_, call)| call);
+    Some(Aggregation { keys: window.partition_by.clone(), calls: calls.collect() })
 }
 
 /// Outputs each row of `input`, followed by the results of `aggregation` for its group.

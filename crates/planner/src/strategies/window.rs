@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Plan, Window, WindowFunction};
+use cutwise_algebra::{JoinKey, JoinKind, Plan, Window, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
 use crate::candidate::{Candidate, Candidates};
 use crate::planner::Planner;
 use crate::strategies::duplicates::plan_limited_copies;
+use crate::strategies::join_placement::create_join;
 
 /// Plans `window` followed by a filter on `predicate`.
 pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Result<Candidates> {
@@ -28,8 +29,40 @@ pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Resu
         }
     }
     let keys = window.partition_by.clone();
-    let results = planner.apply_to_partitions(&Plan::Window(Box::new(window)), &inputs, &keys);
-    Ok(results.iter().map(|result| planner.apply_filter(result, predicate.clone())).collect())
+    let mut results =
+        planner.apply_to_partitions(&Plan::Window(Box::new(window.clone())), &inputs, &keys);
+    results.extend(inputs.iter().flat_map(|input| join_with_totals(planner, input, &window)));
+    Ok(results
+        .iter()
+        .map(|result| filter_ranks(planner, result, &window, predicate.clone()))
+        .collect())
+}
+
+/// Computes aggregates of whole partitions without moving `input`: the partial aggregates merge, and
+/// each partition's totals return to its rows.
+fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -> Candidates {
+    let must_move =
+        planner.options.eager_aggregation && !input.is_partitioned_by(&window.partition_by);
+    let Some(calls) = window.list_partition_aggregates().filter(|_| must_move) else {
+        return Vec::new();
+    };
+    let rows = &planner.share_rows(input);
+    let (mut group_by, mut keys) = (Vec::new(), Vec::new());
+    for key in &window.partition_by {
+        let field = planner.allocate_field(key.get_type().clone());
+        group_by.push((field.id, key.clone()));
+        keys.push(JoinKey { left: key.clone(), right: field.to_expr(), nulls_equal: true });
+    }
+    let join = create_join(JoinKind::Inner, keys, None);
+    let result = planner.derive_candidate(Plan::Window(Box::new(window.clone())), rows);
+    // Rows from several nodes meet, and merge, on one node before they are broadcast.
+    let totals =
+        planner.broadcast_rows(&planner.aggregate_partially(rows, group_by, calls), &rows.nodes);
+    let join_totals = |totals| {
+        let joined = planner.create_join_candidate(&join, rows, totals, result.profile.clone());
+        planner.estimator.apply_feedback(Candidate { lineage: result.lineage, ..joined })
+    };
+    totals.iter().map(join_totals).collect()
 }
 
 fn keep_first_rows(
@@ -44,19 +77,35 @@ fn keep_first_rows(
         Function::LessOrEqual,
         vec![Expr::column(id, call.data_type.clone()), Expr::bigint(limit)],
     );
-    let ranked = planner.apply_operator(
-        Plan::Window(Box::new(Window { calls: vec![(id, call)], ..window.clone() })),
-        input,
-    );
+    let ranking = Window { calls: vec![(id, call)], ..window.clone() };
+    let ranked = planner.apply_operator(Plan::Window(Box::new(ranking.clone())), input);
+    planner.select_fields(
+        &filter_ranks(planner, &ranked, &ranking, is_kept),
+        input.profile.list_fields(),
+    )
+}
+
+/// Filters the output of `window`. A limit on the rank keeps that many rows of each partition.
+fn filter_ranks(
+    planner: &Planner,
+    ranked: &Rc<Candidate>,
+    window: &Window,
+    predicate: Expr,
+) -> Rc<Candidate> {
+    let Some((limit, _)) = window.find_rank_limit(&predicate) else {
+        return planner.apply_filter(ranked, predicate);
+    };
     let mut profile = ranked.profile.clone();
-    let partition_count: f64 = window
-        .partition_by
-        .iter()
-        .map(|key| profile.estimate_expr(key).local_distinct_count)
-        .product();
-    profile.sample_rows(
-        (partition_count * profile.node_count * limit.max(1) as f64 / profile.row_count).min(1.0),
-    );
-    let kept = planner.derive_candidate(Plan::default().filter(is_kept), &ranked);
-    planner.select_fields(&Rc::new(Candidate { profile, ..kept }), input.profile.list_fields())
+    let key_count = profile.count_keys(&window.partition_by);
+    let is_final = ranked.is_partitioned_by(&window.partition_by);
+    let partition_count =
+        if is_final { key_count.total } else { key_count.local * profile.node_count };
+    profile.row_count = profile.row_count.min(partition_count * limit.max(1) as f64);
+    profile.known_row_count = 0.0;
+    profile.limit_distinct_counts();
+    let mut conjuncts = predicate.clone().split_conjuncts();
+    conjuncts.retain(|conjunct| window.find_rank_limit(conjunct).is_none());
+    profile.apply_filter(&Expr::join_conjuncts(conjuncts));
+    let kept = planner.derive_candidate(Plan::default().filter(predicate), ranked);
+    planner.estimator.apply_feedback(Candidate { profile, ..kept })
 }

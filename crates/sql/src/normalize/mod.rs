@@ -8,7 +8,9 @@
 
 mod array_prefixes;
 mod bounds;
+mod calendar_joins;
 mod constraints;
+mod differences;
 mod disjunctive_joins;
 mod exact_product;
 mod inline_projections;
@@ -49,7 +51,8 @@ pub fn normalize_plan(
         if pass_index == 1 {
             plan = node_lists::filter_joined_homes(plan, context);
             plan = disjunctive_joins::expand_disjunctive_joins(factory, plan)?;
-            plan = bounds::derive_bounds(plan);
+            plan = bounds::derive_bounds(plan)
+                .rewrite_bottom_up(&mut calendar_joins::derive_calendar_key);
         }
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }

@@ -1,0 +1,255 @@
+//! Difference constraints: comparisons of integers, dates or timestamps with constant offsets.
+//!
+//! The tightest bounds of a value are its shortest paths from and to zero.
+
+use std::collections::HashMap;
+
+use cutwise_algebra::{Join, JoinKind, Plan};
+use cutwise_expression::{
+    ArrayFunction, ColumnId, DatetimeFunction, Expr, Function, MathFunction, ZonedFunction,
+};
+use cutwise_types::{DataType, MICROSECONDS_PER_DAY, Value};
+use itertools::Itertools;
+
+/// About 3,000 years. Dates and timestamps further from 1970, which may be infinite, give no bound.
+const MAX_DAY_COUNT: i64 = 1 << 20;
+
+/// Returns `None` for a type that has no difference constraints.
+pub fn get_max_magnitude(data_type: &DataType) -> Option<i64> {
+    match data_type {
+        DataType::SmallInt => Some(i16::MAX.into()),
+        DataType::Integer => Some(i32::MAX.into()),
+        DataType::BigInt => Some(i64::MAX),
+        DataType::Date => Some(MAX_DAY_COUNT),
+        DataType::Timestamp | DataType::TimestampTz => Some(MAX_DAY_COUNT * MICROSECONDS_PER_DAY),
+        _ => None,
+    }
+}
+
+/// `minuend - subtrahend + offset`, where `None` is zero.
+#[derive(Clone, Default)]
+struct Difference {
+    minuend: Option<Expr>,
+    subtrahend: Option<Expr>,
+    offset: i128,
+}
+
+impl Difference {
+    /// An interval counts in microseconds.
+    fn parse_expr(expr: &Expr) -> Option<Self> {
+        let max_magnitude = get_max_magnitude(expr.get_type());
+        let offset = match expr.as_literal() {
+            Some(&Value::Integer(value)) if value.unsigned_abs() <= max_magnitude? as u64 => {
+                value.into()
+            }
+            // Adding months is not even monotonic: it maps January 30 and 31 to one day.
+            Some(Value::Interval(interval)) if interval.months == 0 => {
+                interval.get_total_microseconds()
+            }
+            Some(_) => return None,
+            None => {
+                let create_opaque = |_| Self { minuend: Some(expr.clone()), ..Self::default() };
+                return Self::parse_call(expr).or_else(|| max_magnitude.map(create_opaque));
+            }
+        };
+        Some(Self { offset, ..Self::default() })
+    }
+
+    fn parse_call(expr: &Expr) -> Option<Self> {
+        let parse = Self::parse_expr;
+        match expr.as_call()? {
+            (Function::Cast, [value])
+                if value.get_type().is_integer() && expr.get_type().is_integer() =>
+            {
+                parse(value)
+            }
+            (Function::Add, [first, second]) => parse(first)?.add_difference(parse(second)?),
+            (Function::Subtract, [first, second]) => {
+                parse(first)?.add_difference(parse(second)?.negate())
+            }
+            (Function::Zoned(ZonedFunction::Add), [time, step, ..]) if matches!(step.as_literal(), Some(Value::Interval(step)) if step.days == 0) => {
+                parse(time)?.add_difference(parse(step)?)
+            }
+            _ => None,
+        }
+    }
+
+    fn negate(self) -> Self {
+        Self { minuend: self.subtrahend, subtrahend: self.minuend, offset: -self.offset }
+    }
+
+    /// Returns `None` if the sum has two terms of one sign.
+    fn add_difference(self, other: Self) -> Option<Self> {
+        Some(Self {
+            minuend: self.minuend.into_iter().chain(other.minuend).at_most_one().ok()?,
+            subtrahend: self.subtrahend.into_iter().chain(other.subtrahend).at_most_one().ok()?,
+            offset: self.offset + other.offset,
+        })
+    }
+}
+
+/// Differences that are at most zero.
+#[derive(Default)]
+pub struct Constraints(Vec<Difference>);
+
+impl Constraints {
+    pub fn add_constraints(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+
+    /// Returns the least upper bound that one constraint puts on `minuend - subtrahend`.
+    pub fn find_max_difference(&self, minuend: &Expr, subtrahend: &Expr) -> Option<i128> {
+        let is_match = |entry: &&Difference| {
+            (entry.minuend.as_ref(), entry.subtrahend.as_ref()) == (Some(minuend), Some(subtrahend))
+        };
+        self.0.iter().filter(is_match).map(|entry| -entry.offset).min()
+    }
+
+    pub fn list_values(&self) -> Vec<Expr> {
+        let values = self.0.iter().flat_map(|entry| entry.minuend.iter().chain(&entry.subtrahend));
+        values.unique().cloned().collect()
+    }
+
+    /// Adds `smaller + gap <= larger`.
+    fn add_inequality(&mut self, smaller: &Expr, gap: i64, larger: &Expr) {
+        let sides = Difference::parse_expr(smaller).zip(Difference::parse_expr(larger));
+        let difference =
+            sides.and_then(|(smaller, larger)| smaller.add_difference(larger.negate()));
+        self.0.extend(
+            difference.map(|entry| Difference { offset: entry.offset + i128::from(gap), ..entry }),
+        );
+    }
+
+    fn add_comparison(&mut self, comparison: Function, left: &Expr, right: &Expr) {
+        let gap = match comparison {
+            Function::Less => 1,
+            Function::LessOrEqual | Function::Equal => 0,
+            Function::Greater => return self.add_comparison(Function::Less, right, left),
+            Function::GreaterOrEqual => {
+                return self.add_comparison(Function::LessOrEqual, right, left);
+            }
+            _ => return,
+        };
+        self.add_inequality(left, gap, right);
+        if comparison == Function::Equal {
+            self.add_inequality(right, 0, left);
+        }
+        if let Some((Function::Math(MathFunction::Abs), [difference])) = left.as_call()
+            && let Some((Function::Subtract, [first, second])) = difference.as_call()
+            && let Some(limit @ 0..) = right.as_literal().and_then(Value::as_integer)
+        {
+            self.add_inequality(first, gap - limit, second);
+            self.add_inequality(second, gap - limit, first);
+        }
+        self.add_truncation(left);
+        self.add_truncation(right);
+    }
+
+    /// If `expr` truncates a timestamp, relates the two.
+    fn add_truncation(&mut self, expr: &Expr) {
+        let Some((Function::Datetime(DatetimeFunction::DateTrunc), [unit, time])) = expr.as_call()
+        else {
+            return;
+        };
+        let day_count = match unit.as_literal().and_then(Value::as_text) {
+            Some("second" | "minute" | "hour" | "day") => 1,
+            Some("week") => 7,
+            Some("month") => 31,
+            _ => return,
+        };
+        self.add_inequality(expr, 0, time);
+        self.add_inequality(time, 1 - day_count * MICROSECONDS_PER_DAY, expr);
+    }
+
+    pub fn add_predicate(&mut self, predicate: &Expr) {
+        match predicate.as_call() {
+            Some((Function::And, conjuncts)) => {
+                conjuncts.iter().for_each(|conjunct| self.add_predicate(conjunct))
+            }
+            Some((function, [left, right])) => self.add_comparison(function, left, right),
+            _ => {}
+        }
+    }
+
+    pub fn add_join_condition(&mut self, join: &Join) {
+        for key in join.keys.iter().filter(|key| !key.nulls_equal) {
+            self.add_comparison(Function::Equal, &key.left, &key.right);
+        }
+        join.residual.iter().for_each(|residual| self.add_predicate(residual));
+    }
+
+    fn add_definitions(&mut self, columns: &[(ColumnId, Expr)]) {
+        for (id, expr) in columns {
+            self.add_comparison(Function::Equal, &Expr::column(*id, expr.get_type().clone()), expr);
+        }
+    }
+
+    /// Bounds the element `id` of a constant `array`.
+    fn add_element_range(&mut self, id: ColumnId, array: &Expr) -> Option<()> {
+        let values: Vec<&Value> = match array.as_call() {
+            Some((Function::Array(ArrayFunction::GenerateSeries), [start, end, ..])) => {
+                vec![start.as_literal()?, end.as_literal()?]
+            }
+            _ => array.as_literal()?.as_array()?.iter().collect(),
+        };
+        let (low, high) =
+            values.into_iter().filter_map(Value::as_integer).minmax().into_option()?;
+        let data_type = array.get_type().get_element_type()?;
+        let [low, high] =
+            [low, high].map(|bound| Expr::literal(Value::Integer(bound), data_type.clone()));
+        let element = Expr::column(id, data_type.clone());
+        self.add_inequality(&low, 0, &element);
+        self.add_inequality(&element, 0, &high);
+        Some(())
+    }
+
+    /// Adds what holds for the non-NULL values in each output row of `plan`.
+    pub fn add_plan(&mut self, plan: &Plan) {
+        match plan {
+            Plan::Filter { predicate, .. } => self.add_predicate(predicate),
+            Plan::Project { columns, .. } => self.add_definitions(columns),
+            Plan::Aggregate(aggregate) if !aggregate.group_by.is_empty() => {
+                self.add_definitions(&aggregate.group_by)
+            }
+            Plan::Unnest { arrays, .. } => {
+                for (id, array) in arrays {
+                    self.add_element_range(*id, array);
+                }
+            }
+            Plan::Join(join) if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) => {
+                self.add_join_condition(join);
+                self.add_plan(&join.right);
+            }
+            Plan::Join(join) if join.kind != JoinKind::Full => {}
+            Plan::Sort { .. } | Plan::Window(_) => {}
+            _ => return,
+        }
+        self.add_plan(plan.list_children()[0]);
+    }
+
+    /// Returns the upper bound of each value, or else its negated lower bound, by Bellman-Ford.
+    pub fn find_distances(&self, is_upper: bool) -> HashMap<Option<&Expr>, i128> {
+        /// Contradictory constraints never converge. Each pass gives valid bounds.
+        const MAX_PASS_COUNT: usize = 16;
+        let mut distances = HashMap::from([(None, 0)]);
+        for _ in 0..MAX_PASS_COUNT {
+            let mut has_changed = false;
+            for Difference { minuend, subtrahend, offset } in &self.0 {
+                let (source, target) =
+                    if is_upper { (subtrahend, minuend) } else { (minuend, subtrahend) };
+                if let Some(distance) =
+                    distances.get(&source.as_ref()).map(|distance| distance - offset)
+                    && target.is_some()
+                    && distances.get(&target.as_ref()).is_none_or(|&known| distance < known)
+                {
+                    distances.insert(target.as_ref(), distance);
+                    has_changed = true;
+                }
+            }
+            if !has_changed {
+                break;
+            }
+        }
+        distances
+    }
+}
