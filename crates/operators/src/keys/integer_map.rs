@@ -7,7 +7,6 @@ use cutwise_types::find_set_indexes;
 use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
 
 use super::ABSENT;
-use crate::relation::take_indexes;
 
 /// An array is used while the range of the keys is at most this many times their number.
 const MAX_SPAN_PER_KEY: usize = 16;
@@ -109,24 +108,17 @@ impl IntegerMap {
         ids
     }
 
-    /// Checks the first slot of every key, then the second slot of those that collided, and so on.
-    /// No pass branches on a slot, so the cache misses of many keys overlap.
+    /// Checks the first slot of every key without a branch, and then probes for the collisions.
     fn find_hashed_ids(&self, keys: &[i64], shift: u32) -> Vec<u32> {
         let (slots, stored_keys) = (self.slots.as_slice(), self.keys.as_slice());
-        let first_slots = map_slice(keys, move |key| get_first_slot(key, shift) as u32);
-        let mut ids = take_indexes(slots, &first_slots);
+        let mut ids = map_slice(keys, move |key| get_first_slot(key, shift) as u32);
+        ids.iter_mut().for_each(|id| *id = slots[*id as usize]);
         let Some(last_id) = stored_keys.len().checked_sub(1) else { return ids };
-        let is_collision =
-            move |id, key| (id != ABSENT) & (stored_keys[last_id.min(id as usize)] != key);
-        let (mut rows, mut distance) = (find_set_indexes(&map_pairs(&ids, keys, is_collision)), 0);
-        while !rows.is_empty() {
-            distance += 1;
-            for &row in &rows {
-                let slot_index = first_slots[row as usize] as usize + distance;
-                ids[row as usize] = slots[slot_index & (slots.len() - 1)];
-            }
-            let flags = map_slice(&rows, |row| is_collision(ids[row as usize], keys[row as usize]));
-            rows = take_indexes(&rows, &find_set_indexes(&flags));
+        let is_collision = map_pairs(&ids, keys, move |id, key| {
+            (id != ABSENT) & (stored_keys[last_id.min(id as usize)] != key)
+        });
+        for row in find_set_indexes(&is_collision) {
+            ids[row as usize] = probe_slots(slots, stored_keys, shift, keys[row as usize]).1;
         }
         ids
     }
