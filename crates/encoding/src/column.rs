@@ -55,8 +55,18 @@ pub(crate) fn read_column(
     row_count: usize,
     depth: usize,
 ) -> Result<Column> {
+    let (indexes, value_count) = read_null_flags(reader, row_count)?;
+    let values = read_non_null_values(reader, value_count, depth)?;
+    Ok(indexes.map(|indexes| values.take_or_null(&indexes)).unwrap_or(values))
+}
+
+/// Returns each row's index among the non-NULL values, unless no row is NULL, and their number.
+pub(crate) fn read_null_flags(
+    reader: &mut BitReader<'_>,
+    row_count: usize,
+) -> Result<(Option<Vec<u32>>, usize)> {
     if row_count == 0 || !reader.read_flag() {
-        return read_non_null_values(reader, row_count, depth);
+        return Ok((None, row_count));
     }
     let mut value_count = 0;
     let assign_index = |null_flag: &i64| {
@@ -64,7 +74,7 @@ pub(crate) fn read_column(
         if *null_flag == 0 { (value_count - 1) as u32 } else { NULL_INDEX }
     };
     let indexes: Vec<u32> = read_integers(reader, row_count)?.iter().map(assign_index).collect();
-    Ok(read_non_null_values(reader, value_count, depth)?.take_or_null(&indexes))
+    Ok((Some(indexes), value_count))
 }
 
 fn read_non_null_values(reader: &mut BitReader<'_>, count: usize, depth: usize) -> Result<Column> {

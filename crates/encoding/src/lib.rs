@@ -8,6 +8,7 @@ mod bits;
 mod column;
 mod generic;
 mod integers;
+mod lazy_texts;
 mod mapping;
 mod offsets;
 mod text;
@@ -15,6 +16,7 @@ mod text_merger;
 
 use bits::{BitReader, BitWriter, create_malformed_error};
 use cutwise_types::{Batch, Column, ColumnData, Result};
+pub use lazy_texts::LazyTexts;
 pub use mapping::{Frame, IntegerMapping, find_frame, rank_integers, sort_dictionary};
 pub use text_merger::TextMerger;
 

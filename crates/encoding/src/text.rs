@@ -117,6 +117,16 @@ impl NumberedTexts {
         Ok(Self { stems, runs, numbers, padded_widths })
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.runs.last().map_or(0, |run| run.end)
+    }
+
+    #[inline]
+    pub fn format_entry<'a>(&self, index: usize, buffer: &'a mut Vec<u8>) -> &'a str {
+        let stem = &self.stems[self.runs.partition_point(|run| run.end <= index)];
+        format_numbered(buffer, stem, self.numbers[index], self.padded_widths[index] as u32)
+    }
+
     /// Yields each stem with the number and the padded width of each of its texts.
     pub fn iterate_stems(
         &self,

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use cutwise_algebra::SortKey;
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_segment::Zone;
-use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
+use cutwise_types::{Batch, Column, Result, Value, find_set_indexes, hash_column};
 
-use crate::keys::ValueSet;
+use crate::keys::{HashFilter, ValueSet};
 use crate::scan::{Verdict, decide_predicate};
 use crate::sort::{SortColumn, sort_rows};
 
@@ -34,12 +34,14 @@ struct KeySet {
     values: Arc<Column>,
     members: OnceCell<RefCell<ValueSet>>,
     sorted_rows: OnceCell<Vec<u32>>,
+    hashes: OnceCell<HashFilter>,
 }
 
 impl RuntimeFilter {
     /// Passes the rows whose `column` is one of `values` and is not NULL.
     pub fn from_keys(column: ColumnId, values: Arc<Column>) -> Self {
-        let keys = KeySet { values, members: OnceCell::new(), sorted_rows: OnceCell::new() };
+        let (members, sorted_rows, hashes) = Default::default();
+        let keys = KeySet { values, members, sorted_rows, hashes };
         Self { column, condition: Condition::Keys(Rc::new(keys)) }
     }
 
@@ -81,6 +83,13 @@ impl RuntimeFilter {
             Condition::Threshold(threshold) => threshold.select_rows(values),
             Condition::Keys(keys) => Ok(Some(keys.select_members(values, false))),
         }
+    }
+
+    /// As [`Self::select_candidates`], for the texts that have `hashes`.
+    pub fn select_text_hashes(&self, hashes: &[u64]) -> Option<Vec<u32>> {
+        let Condition::Keys(keys) = &self.condition else { return None };
+        let filter = keys.hashes.get_or_init(|| HashFilter::new(&hash_column(&keys.values)));
+        Some(find_set_indexes(&filter.test_hashes(hashes)))
     }
 
     pub fn is_threshold(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_encoding::{IntegerMapping, decode_batch, decode_integer_set};
+use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch, decode_integer_set};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
@@ -67,6 +67,21 @@ impl<'a> ColumnReader<'a> {
             bytes.split_at_checked(bitmap_length).ok_or_else(create_format_error)?;
         let nulls = (!bitmap.is_empty()).then(|| expand_bitmap(bitmap, row_count));
         Ok(Column { data: self.unpack_values(packing, packed, row_count)?, nulls })
+    }
+
+    /// Returns `None` unless the block has texts that are in no dictionary of the segment.
+    pub fn read_lazy_texts(&self, block_index: usize) -> Result<Option<LazyTexts>> {
+        let block = &self.layout.blocks[block_index];
+        let may_be_text = matches!(block.zone.range, None | Some((Value::Text(_), _)));
+        if block.packing.is_some() || !may_be_text {
+            return Ok(None);
+        }
+        match LazyTexts::decode(block.extent.read(self.segment)?)? {
+            Some(texts) if texts.row_count() as u64 != block.zone.row_count => {
+                Err(create_format_error())
+            }
+            texts => Ok(texts),
+        }
     }
 
     /// Returns false if the column has a dictionary that lacks `value`.

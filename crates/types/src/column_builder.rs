@@ -130,6 +130,9 @@ fn concatenate_rows<'a, T: Default + Clone>(
     Some(output)
 }
 
+/// Once this many texts have hardly repeated, those of small dictionaries are appended unhashed.
+const MAX_INTERNED_COUNT: usize = 1 << 15;
+
 fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Arc<str>>>) -> Option<ColumnData> {
     let is_shared = columns.iter().all(|column| match &column.data {
         ColumnData::Text { dictionary, .. } => Arc::ptr_eq(dictionary, first),
@@ -144,6 +147,11 @@ fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Arc<str>>>) -> Option<C
             let new_codes: Vec<u32> =
                 dictionary.iter().map(|text| builder.intern_text(text)).collect();
             output.extend(codes.iter().map(|&code| new_codes[code as usize]));
+        } else if dictionary.len() < MAX_INTERNED_COUNT
+            && builder.entries.len() > MAX_INTERNED_COUNT.max(output.len() / 2)
+        {
+            output.extend((builder.entries.len() as u32..).take(codes.len()));
+            builder.entries.extend(codes.iter().map(|&code| dictionary[code as usize].clone()));
         } else {
             output
                 .extend(codes.iter().map(|&code| builder.intern_text(&dictionary[code as usize])));

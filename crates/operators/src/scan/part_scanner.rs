@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
+use cutwise_encoding::LazyTexts;
 use cutwise_expression::{ColumnId, Expr, evaluate_predicate};
 use cutwise_segment::{
     BLOCK_ROW_COUNT, ColumnReader, Part, PartRows, ScanDictionary, Segment, Zone,
@@ -166,7 +168,14 @@ struct OpenColumn<'a> {
     id: ColumnId,
     reader: Option<ColumnReader<'a>>,
     /// All rows of the current block.
-    decoded: Option<Arc<Column>>,
+    decoded: Option<Block>,
+}
+
+#[derive(Clone)]
+enum Block {
+    Values(Arc<Column>),
+    /// Allocating a text costs more than decoding it, so only the selected rows become values.
+    Texts(Rc<LazyTexts>),
 }
 
 impl<'a> BlockReader<'a> {
@@ -215,7 +224,15 @@ impl<'a> BlockReader<'a> {
             if *backoff_count > 0 {
                 *backoff_count -= 1;
             } else if row_count > 0 && !filter.is_threshold() {
-                match filter.select_candidates(&self.read_column(filter.column)?)? {
+                let positions = match self.decode_block(filter.column, true)? {
+                    Block::Texts(texts) => {
+                        filter.select_text_hashes(&texts.hash_rows(&self.list_selected_rows()))
+                    }
+                    Block::Values(_) => {
+                        filter.select_candidates(&self.read_column(filter.column)?)?
+                    }
+                };
+                match positions {
                     Some(positions) if 2 * positions.len() <= row_count => {
                         self.narrow_selection(positions)
                     }
@@ -243,6 +260,19 @@ impl<'a> BlockReader<'a> {
 
     /// Returns the selected rows of a column.
     fn read_column(&mut self, id: ColumnId) -> Result<Arc<Column>> {
+        Ok(match (self.decode_block(id, self.selection.is_some())?, &self.selection) {
+            (Block::Values(values), None) => values,
+            (Block::Values(values), Some(rows)) => Arc::new(values.take(rows)),
+            (Block::Texts(texts), _) => Arc::new(texts.take_rows(&self.list_selected_rows())),
+        })
+    }
+
+    fn list_selected_rows(&self) -> Vec<u32> {
+        self.selection.clone().unwrap_or_else(|| (0..self.rows.len() as u32).collect())
+    }
+
+    /// Decodes a column of the current block, once. The first call decides whether it `is_lazy`.
+    fn decode_block(&mut self, id: ColumnId, is_lazy: bool) -> Result<Block> {
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {
@@ -257,15 +287,17 @@ impl<'a> BlockReader<'a> {
                 self.columns.len() - 1
             }
         };
-        let decoded = match self.columns[index].decoded.take() {
-            Some(decoded) => decoded,
-            None => self.decode_column(&self.columns[index])?,
+        let column = &self.columns[index];
+        let block = if let Some(block) = &column.decoded {
+            block.clone()
+        } else if let Some(reader) = column.reader.as_ref().filter(|_| is_lazy)
+            && let Some(texts) = reader.read_lazy_texts(self.rows.start / BLOCK_ROW_COUNT)?
+        {
+            Block::Texts(Rc::new(texts))
+        } else {
+            Block::Values(self.decode_column(column)?)
         };
-        let decoded = self.columns[index].decoded.insert(decoded);
-        Ok(self
-            .selection
-            .as_ref()
-            .map_or_else(|| decoded.clone(), |rows| Arc::new(decoded.take(rows))))
+        Ok(self.columns[index].decoded.insert(block).clone())
     }
 
     fn decode_column(&self, column: &OpenColumn<'_>) -> Result<Arc<Column>> {
