@@ -11,7 +11,7 @@ use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Setup;
 use crate::cost::Cost;
-use crate::cost::cpu::estimate_output_seconds;
+use crate::cost::cpu::estimate_scan_seconds;
 use crate::cost::network::Transfer;
 use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 use crate::estimation::scan_profile::profile_scan;
@@ -136,7 +136,7 @@ impl Planner<'_> {
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);
-        candidate.cost.add_compute(estimate_output_seconds(&candidate.profile));
+        candidate.cost.add_compute(estimate_scan_seconds(&candidate.profile));
         candidate.lineage = compute_hash((scan.table, &scan.columns));
         self.estimator.apply_feedback(candidate)
     }

@@ -9,7 +9,7 @@ use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
-use crate::cost::cpu::MESSAGE_ROW_SECONDS;
+use crate::cost::cpu::estimate_message_seconds;
 use crate::cost::network::{Collective, Transfer};
 use crate::estimation::message_size::MessageSize;
 use crate::estimation::profile::Profile;
@@ -53,9 +53,7 @@ impl Planner<'_> {
         let moved_share = (transfer.total_bytes
             / input.profile.estimate_bytes(input.profile.row_count).max(1.0))
         .clamp(ROUTED_ROW_SHARE, 1.0);
-        candidate
-            .cost
-            .add_compute(input.profile.get_largest_row_count() * moved_share * MESSAGE_ROW_SECONDS);
+        candidate.cost.add_compute(moved_share * estimate_message_seconds(&input.profile));
         self.charge_transfer(&mut candidate, transfer, salt);
         candidate
     }

@@ -3,7 +3,7 @@
 use cutwise_algebra::{Aggregate, Join, Plan};
 
 use crate::candidate::Candidate;
-use crate::estimation::profile::Profile;
+use crate::estimation::profile::{ColumnProfile, Profile};
 
 /// The time to decode, compare, copy or add one value.
 pub const VALUE_SECONDS: f64 = 1e-9;
@@ -24,6 +24,29 @@ const HELD_VALUE_BYTES: f64 = 32.0;
 /// share its cost.
 const MAX_CACHED_GROUP_COUNT: f64 = 130_000.0;
 const CACHED_COST_SHARE: f64 = 0.5;
+/// A segment has no dictionary for a text column with more values, so each row allocates its text.
+const MAX_DICTIONARY_LENGTH: f64 = 600_000.0;
+/// The time to decode such a text, to look it up, and to sort, encode and decode it.
+const TEXT_VALUE_SECONDS: f64 = 30e-9;
+const TEXT_LOOKUP_SECONDS: f64 = 100e-9;
+const TEXT_MESSAGE_SECONDS: f64 = 1e-6;
+
+fn count_texts_without_dictionary<'a>(columns: impl Iterator<Item = &'a ColumnProfile>) -> f64 {
+    let texts = columns.filter(|column| column.field.data_type.is_text());
+    texts.filter(|column| column.estimate.distinct_count > MAX_DICTIONARY_LENGTH).count() as f64
+}
+
+/// The time to sort, encode and decode all rows of `profile`.
+pub fn estimate_message_seconds(profile: &Profile) -> f64 {
+    let text_seconds =
+        count_texts_without_dictionary(profile.columns.iter()) * TEXT_MESSAGE_SECONDS;
+    profile.get_largest_row_count() * (MESSAGE_ROW_SECONDS + text_seconds)
+}
+
+pub fn estimate_scan_seconds(profile: &Profile) -> f64 {
+    let text_seconds = count_texts_without_dictionary(profile.columns.iter()) * TEXT_VALUE_SECONDS;
+    estimate_output_seconds(profile) + profile.get_largest_row_count() * text_seconds
+}
 
 fn estimate_lookup_seconds(entry_count: f64) -> f64 {
     LOOKUP_SECONDS.0 + LOOKUP_SECONDS.1 * entry_count / (entry_count + CACHED_ENTRY_COUNT)
@@ -81,7 +104,12 @@ impl CpuModel {
             left.get_largest_row_count().total_cmp(&right.get_largest_row_count())
         });
         let [build_count, probe_count] = inputs.map(Profile::get_largest_row_count);
-        let key_seconds = join.keys.len() as f64 * estimate_lookup_seconds(build_count);
+        let probe_keys = inputs[1].columns.iter().filter(|column| {
+            let mut keys = join.keys.iter().flat_map(|key| [&key.left, &key.right]);
+            keys.any(|key| key.as_column() == Some(column.field.id))
+        });
+        let key_seconds = join.keys.len() as f64 * estimate_lookup_seconds(build_count)
+            + count_texts_without_dictionary(probe_keys) * TEXT_LOOKUP_SECONDS;
         let pair_count = match join.residual {
             Some(_) if join.keys.is_empty() => build_count * probe_count,
             Some(_) => 3.0 * output.get_largest_row_count(),
