@@ -7,6 +7,7 @@ mod limits;
 mod partials;
 mod reference;
 mod spilling;
+mod text_keys;
 
 use cutwise_algebra::Plan;
 use cutwise_operators::{LocalContext, NodeResources, execute_local};
