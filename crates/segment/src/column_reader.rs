@@ -54,6 +54,27 @@ impl<'a> ColumnReader<'a> {
         }
     }
 
+    pub fn has_dictionary(&self) -> bool {
+        self.dictionary.is_some()
+    }
+
+    /// If the column has a dictionary, blocks then hold the ids that `map_entries` gives its entries.
+    pub fn translate_dictionary(&mut self, map_entries: impl FnOnce(&Column) -> Vec<u32>) {
+        let entries = match (&self.layout.format, self.dictionary.take()) {
+            (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
+                mapping.restore_values(Arc::unwrap_or_clone(entries))
+            }
+            (_, Some(Dictionary::Texts(texts))) => {
+                ColumnData::Text { codes: (0..texts.len() as u32).collect(), dictionary: texts }
+            }
+            (_, Some(Dictionary::CommonTexts { texts, codes })) => {
+                ColumnData::Text { dictionary: texts, codes: Arc::unwrap_or_clone(codes) }
+            }
+            _ => return,
+        };
+        self.dictionary = Some(Dictionary::Ids(map_entries(&entries.into())));
+    }
+
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
         let block = &self.layout.blocks[block_index];
         let bytes = block.extent.read(self.segment)?;
@@ -116,6 +137,12 @@ impl<'a> ColumnReader<'a> {
                 let to_code = move |index| (index as u32).min(last_code);
                 let codes = unpack_integers(packing, bytes, count, to_code)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
+            }
+            (_, Some(Dictionary::Ids(ids))) => {
+                let ids = ids.as_slice();
+                let last_index = ids.len().checked_sub(1).ok_or_else(create_format_error)?;
+                let get_id = move |index| i64::from(ids[(index as usize).min(last_index)]);
+                ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
             }
             (_, Some(Dictionary::CommonTexts { texts, codes })) => {
                 let codes = codes.as_slice();

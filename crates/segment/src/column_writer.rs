@@ -12,7 +12,7 @@ use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Extent};
 use crate::packing::pack_integers;
 use crate::{BLOCK_ROW_COUNT, DistinctSketch, Zone};
 
-/// A reader decodes a whole dictionary to read any row, so its size is limited.
+/// A reader decodes a whole text dictionary to read any row, so its size is limited.
 const MAX_DICTIONARY_LENGTH: usize = 1 << 17;
 const MAX_DICTIONARY_BYTES: usize = 8 << 20;
 /// A longer dictionary of texts is used if they repeat this often. Decoding and hashing each row
@@ -48,7 +48,7 @@ fn choose_format(
     let start = output.len();
     if let Some((mapping, integers)) = IntegerMapping::map_column(column) {
         if is_dictionary_smaller(&integers, distinct_estimate)
-            && let Some((entries, indexes)) = rank_integers(&integers, MAX_DICTIONARY_LENGTH)
+            && let Some((entries, indexes)) = rank_integers(&integers, integers.len() / 3)
         {
             output.extend(encode_integer_set(&entries));
             let extent = Extent::from_suffix(output, start);
@@ -75,7 +75,7 @@ fn choose_format(
 
 fn is_dictionary_smaller(integers: &[i64], distinct_estimate: usize) -> bool {
     let first_block = &integers[..integers.len().min(BLOCK_ROW_COUNT)];
-    distinct_estimate <= MAX_DICTIONARY_LENGTH.min(integers.len() / 4)
+    distinct_estimate <= integers.len() / 4
         && find_frame(first_block).max_offset >> MIN_DICTIONARY_SAVING_BITS
             > distinct_estimate as u64
 }

@@ -47,6 +47,8 @@ pub(crate) enum ColumnFormat {
 pub(crate) enum Dictionary {
     Integers(Arc<Vec<i64>>),
     Texts(Arc<Vec<Arc<str>>>),
+    /// The ids that a reader outputs instead of the entries.
+    Ids(Vec<u32>),
     /// Entry `i` is `texts[codes[i]]`.
     CommonTexts {
         texts: Arc<Vec<Arc<str>>>,

@@ -25,7 +25,7 @@ pub(crate) use ordered::{GroupFold, list_inputs};
 
 use crate::LocalContext;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
-use crate::scan::{ScanPipeline, aggregate_pipeline};
+use crate::scan::{MessagePass, ScanPipeline, aggregate_pipeline};
 use crate::stream::{Flow, Input, Producer, Sink, emit_batch, try_continue};
 
 /// What an `Aggregate` computes, without its input and its output ids.
@@ -112,6 +112,13 @@ pub(crate) fn stream_aggregate(
             &input_filters,
             sink,
         );
+    }
+    if matches!(input, Input::Plan(_))
+        && input_filters.is_empty()
+        && let Some(pass) = MessagePass::from_aggregate(aggregate, context)
+        && let Some(flow) = pass.stream_groups(sink)?
+    {
+        return Ok(flow);
     }
     let produce_rows = |sink: &mut Sink<'_>| input.stream(context, &input_filters, sink);
     aggregate_rows(&aggregation, is_optional, &input.get_column_ids(), produce_rows, context, sink)

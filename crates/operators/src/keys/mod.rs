@@ -31,7 +31,7 @@ pub(crate) enum Access {
     Insert,
 }
 
-fn contains_absent(ids: &[u32]) -> bool {
+pub(crate) fn contains_absent(ids: &[u32]) -> bool {
     test_any(ids, |id| id == ABSENT)
 }
 

@@ -4,7 +4,9 @@
 //! So equal computations of different queries have equal expressions, and can share partials.
 
 mod cache;
+mod key_encoder;
 mod key_lookup;
+mod message_pass;
 mod part_scanner;
 mod partials;
 mod pruning;
@@ -15,6 +17,7 @@ use cutwise_algebra::{Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part};
 use cutwise_types::{Batch, Error, Result, Value};
+pub(crate) use message_pass::MessagePass;
 use part_scanner::PartScan;
 pub(crate) use partials::aggregate_pipeline;
 pub(crate) use pruning::{Verdict, decide_predicate, find_monotone_source};

@@ -3,6 +3,7 @@
 //! Zone maps skip blocks and conjuncts. A column of a block is decoded only when a conjunct needs
 //! it or some row has passed them all.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,6 +16,7 @@ use cutwise_segment::{
 };
 use cutwise_types::{Batch, Column, ColumnData, Result};
 
+use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
 use super::key_lookup::KeyLookup;
 use super::pruning::simplify_conjuncts;
 use super::{ROW_ID_COLUMN, list_columns};
@@ -29,7 +31,22 @@ const FILTER_BACKOFF_BLOCK_COUNT: u32 = 31;
 /// Progress is reported after this many blocks.
 const PROGRESS_BLOCK_COUNT: usize = 15;
 
-type Dictionaries = BTreeMap<ColumnId, ScanDictionary>;
+/// What a scan keeps from one part to the next.
+pub(super) struct ScanState<'a> {
+    dictionaries: BTreeMap<ColumnId, ScanDictionary>,
+    encoders: &'a [RefCell<KeyEncoder>],
+}
+
+impl<'a> ScanState<'a> {
+    pub fn new(encoders: &'a [RefCell<KeyEncoder>]) -> Self {
+        Self { dictionaries: BTreeMap::new(), encoders }
+    }
+
+    /// Returns the encoder that outputs column `id`, if there is one.
+    fn get_encoder(&self, id: ColumnId) -> Option<&'a RefCell<KeyEncoder>> {
+        self.encoders.get(id.0.checked_sub(FIRST_ENCODED_COLUMN)? as usize)
+    }
+}
 
 pub(super) struct PartScan<'a> {
     pub conjuncts: &'a [&'a Expr],
@@ -45,9 +62,17 @@ impl<'a> PartScan<'a> {
         parts: impl IntoIterator<Item = &'p Part>,
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
-        let mut dictionaries = Dictionaries::new();
+        self.stream_with_state(parts, &mut ScanState::new(&[]), sink)
+    }
+
+    pub fn stream_with_state<'p>(
+        &self,
+        parts: impl IntoIterator<Item = &'p Part>,
+        state: &mut ScanState<'_>,
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
         for part in parts {
-            try_continue!(self.stream_part(part, &mut dictionaries, sink));
+            try_continue!(self.stream_part(part, state, sink));
         }
         Ok(Flow::Continue(()))
     }
@@ -55,7 +80,7 @@ impl<'a> PartScan<'a> {
     fn stream_part(
         &self,
         part: &Part,
-        dictionaries: &mut Dictionaries,
+        state: &mut ScanState<'_>,
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
         let segment = get_segment(part);
@@ -65,7 +90,7 @@ impl<'a> PartScan<'a> {
             return Ok(Flow::Continue(()));
         };
         let scan = PartScan { conjuncts: &conjuncts, ..*self };
-        let mut reader = BlockReader::new(part, dictionaries);
+        let mut reader = BlockReader::new(part, state);
         let mut backoff_counts = vec![0; self.filters.len()];
         let block_count = part.row_count().div_ceil(BLOCK_ROW_COUNT);
         let mut lookup = segment.map(|segment| KeyLookup::new(segment, &conjuncts, self.filters));
@@ -100,8 +125,8 @@ impl<'a> PartScan<'a> {
         let Some(conjuncts) = self.simplify_block_conjuncts(get_segment(part), block_index) else {
             return Ok(0.0);
         };
-        let mut dictionaries = Dictionaries::new();
-        let mut reader = BlockReader::new(part, &mut dictionaries);
+        let mut state = ScanState::new(&[]);
+        let mut reader = BlockReader::new(part, &mut state);
         reader.start_block(block_index);
         reader.apply_conjuncts(&conjuncts)?;
         Ok(reader.count_selected_rows() as f64 / reader.rows.len() as f64)
@@ -110,8 +135,8 @@ impl<'a> PartScan<'a> {
     /// Restricts each of `blocks` to its live rows that satisfy the conjuncts.
     pub fn select_rows(&self, blocks: &mut [SampledBlock]) -> Result<()> {
         for blocks in blocks.chunk_by_mut(|left, right| std::ptr::eq(left.part, right.part)) {
-            let mut dictionaries = Dictionaries::new();
-            let mut reader = BlockReader::new(blocks[0].part, &mut dictionaries);
+            let mut state = ScanState::new(&[]);
+            let mut reader = BlockReader::new(blocks[0].part, &mut state);
             for block in blocks {
                 self.context.check_cancellation()?;
                 reader.start_block(block.block_index);
@@ -155,9 +180,9 @@ pub(super) fn get_segment(part: &Part) -> Option<&Segment> {
 }
 
 /// The lazily decoded columns and the selected rows of the current block.
-struct BlockReader<'a> {
+struct BlockReader<'a, 's> {
     part: &'a Part,
-    dictionaries: &'a mut Dictionaries,
+    state: &'a mut ScanState<'s>,
     columns: Vec<OpenColumn<'a>>,
     rows: Range<usize>,
     /// Ascending offsets from `rows.start`, or `None` for all rows.
@@ -178,9 +203,9 @@ enum Block {
     Texts(Rc<LazyTexts>),
 }
 
-impl<'a> BlockReader<'a> {
-    fn new(part: &'a Part, dictionaries: &'a mut Dictionaries) -> Self {
-        Self { part, dictionaries, columns: Vec::new(), rows: 0..0, selection: None }
+impl<'a, 's> BlockReader<'a, 's> {
+    fn new(part: &'a Part, state: &'a mut ScanState<'s>) -> Self {
+        Self { part, state, columns: Vec::new(), rows: 0..0, selection: None }
     }
 
     fn start_block(&mut self, block_index: usize) {
@@ -273,16 +298,21 @@ impl<'a> BlockReader<'a> {
 
     /// Decodes a column of the current block, once. The first call decides whether it `is_lazy`.
     fn decode_block(&mut self, id: ColumnId, is_lazy: bool) -> Result<Block> {
+        let encoder = self.state.get_encoder(id);
+        let stored_id = encoder.map_or(id, |encoder| encoder.borrow().column);
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {
                 let open_column = |segment: &'a Segment| {
                     segment.open_scanned_column(
-                        id.0 as usize,
-                        self.dictionaries.entry(id).or_default(),
+                        stored_id.0 as usize,
+                        self.state.dictionaries.entry(id).or_default(),
                     )
                 };
-                let reader = get_segment(self.part).map_or(Ok(None), open_column)?;
+                let mut reader = get_segment(self.part).map_or(Ok(None), open_column)?;
+                if let (Some(reader), Some(encoder)) = (&mut reader, encoder) {
+                    reader.translate_dictionary(|entries| encoder.borrow_mut().map_values(entries));
+                }
                 self.columns.push(OpenColumn { id, reader, decoded: None });
                 self.columns.len() - 1
             }
@@ -290,26 +320,33 @@ impl<'a> BlockReader<'a> {
         let column = &self.columns[index];
         let block = if let Some(block) = &column.decoded {
             block.clone()
+        } else if let Some(encoder) = encoder
+            && !column.reader.as_ref().is_some_and(ColumnReader::has_dictionary)
+        {
+            let values = self.decode_column(stored_id, column.reader.as_ref())?;
+            Block::Values(Arc::new(encoder.borrow_mut().encode_column(&values)))
         } else if let Some(reader) = column.reader.as_ref().filter(|_| is_lazy)
             && let Some(texts) = reader.read_lazy_texts(self.rows.start / BLOCK_ROW_COUNT)?
         {
             Block::Texts(Rc::new(texts))
         } else {
-            Block::Values(self.decode_column(column)?)
+            Block::Values(self.decode_column(stored_id, column.reader.as_ref())?)
         };
         Ok(self.columns[index].decoded.insert(block).clone())
     }
 
-    fn decode_column(&self, column: &OpenColumn<'_>) -> Result<Arc<Column>> {
-        if column.id == ROW_ID_COLUMN {
+    fn decode_column(
+        &self,
+        id: ColumnId,
+        reader: Option<&ColumnReader<'_>>,
+    ) -> Result<Arc<Column>> {
+        if id == ROW_ID_COLUMN {
             let row_ids = self.part.list_row_ids(self.rows.clone()).map(|row_id| row_id as i64);
             return Ok(Arc::new(ColumnData::Integer(row_ids.collect()).into()));
         }
-        match &column.reader {
+        match reader {
             Some(reader) => reader.read_block(self.rows.start / BLOCK_ROW_COUNT).map(Arc::new),
-            None => {
-                Ok(self.part.read(&[column.id.0 as usize], self.rows.clone())?.columns.remove(0))
-            }
+            None => Ok(self.part.read(&[id.0 as usize], self.rows.clone())?.columns.remove(0)),
         }
     }
 }

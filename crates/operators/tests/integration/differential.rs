@@ -24,7 +24,7 @@ fn create_contexts(generator: &mut Generator, row_counts: [usize; 2]) -> [LocalC
     contexts
 }
 
-fn apply_each_operator(plan: &Plan, context: &LocalContext) -> Result<Relation> {
+pub fn apply_each_operator(plan: &Plan, context: &LocalContext) -> Result<Relation> {
     let inputs = plan.list_children().into_iter().map(|child| apply_each_operator(child, context));
     apply_operator(plan, inputs.collect::<Result<_>>()?, context)
 }

@@ -4,6 +4,7 @@ mod generator;
 mod key_lookups;
 mod large_joins;
 mod limits;
+mod message_pass;
 mod partials;
 mod reference;
 mod spilling;

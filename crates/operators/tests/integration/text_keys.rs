@@ -19,12 +19,19 @@ fn format_target(key: u64) -> String {
     format!("{:x}", mix_bits(key))
 }
 
+/// The first message is dense enough for the fused kernel, and the second filters the scan.
 #[test]
 fn sums_equal_those_of_a_loop() {
+    let segment_sizes = [(40_000, 12_000), (40_000, 20_000), (9000, 90), (170_000, 9_000_000)];
+    check_sums(&segment_sizes[..3]);
+    check_sums(&segment_sizes);
+}
+
+/// Each segment has a row count and a key count.
+fn check_sums(segment_sizes: &[(u64, u64)]) {
     let (mut parts, mut expected) = (Vec::new(), BTreeMap::new());
     let create_source = |key| if key == 0 { Value::Null } else { format!("m{key}").into() };
-    let segment_sizes = [(20_000, 20_000), (20_000, 30_000), (9000, 90), (170_000, 9_000_000)];
-    for (index, (row_count, key_count)) in (0u64..).zip(segment_sizes) {
+    for (index, &(row_count, key_count)) in (0u64..).zip(segment_sizes) {
         let rows = Vec::from_iter((0..row_count).map(|row| {
             let hash = mix_bits(index << 32 | row);
             let (source, target) = (hash % key_count, (hash >> 32) % key_count);

@@ -1,0 +1,245 @@
+//! The fused message pass: a scan finds a message's row by one key, and aggregates by another.
+//!
+//! Both keys are translated once for each segment's dictionary, so a row costs four array accesses
+//! whatever their types. The ordinary accumulators evaluate the calls, so every semiring is covered.
+//! journal/message-pass.md has the measurements.
+
+use std::sync::Arc;
+
+use cutwise_algebra::{Aggregate, JoinKey, JoinKind, Plan};
+use cutwise_expression::{ColumnId, Expr};
+use cutwise_segment::{DistinctSketch, Part};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Batch, Result, find_set_indexes};
+
+use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
+use super::part_scanner::{PartScan, ScanState, get_segment};
+use super::{ROW_ID_COLUMN, ScanPipeline, list_columns};
+use crate::aggregate::{CallState, aggregate_rows};
+use crate::execute::stream_batches;
+use crate::keys::{ABSENT, Access, ValueMap, contains_absent};
+use crate::relation::evaluate_all;
+use crate::runtime_filter::find_source_column;
+use crate::stream::{Flow, Input, Sink, emit_batch};
+use crate::{LocalContext, Relation, execute_local};
+
+/// Smaller hash tables than this fraction of the limit stay in the cache, and are as fast.
+const MIN_TABLE_FRACTION: usize = 128;
+/// Translating whole dictionaries pays if at least one row in this many is selected, and one key in
+/// this many is in the message. Otherwise a hash join skips more work.
+const MAX_SELECTIVITY_RATIO: usize = 4;
+/// The memory for a key with its translations, and for a group's state of one call.
+const KEY_BYTES: usize = 128;
+const STATE_BYTES: usize = 32;
+
+pub(crate) struct MessagePass<'a> {
+    aggregate: &'a Aggregate,
+    pipeline: ScanPipeline<'a>,
+    message: &'a Plan,
+    message_key: &'a Expr,
+    /// The stored columns of the join key and of the group key.
+    key_columns: [ColumnId; 2],
+    key_counts: [usize; 2],
+    context: &'a LocalContext,
+}
+
+impl<'a> MessagePass<'a> {
+    /// Returns `None` unless `aggregate` groups the join of a scan and a message of a bounded size.
+    pub fn from_aggregate(aggregate: &'a Aggregate, context: &'a LocalContext) -> Option<Self> {
+        let (Plan::Join(join), [(_, group_key)]) = (&aggregate.input, &aggregate.group_by[..])
+        else {
+            return None;
+        };
+        let [JoinKey { left, right, nulls_equal: false }] = &join.keys[..] else { return None };
+        let side_count = match join.kind {
+            _ if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) => 0,
+            JoinKind::Inner if join.residual.is_none() => 2,
+            JoinKind::Semi if join.residual.is_none() => 1,
+            _ => 0,
+        };
+        let sides = [(&join.left, left), (&join.right, right)];
+        let max_key_count = context.resources.limits.table_key_count;
+        (0..side_count).find_map(|side| {
+            let ((scan, scan_key), (message, message_key)) = (sides[side], sides[1 - side]);
+            let pipeline = ScanPipeline::from_plan(scan, context)?;
+            let (group_column, group_count) = describe_key(&pipeline, group_key, context)?;
+            let (join_column, key_count) = describe_key(&pipeline, scan_key, context)?;
+            let is_suitable = (max_key_count / MIN_TABLE_FRACTION..max_key_count)
+                .contains(&key_count.max(group_count))
+                && bound_row_count(message, context)? < max_key_count;
+            let (key_columns, key_counts) = ([join_column, group_column], [key_count, group_count]);
+            is_suitable.then_some(Self {
+                aggregate,
+                pipeline,
+                message,
+                message_key,
+                key_columns,
+                key_counts,
+                context,
+            })
+        })
+    }
+
+    /// Returns `None`, and outputs nothing, if a hash join should run instead.
+    pub fn stream_groups(&self, sink: &mut Sink<'_>) -> Result<Option<Flow>> {
+        let (context, [key_count, group_count]) = (self.context, self.key_counts);
+        let parts = self.pipeline.get_parts(context)?;
+        let row_count: usize = parts.iter().map(Part::row_count).sum();
+        let mut reservation = context.resources.memory.create_reservation();
+        let key_bytes = KEY_BYTES * (key_count + group_count);
+        let state_bytes = STATE_BYTES * group_count * self.aggregate.calls.len();
+        let selected_count = self.pipeline.sample_row_count(context).unwrap_or(0) as usize;
+        if MAX_SELECTIVITY_RATIO * selected_count < row_count
+            || selected_count < 2 * group_count
+            || !context.try_resize_table(&mut reservation, key_bytes + state_bytes)
+        {
+            return Ok(None);
+        }
+        let message = execute_local(self.message, context)?;
+        let (mut keys, message_columns) = (ValueMap::default(), message.get_column_ids());
+        let values = evaluate_all([self.message_key], &message_columns, &message.batch)?;
+        let ids = keys.map_values(&values.columns[0], Access::Insert);
+        if keys.len() < ids.len() || MAX_SELECTIVITY_RATIO * ids.len() < key_count {
+            drop((keys, reservation));
+            return self.run_hash_join(&message, sink).map(Some);
+        }
+        let mut rows_by_id = vec![0; ids.len()];
+        (0..).zip(ids).for_each(|(row, id)| rows_by_id[id as usize] = row);
+
+        let calls = self.aggregate.calls.iter().map(|(_, call)| call);
+        let input_ids = list_columns(calls.clone().flat_map(|call| call.list_expressions()));
+        let outputs = self.pipeline.outputs.iter().filter(|(id, _)| input_ids.contains(id));
+        let weight_indexes = Vec::from_iter(
+            (0..message_columns.len()).filter(|&index| input_ids.contains(&message_columns[index])),
+        );
+        let weights = message.batch.select_columns(&weight_indexes).take(&rows_by_id);
+        let weight_ids = weight_indexes.iter().map(|&index| message_columns[index]);
+        let columns = Vec::from_iter(outputs.clone().map(|(id, _)| *id).chain(weight_ids));
+        let outputs = outputs.map(|(_, expr)| expr);
+        let mut scanned_columns =
+            vec![ColumnId(FIRST_ENCODED_COLUMN), ColumnId(FIRST_ENCODED_COLUMN + 1)];
+        scanned_columns.extend(list_columns(outputs.clone()));
+
+        let [join_column, group_column] = self.key_columns;
+        let encoders = [
+            KeyEncoder { column: join_column, keys, access: Access::Find }.into(),
+            KeyEncoder { column: group_column, keys: ValueMap::default(), access: Access::Insert }
+                .into(),
+        ];
+        let mut scan_state = ScanState::new(&encoders);
+        let mut states = Vec::from_iter(calls.map(|call| CallState::new(call, true, context)));
+        let mut groups = GroupSet::default();
+        let conjuncts = &Vec::from_iter(&self.pipeline.conjuncts);
+        let scan = PartScan { conjuncts, filters: &[], columns: &scanned_columns, context };
+        let _ = scan.stream_with_state(parts, &mut scan_state, &mut |mut chunk| {
+            let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns[0]);
+            if contains_absent(&message_rows) {
+                chunk = chunk.filter(&map_slice(&message_rows, |row| row != ABSENT));
+                message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns[0]);
+            }
+            let group_ids = encoders[1].borrow_mut().list_ids(&chunk.columns[1]);
+            let group_count = encoders[1].borrow().keys.len();
+            groups.insert_ids(&group_ids, group_count);
+            let mut inputs = evaluate_all(outputs.clone(), &scanned_columns, &chunk)?;
+            inputs.columns.extend(weights.take(&message_rows).columns);
+            for state in &mut states {
+                state.add_chunk(&group_ids, group_count, &columns, &inputs)?;
+            }
+            let state_bytes = state_bytes.max(states.iter().map(CallState::estimate_bytes).sum());
+            context
+                .resize_reservation(&mut reservation, key_bytes + state_bytes)
+                .map(Flow::Continue)
+        })?;
+
+        let (keys, ids) = (&encoders[1].borrow().keys, find_set_indexes(&groups.is_present));
+        let mut output = vec![Arc::new(keys.take_values(&ids))];
+        for state in states {
+            output.push(Arc::new(state.finish(keys.len())?.take(&ids)));
+        }
+        emit_batch(Batch::new(output, ids.len()), sink).map(Some)
+    }
+
+    /// Continues without the kernel, so that `message` is not computed again.
+    fn run_hash_join(&self, message: &Relation, sink: &mut Sink<'_>) -> Result<Flow> {
+        let (plan, context) = (&self.aggregate.input, self.context);
+        let inputs = Vec::from_iter(plan.list_children().into_iter().map(|child| {
+            if std::ptr::eq(child, self.message) {
+                Input::Computed(message)
+            } else {
+                Input::Plan(child)
+            }
+        }));
+        let produce_rows = |sink: &mut Sink<'_>| stream_batches(plan, &inputs, context, &[], sink);
+        let (aggregation, is_optional) = (self.aggregate.into(), self.aggregate.is_optional);
+        aggregate_rows(
+            &aggregation,
+            is_optional,
+            &plan.get_column_ids(),
+            produce_rows,
+            context,
+            sink,
+        )
+    }
+}
+
+/// The group ids that have a row.
+#[derive(Default)]
+struct GroupSet {
+    is_present: Vec<bool>,
+    first_absent_id: usize,
+}
+
+impl GroupSet {
+    /// Does no work for each row once all `group_count` ids are present.
+    fn insert_ids(&mut self, ids: &[u32], group_count: usize) {
+        if self.first_absent_id < group_count {
+            self.is_present.resize(group_count, false);
+            let flags = self.is_present.as_mut_slice();
+            ids.iter().for_each(|&id| flags[id as usize] = true);
+            let later_flags = flags[self.first_absent_id..].iter();
+            self.first_absent_id += later_flags.take_while(|&&flag| flag).count();
+        }
+    }
+}
+
+/// Returns the stored column of an integer or text `key`, and about how many values it has.
+fn describe_key(
+    pipeline: &ScanPipeline<'_>,
+    key: &Expr,
+    context: &LocalContext,
+) -> Option<(ColumnId, usize)> {
+    let id = find_source_column(key)?;
+    let (_, output) = pipeline.outputs.iter().find(|output| output.0 == id)?;
+    let column = find_source_column(output).filter(|&column| {
+        column != ROW_ID_COLUMN && (key.get_type().is_integer() || key.get_type().is_text())
+    })?;
+    let (mut sketch, mut other_count) = (DistinctSketch::default(), 0);
+    for part in pipeline.get_parts(context).ok()? {
+        match get_segment(part).and_then(|segment| segment.get_sketch(column.0 as usize)) {
+            Some(segment_sketch) => sketch.merge(segment_sketch),
+            None => other_count += part.row_count(),
+        }
+    }
+    Some((column, sketch.estimate_count() as usize + other_count))
+}
+
+/// Returns about the most rows that `plan` can have, if that is known before it runs.
+fn bound_row_count(plan: &Plan, context: &LocalContext) -> Option<usize> {
+    match plan {
+        Plan::Reference { id, .. } => context.relations.get(id).map(Relation::row_count),
+        Plan::Values { rows, .. } => Some(rows.len()),
+        Plan::Scan(scan) => Some(context.tables.get(&scan.table)?.count_live_rows() as usize),
+        Plan::Filter { input, .. } | Plan::Project { input, .. } => bound_row_count(input, context),
+        Plan::Aggregate(aggregate) => {
+            let [(_, key)] = &aggregate.group_by[..] else { return None };
+            let inputs = match &aggregate.input {
+                Plan::Join(join) => [&join.left, &join.right],
+                input => [input; 2],
+            };
+            inputs.into_iter().find_map(|input| {
+                Some(describe_key(&ScanPipeline::from_plan(input, context)?, key, context)?.1)
+            })
+        }
+        _ => None,
+    }
+}
