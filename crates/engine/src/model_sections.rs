@@ -17,18 +17,21 @@ struct Upkeep {
     interval: Duration,
     /// A run is followed by a pause of this many times its duration, even if it failed.
     pause_factor: u32,
-    refresh: fn(&SectionStore, ModelFragment<'_>) -> Result<()>,
+    refresh: fn(&SectionStore, ModelFragment<'_>, &Node) -> Result<()>,
 }
 
 const FILE_UPKEEP: Upkeep = Upkeep {
     interval: Duration::from_secs(10),
     pause_factor: 10,
-    refresh: SectionStore::refresh_file,
+    refresh: |sections, fragment, node| {
+        sections
+            .refresh_file(fragment, || node.store.get_local_snapshot(fragment.home, fragment.table))
+    },
 };
 const SUMMARY_UPKEEP: Upkeep = Upkeep {
     interval: Duration::from_secs(1),
     pause_factor: 2,
-    refresh: SectionStore::refresh_summaries,
+    refresh: |sections, fragment, _| sections.refresh_summaries(fragment),
 };
 
 pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
@@ -64,11 +67,11 @@ async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
                 && refreshed_versions.get(&table) != Some(&version)
                 && let Ok(pin) = node.store.pin(home, &[table], None).await
             {
-                let (cache, start_time) = (cache.clone(), Instant::now());
+                let (node, cache, start_time) = (node.clone(), cache.clone(), Instant::now());
                 let refresh_model = move || {
                     let snapshot = &pin.snapshots[&table];
                     let fragment = ModelFragment { home, table, column_indexes, snapshot };
-                    (upkeep.refresh)(&cache.sections, fragment)
+                    (upkeep.refresh)(&cache.sections, fragment, &node)
                 };
                 match run_compute(refresh_model).await {
                     Ok(()) => _ = refreshed_versions.insert(table, version),

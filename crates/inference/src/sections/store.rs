@@ -6,14 +6,14 @@ use std::sync::Arc;
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
 use cutwise_runtime::MemoryBudget;
-use cutwise_segment::FIRST_PROVISIONAL_ROW_ID;
+use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, TableSnapshot};
 use cutwise_types::{NodeId, Result, TableId};
 use parking_lot::Mutex;
 
 use super::SectionedFragment;
 use super::build::SectionFile;
 use super::file::open_content;
-use super::summaries::SummaryFile;
+use super::summaries::{ChangedSummaries, SummaryFile};
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
 use crate::weight::{FastWeight, Weight};
@@ -63,16 +63,31 @@ impl SectionStore {
     }
 
     /// Builds the file of `fragment` unless it is recent, so that no query has to.
-    pub fn refresh_file(&self, fragment: ModelFragment<'_>) -> Result<()> {
-        self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND).map(drop)
+    /// Queries keep the old file until the writes during the build are summarized too.
+    pub fn refresh_file(
+        &self,
+        fragment: ModelFragment<'_>,
+        get_latest_snapshot: impl FnOnce() -> Option<TableSnapshot>,
+    ) -> Result<()> {
+        let summarize_writes = |file| {
+            let shared_codes = self.get_shared_codes(fragment)?;
+            let fragment = ModelFragment { snapshot: &get_latest_snapshot()?, ..fragment };
+            let mut sections =
+                SectionedFragment::<FastWeight>::new(file, Attempt::FIRST, &[], &self.memory);
+            sections.find_changes(fragment, &shared_codes).ok()?;
+            sections.load_summaries(&ChangedSummaries::new(), &self.memory).ok()
+        };
+        self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes).map(drop)
+    }
+
+    fn get_shared_codes(&self, fragment: ModelFragment<'_>) -> Option<Vec<KeyCode>> {
+        self.open_slot(fragment.home, fragment.table).shared_codes.lock().clone()
     }
 
     /// Summarizes the changed sections of a model that has been queried, so that no query has to.
     pub fn refresh_summaries(&self, fragment: ModelFragment<'_>) -> Result<()> {
-        let shared_codes =
-            self.open_slot(fragment.home, fragment.table).shared_codes.lock().clone();
-        let Some(shared_codes) = shared_codes else { return Ok(()) };
-        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?;
+        let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, |_| None)?;
         self.summarize_changes::<FastWeight>(file, fragment, &shared_codes, Attempt::FIRST, &[])
             .map(drop)
     }
@@ -84,7 +99,7 @@ impl SectionStore {
         attempt: Attempt,
         evidence: &[(String, i32)],
     ) -> Result<SectionedFragment<W>> {
-        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY)?;
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, |_| None)?;
         *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
             Some(shared_codes.to_vec());
         self.summarize_changes(file, fragment, shared_codes, attempt, evidence)
@@ -98,13 +113,16 @@ impl SectionStore {
         attempt: Attempt,
         evidence: &[(String, i32)],
     ) -> Result<SectionedFragment<W>> {
-        let mut sections = SectionedFragment::new(file, attempt, evidence, &self.memory);
+        let mut sections = SectionedFragment::new(file.clone(), attempt, evidence, &self.memory);
         sections.find_changes(fragment, shared_codes)?;
         let slot = self.open_slot(fragment.home, fragment.table);
         let known = slot.summaries.lock().summaries.clone();
         let changed = sections.load_summaries(&known, &self.memory)?;
-        if attempt == Attempt::FIRST {
-            slot.summaries.lock().replace_summaries(&*self.disk, changed);
+        let mut summary_file = slot.summaries.lock();
+        let is_current =
+            slot.file.lock().as_ref().is_some_and(|current| Arc::ptr_eq(current, &file));
+        if attempt == Attempt::FIRST && is_current {
+            summary_file.replace_summaries(&*self.disk, changed);
         }
         Ok(sections)
     }
@@ -145,6 +163,7 @@ impl SectionStore {
         &self,
         fragment: ModelFragment<'_>,
         rows_per_change: u64,
+        summarize_writes: impl FnOnce(Arc<SectionFile>) -> Option<ChangedSummaries>,
     ) -> Result<Arc<SectionFile>> {
         // The row ids of an open transaction are used again, so they stay out of the file.
         let snapshot = &fragment.snapshot.select_row_range(0..FIRST_PROVISIONAL_ROW_ID);
@@ -174,7 +193,14 @@ impl SectionStore {
             .max(MIN_SECTION_ROW_COUNT)
             .min(self.section_row_count.into()) as u32;
         match SectionFile::build(fragment, section_row_count, &*self.disk, &name, &self.memory) {
-            Ok(file) => Ok(slot.file.lock().insert(Arc::new(file)).clone()),
+            Ok(file) => {
+                let file = Arc::new(file);
+                let summaries = summarize_writes(file.clone()).unwrap_or_default();
+                let mut summary_file = slot.summaries.lock();
+                *slot.file.lock() = Some(file.clone());
+                summary_file.replace_summaries(&*self.disk, summaries);
+                Ok(file)
+            }
             Err(error) => self.disk.remove_file(&name).and(Err(error)),
         }
     }
