@@ -160,3 +160,13 @@ async fn analyze_covers_200_tables() {
     cluster.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
     check_query(&cluster, "SELECT count(*) FROM t0 JOIN t199 USING (name)", 300).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn null_in_another_column_of_the_domain_makes_no_partner() {
+    let cluster = start_cluster().await;
+    cluster.run_sql(NodeId(1), "INSERT INTO readings VALUES (NULL, 0, 0)").await.unwrap();
+    cluster.run_sql(NodeId(5), "INSERT INTO alarms VALUES (NULL, 0)").await.unwrap();
+    sleep(Duration::from_secs(15)).await;
+    let query = "SELECT count(*) FROM (SELECT DISTINCT meter FROM readings) AS meters";
+    assert!(is_prepared(check_query(&cluster, query, 24_001).await));
+}

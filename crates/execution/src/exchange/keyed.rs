@@ -175,9 +175,12 @@ impl ExchangeRun<'_> {
         let mut others = NodeSet::new();
         if self.senders.contains(rank) {
             others = view.map.find_partners(rank, side, side);
-            others.extend(
-                view.map.get(NULL_CODE).into_iter().flat_map(|holders| holders.iterate_side(side)),
-            );
+            // This rank may hold NULL on another side only.
+            let null_holders = view.map.get(NULL_CODE).map(|holders| holders.iterate_side(side));
+            let null_holders: NodeSet = null_holders.into_iter().flatten().collect();
+            if null_holders.contains(rank) {
+                others = others.union(&null_holders);
+            }
             others = others.intersection(self.senders);
             others.remove(rank);
         }
