@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
@@ -24,6 +25,7 @@ from reference import Record
 LARGE_NODE_FRACTION = 1 / 30
 TIMEOUT_REFERENCE_FACTOR = 3
 STARTUP_TIMEOUT_SECONDS = 600
+CONNECTING_THREAD_COUNT = 16
 LINK_BYTES_PATTERN = r'cutwise_link_sent_bytes_total\{peer="(.*)"\} (\S+)'
 
 
@@ -61,13 +63,19 @@ class Cluster:
     def wait_until_ready(self) -> None:
         """Returns when every node can read every fragment."""
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-        for name in self.nodes:
+
+        def wait_for_node(name: str) -> None:
             while cause := self.find_unready_cause(name):
                 if time.monotonic() > deadline:
                     sys.exit(
                         f"node {name} is not ready after {STARTUP_TIMEOUT_SECONDS} s: {cause}"
                     )
                 time.sleep(0.2)
+
+        # The first node waits for all others to start. Signals interrupt only the main thread.
+        wait_for_node(next(iter(self.nodes)))
+        with ThreadPoolExecutor(CONNECTING_THREAD_COUNT) as threads:
+            list(threads.map(wait_for_node, self.nodes))
 
     def find_unready_cause(self, name: str) -> str | None:
         try:
