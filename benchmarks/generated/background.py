@@ -30,10 +30,10 @@ def has_exceeded_rate(
     )
 
 
-def wait_until_idle(cluster: Cluster, idle_seconds: float) -> str:
+def wait_until_idle(cluster: Cluster, idle_seconds: float, start_time: float) -> str:
     """Waits until a sample of the links, and the nodes on this machine, have been idle for `idle_seconds`."""
     names = list(cluster.nodes)[:: max(1, len(cluster.nodes) // POLLED_NODE_COUNT)]
-    start_time = poll_time = active_time = time.monotonic()
+    poll_time = active_time = time.monotonic()
     sent_bytes, cpu_seconds = cluster.read_link_bytes(names), cluster.read_cpu_seconds()
     while poll_time - active_time < idle_seconds:
         if poll_time - start_time > IDLE_TIMEOUT_SECONDS:
@@ -53,7 +53,7 @@ def wait_until_idle(cluster: Cluster, idle_seconds: float) -> str:
             previous_cpu, cpu_seconds, IDLE_CPU_FRACTION * interval
         ):
             active_time = poll_time
-    return f"Background work ended {active_time - start_time:.0f} s after the nodes were ready"
+    return f"Background work had ended {active_time - start_time:.0f} s after the nodes were ready"
 
 
 class BackgroundWriter:

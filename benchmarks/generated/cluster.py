@@ -60,8 +60,8 @@ class Cluster:
             connection.execute(f"SET {setting}")
         return connection
 
-    def wait_until_ready(self) -> None:
-        """Returns when every node can read every fragment."""
+    def wait_until_ready(self) -> float:
+        """Waits until every node can read every fragment. Returns the monotonic time at which the first could."""
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
 
         def wait_for_node(name: str) -> None:
@@ -74,8 +74,10 @@ class Cluster:
 
         # The first node waits for all others to start. Signals interrupt only the main thread.
         wait_for_node(next(iter(self.nodes)))
+        ready_time = time.monotonic()
         with ThreadPoolExecutor(CONNECTING_THREAD_COUNT) as threads:
             list(threads.map(wait_for_node, self.nodes))
+        return ready_time
 
     def find_unready_cause(self, name: str) -> str | None:
         try:

@@ -86,7 +86,7 @@ def main() -> None:
                     manifest, ["cutwise.max_query_time = '5min'", *arguments.set]
                 )
                 if len(labels) > 1:
-                    print(wait_until_idle(cluster, IDLE_SECONDS))
+                    print(wait_until_idle(cluster, IDLE_SECONDS, time.monotonic()))
                 for column, modulus in joins:
                     for label in labels:
                         time_join(cluster, key_count, column, modulus, label)

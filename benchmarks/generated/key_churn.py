@@ -123,7 +123,7 @@ def main() -> None:
             ThreadPoolExecutor(arguments.nodes) as pool,
         ):
             cluster, stop = Cluster(manifest, ["cutwise.content_cache = off"]), Event()
-            print(wait_until_idle(cluster, 15))
+            print(wait_until_idle(cluster, 15, time.monotonic()))
             measure_minute(cluster, "no writes")
             writers = [
                 pool.submit(replace_keys, cluster, pair, arguments, stop)

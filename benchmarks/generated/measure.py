@@ -128,9 +128,9 @@ def measure_schedule(
         ]
 
 
-def analyze_query(cluster: Cluster, query: Record) -> str:
+def fetch_uncached_plan(cluster: Cluster, command: str, query: Record) -> str:
     with cluster.open_session(query) as connection:
         # Otherwise an exact repeat shows only cache hits. Older releases lack the setting.
         with contextlib.suppress(psycopg.Error):
             connection.execute("SET cutwise.content_cache = off")
-        return fetch_plan(connection, "EXPLAIN ANALYZE", query)
+        return fetch_plan(connection, command, query)

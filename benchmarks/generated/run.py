@@ -31,7 +31,7 @@ from machines import start_local_nodes
 from measure import (
     Measurement,
     add_prediction,
-    analyze_query,
+    fetch_uncached_plan,
     measure_alone,
     measure_schedule,
 )
@@ -233,11 +233,11 @@ def explain_queries(
         key=Measurement.get_ratio,
         reverse=True,
     )
-    for item in ranked if arguments.explain else ranked[: arguments.worst]:
+    for item in ranked if arguments.explain else []:
         add_prediction(cluster, item)
     for item in ranked[: arguments.worst]:
-        if item.outcome == "exact":
-            item.plan = analyze_query(cluster, item.query)
+        command = "EXPLAIN ANALYZE" if item.outcome == "exact" else "EXPLAIN"
+        item.plan = fetch_uncached_plan(cluster, command, item.query)
         print(f"\n{format_details(item)}")
 
 
@@ -261,9 +261,9 @@ def main() -> None:
         cluster = Cluster(manifest_path, arguments.set, arguments.timeout)
         if not arguments.no_bind and cluster.read_cpu_seconds():
             cluster.bind_large_nodes(bundle)
-        cluster.wait_until_ready()
+        ready_time = cluster.wait_until_ready()
         if arguments.idle:
-            print(wait_until_idle(cluster, arguments.idle), flush=True)
+            print(wait_until_idle(cluster, arguments.idle, ready_time), flush=True)
         measurements, writer = run_phases(cluster, bundle, arguments)
         explain_queries(cluster, measurements, arguments)
     if arguments.output:
