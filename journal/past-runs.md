@@ -185,3 +185,14 @@ is missing because its run did not end within 330 s, on either version.
 | `EXPLAIN` timed out too, in planning or an index build | 3 |
 | Refused for its cost, with a reference time of 9 s | 1 |
 | Other timeouts; 8 of them are cycles or self-joins | 11 |
+
+## Differential test
+
+Results against PostgreSQL 15.18, from four runs of `scripts/differential run --queries 25000` at commit `4d4be88`, with
+the first seeds 81700000 (and `--force-spilling`), 81800000, 81900000 and 82000000:
+
+| Measure | Count |
+| --- | --- |
+| Queries that PostgreSQL answered | 105,759 |
+| Differences | 0 |
+| Refused, all for a subquery across a `FULL JOIN` | 52 (0.05%) |
