@@ -103,7 +103,7 @@ class BlackoutRecorder(Recorder):
         self.retry_statement(node, self.generate_query(random, "aggregate").sql)
         audit = replace(create_audit_query(self.nodes, TABLES), node=node)
         self.record_query(audit, self.get_time())
-        # A second replica candidate receives its entries every 4 s.
+        # A replica that lagged may still be fetching its last rows.
         scheduled = self.get_time() + 5
         run_concurrently(
             [

@@ -30,10 +30,9 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
-    /// Prints the node's notices to standard error.
+    /// Prints the node's notices and warnings to standard error.
     pub async fn connect(&self) -> Result<Client> {
-        open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("notice: {notice}"))
-            .await
+        open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("{notice}")).await
     }
 }
 
@@ -83,7 +82,11 @@ pub async fn open_connection(
             std::future::poll_fn(|context| connection.poll_message(context)).await
         {
             if let AsyncMessage::Notice(notice) = message {
-                handle_notice(notice.message());
+                handle_notice(&format!(
+                    "{}: {}",
+                    notice.severity().to_lowercase(),
+                    notice.message()
+                ));
             }
         }
     });

@@ -84,8 +84,8 @@ impl Session {
             fragments.iter().map(|fragment| fragment.describe_risk(catalog)).collect();
         if !is_forced && !risks.is_empty() {
             let message = format!(
-                "{}; start or reconnect one of the named nodes of each fragment with its latest data \
-                 directory, or continue without those writes with FORCE (--force)",
+                "{}; start or reconnect the nodes that have those writes, with their latest data \
+                 directories, or continue without them with FORCE (--force)",
                 risks.join("; ")
             );
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
@@ -111,8 +111,14 @@ impl EndangeredFragment {
     }
 
     fn describe_risk(&self, catalog: &CatalogSnapshot) -> String {
-        let LossRisk { candidates, position, watermark } = &self.risk;
+        let LossRisk { candidates, position, watermark, lacks_rows } = &self.risk;
         let name = catalog.topology.get_name(self.home);
+        if *lacks_rows && candidates.is_empty() {
+            return format!(
+                "no running node has all rows of node {name}, so some of its tables stay refused \
+                 until a node that has the rest has supplied them"
+            );
+        }
         let nodes = [self.home].into_iter().chain(candidates.iter());
         let holders: Vec<_> = nodes.map(|node| catalog.topology.get_name(node)).collect();
         let extent = match watermark.sequence.saturating_sub(position.sequence) {
@@ -122,11 +128,12 @@ impl EndangeredFragment {
             0 => format!("node {name} may lose acknowledged writes"),
             count => format!("node {name} would lose at least {count} log entries"),
         };
-        format!("{extent} without the disks of {}", holders.join(", "))
+        let refusal = if *lacks_rows { ", and some of its tables stay refused" } else { "" };
+        format!("{extent} without the disks of {}{refusal}", holders.join(", "))
     }
 
     fn into_change(self) -> CatalogChange {
-        let LossRisk { candidates, position, watermark } = self.risk;
+        let LossRisk { candidates, position, watermark, .. } = self.risk;
         RecoveryChange::RecordPossibleLoss { candidates, position, watermark }.apply_to(self.home)
     }
 }

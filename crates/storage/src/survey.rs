@@ -34,6 +34,7 @@ pub(crate) struct CopyReport {
     pub candidates: Vec<NodeId>,
     /// Whether the values of all live rows are durable.
     pub is_complete: bool,
+    pub missing_row_count: u64,
     pub integrity: Integrity,
     /// On a home that has lost entries, the candidates that may have the only copy of one.
     pub required_candidates: NodeSet,
@@ -66,6 +67,7 @@ impl CopyReport {
             position: state.fragment.position,
             candidates: state.fragment.candidates.clone(),
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
+            missing_row_count: state.fragment.count_missing_rows(),
             integrity: state.log.condition.integrity,
             required_candidates: match home == context.node {
                 true => list_required_candidates(context, &state),

@@ -32,6 +32,8 @@ pub struct LossRisk {
     pub position: Position,
     /// The last entry that is known to have existed.
     pub watermark: Position,
+    /// Whether each surviving copy lacks the values of some live rows.
+    pub lacks_rows: bool,
 }
 
 pub(crate) async fn assess_running_home(
@@ -39,16 +41,28 @@ pub(crate) async fn assess_running_home(
     home: NodeId,
     lost_nodes: &NodeSet,
 ) -> Result<Option<LossRisk>> {
-    let reports = describe_copies(context, home, &NodeSet::single(home)).await;
-    let Some(&CopyReport { position, watermark, ref required_candidates, .. }) = reports.get(&home)
-    else {
+    let mut nodes = NodeSet::from_iter(context.list_neighbours(home)).difference(lost_nodes);
+    nodes.insert(home);
+    let reports = describe_copies(context, home, &nodes).await;
+    let Some(report) = reports.get(&home) else {
         return Err(create_refusal(format!(
             "node {} does not reply",
             context.format_names([home])
         )));
     };
-    let candidates = required_candidates.intersection(lost_nodes);
-    Ok((!candidates.is_empty()).then_some(LossRisk { candidates, position, watermark }))
+    let risk = LossRisk {
+        candidates: report.required_candidates.intersection(lost_nodes),
+        position: report.position,
+        watermark: report.watermark,
+        lacks_rows: lacks_rows(&reports, report.position),
+    };
+    Ok((!risk.candidates.is_empty() || risk.lacks_rows).then_some(risk))
+}
+
+/// Whether each copy that has reached `position` lacks rows.
+fn lacks_rows(reports: &BTreeMap<NodeId, CopyReport>, position: Position) -> bool {
+    let current_copies = reports.values().filter(|report| report.position >= position);
+    current_copies.map(|report| report.missing_row_count).min() > Some(0)
 }
 
 /// Fails unless every candidate of `home` replies or is among `lost_nodes`.
@@ -94,9 +108,12 @@ pub(crate) async fn find_surviving_copies(
             candidates: list_unverified_nodes(&reports, &confirming),
             position,
             watermark: watermarks.max().unwrap_or_default(),
+            lacks_rows: lacks_rows(&reports, position),
         };
         let has_all_writes = match holder {
-            Some(holder) if risk.candidates.is_empty() && risk.watermark <= position => {
+            Some(holder)
+                if risk.candidates.is_empty() && risk.watermark <= position && !risk.lacks_rows =>
+            {
                 has_single_history(context, home, &reports, listed, holder).await?
             }
             _ => false,

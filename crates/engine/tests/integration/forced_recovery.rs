@@ -261,3 +261,18 @@ async fn empty_leaf_waits_for_the_witnesses_behind_a_neighbour_that_is_replaced_
     sleep(30 * SECOND).await;
     check_script(&cluster, &format!("9: {INSERT} => 57P03 has lost acknowledged writes")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_only_complete_copy_needs_force() {
+    let cluster = start_grid().await;
+    let insert = "INSERT INTO events SELECT i::bigint * i % 1000000007 \
+                  FROM generate_series(1, 600000) AS series (i)";
+    cluster.run_sql(LEAF, insert).await.unwrap();
+    cluster.crash_node(LEAF_NEIGHBOUR);
+    cluster.get_disk(LEAF_NEIGHBOUR).restore_image(DiskImage::default());
+    cluster.start_node(LEAF_NEIGHBOUR).await.unwrap();
+    retry_statement(&cluster, LEAF, INSERT).await;
+    cluster.crash_node(LEAF);
+    let error = follow_refusal(&cluster, "").await.unwrap_err();
+    assert!(error.message.contains("no running node has all rows of node s009"), "{error}");
+}
