@@ -47,3 +47,18 @@ link bytes a write grew from 1,723 to 2,068 with that and the other changes here
 
 The simulated operator found that an empty leaf skipped all its witnesses if its neighbour was replaced over 5 s after it: the wait
 for routes counted from the start of the process.
+
+## A forked catalog
+
+In 16 of the first 6,000 seeds of the simulated operator, a cluster never recovered. In those that were traced, three voters
+had become one with a stale log and one with an empty or old disk. The command let that bare majority vote before it checked anything, so
+even a refused command forked the catalog, and the lost node returned with other changes under the same versions.
+
+A bare majority with an empty disk now needs `--force`. After any recovery of a bare majority the catalog skips 2^20 versions and
+256 table ids, so that a returning fork loses and its rows appear in no other table. A leader whose log ends before its flooded
+snapshot adopts that first, which keeps the changes of five replaced voters.
+
+## The simulated operator
+
+With the new schedule on the release d0c88f3, 192 of 500 seeds fail. 151 omit an acknowledged or previously read write, or mix snapshots, without a foreign disk,
+after each of the five kinds of outage. Two lose a write for good without such an answer, and 39 fail after a foreign disk.

@@ -110,9 +110,10 @@ impl Catalog {
     }
 
     /// Lets restarted voters recover without `nodes` if the remaining ones are a bare majority. The
-    /// caller vouches that none of those has an old disk. Fails with 57P03 without such a majority.
-    pub async fn declare_voters_lost(&self, nodes: &NodeSet) -> Result<()> {
-        self.client.declare_voters_lost(nodes).await
+    /// caller vouches that none of those has an old disk. Fails with 57P03 without such a majority,
+    /// and unless `is_forced` with 2BP01 if one of them has an empty disk.
+    pub async fn declare_voters_lost(&self, nodes: &NodeSet, is_forced: bool) -> Result<()> {
+        self.client.declare_voters_lost(nodes, is_forced).await
     }
 
     /// Waits until this node has caught up with its reachable neighbours. Call it before serving.

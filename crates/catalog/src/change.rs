@@ -126,6 +126,8 @@ pub enum CatalogChange {
         old: Arc<TableSchema>,
         new: Arc<TableSchema>,
     },
+    /// Follows a loss of changes. With a flooded snapshot, it applies only if that is newer.
+    SkipLostChanges(Option<Arc<CatalogSnapshot>>),
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -257,6 +259,10 @@ impl CatalogSnapshot {
             ExtendVoters => {
                 self.has_extended_voters = true;
                 self.replace_voters()
+            }
+            SkipLostChanges(flooded) => {
+                self.skip_lost_changes(flooded.as_deref());
+                Ok(())
             }
             SpreadVoters => {
                 self.spread_voters();

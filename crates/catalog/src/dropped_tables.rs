@@ -26,7 +26,8 @@ impl CatalogSnapshot {
         let list_remaining_homes = |table: &TableSchema| {
             self.dropped_tables.contains_key(&table.id).then(|| self.list_homes(table))
         };
-        self.tables.values().map(|table| (table.id, list_remaining_homes(table))).collect()
+        let tables = self.tables.values().map(|table| (table.id, list_remaining_homes(table)));
+        tables.chain(self.list_skipped_table_ids().map(|id| (id, None))).collect()
     }
 
     /// Puts `table` back under a new name, after the transaction `transaction_id` has removed it.

@@ -14,6 +14,7 @@ mod flooding;
 mod genesis;
 mod history;
 mod identity;
+mod lost_changes;
 mod placement;
 mod recovery_state;
 mod snapshot;

@@ -1,6 +1,7 @@
 //! What lets a fragment continue without nodes that stay down.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_types::{
@@ -26,6 +27,9 @@ pub struct RecoveryState {
     /// The tables that keep diverged rows, each with the home that wrote them.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     diverged_tables: BTreeMap<TableId, NodeId>,
+    /// The ids that lost catalog changes may have assigned.
+    #[serde(deserialize_with = "crate::file::decode_since_version_3")]
+    pub(crate) skipped_table_ids: Vec<Range<TableId>>,
 }
 
 /// A change of a candidate list that no old candidate has confirmed in the home's log.

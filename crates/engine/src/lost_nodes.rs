@@ -36,7 +36,7 @@ impl Session {
         self.check_no_transaction()?;
         let node = &self.node.clone();
         let nodes = find_unreachable_nodes(node, names)?;
-        node.catalog.declare_voters_lost(&nodes).await?;
+        node.catalog.declare_voters_lost(&nodes, is_forced).await?;
         let catalog = node.catalog.refresh().await?;
         let reachable_nodes = node.mesh.get_link_state().get_reachable_nodes().clone();
         let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes.difference(&reachable_nodes));

@@ -67,13 +67,31 @@ impl ConsensusClient {
         self.call_leader(Request::ReadVersion, READ_TIMEOUT).await
     }
 
-    pub async fn declare_voters_lost(&self, nodes: &NodeSet) -> Result<()> {
-        let (mesh, voters) = (&self.history.mesh, self.history.get_snapshot().voters.clone());
-        let request = Request::DeclareLost(nodes.clone());
+    pub async fn declare_voters_lost(&self, nodes: &NodeSet, is_forced: bool) -> Result<()> {
+        let (mesh, snapshot) = (&self.history.mesh, self.history.get_snapshot());
+        let (voters, request) =
+            (&snapshot.voters, Request::DeclareLost { nodes: nodes.clone(), is_forced });
         let calls = voters.iter().map(|voter| call_voter(mesh, voter, &request, ATTEMPT_TIMEOUT));
         let replies = join_all(calls).await;
-        let reply_count = replies.iter().filter(|reply| **reply == Ok(Some(true))).count();
-        if 2 * reply_count > voters.len() { Ok(()) } else { Err(self.describe_failure(false)) }
+        let replies = voters.iter().zip(replies);
+        let replies: Vec<(NodeId, bool)> =
+            replies.filter_map(|(voter, reply)| Some((voter, reply.ok()??))).collect();
+        if 2 * replies.len() <= voters.len() {
+            return Err(self.describe_failure(false));
+        }
+        let is_bare_majority = 2 * (replies.len() - 1) < voters.len();
+        let Some(&(voter, _)) =
+            replies.iter().find(|(_, is_accepted)| is_bare_majority && !is_accepted)
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "the disk of the catalog voter {} has lost data, so committed catalog changes may be only \
+             on the lost nodes; start one of those with its data directory, or continue without \
+             those changes with FORCE (--force)",
+            snapshot.topology.get_name(voter)
+        );
+        Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
     }
 
     async fn call_leader(&self, request: Request, timeout: Duration) -> Outcome {

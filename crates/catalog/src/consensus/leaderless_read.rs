@@ -41,14 +41,10 @@ pub(super) struct LogReport {
 impl LogReport {
     /// `log` is that of a recovered voter, and `version` is committed.
     pub fn new(log: &RaftLog, version: u64, node: NodeId) -> Self {
-        let mut confirmation = Some(ReplicaConfirmation::ReadsAndSeals);
-        let mut state = log.snapshot.clone();
-        for proposal in log.list_unapplied_proposals() {
-            let previous = state.catalog.clone();
-            if state.apply_proposal(proposal).is_ok() && state.catalog.version > version {
-                confirmation = confirmation.min(compare_replicas(&previous, &state.catalog, node));
-            }
-        }
+        let confirmation = (log.replay_catalogs().windows(2))
+            .filter(|pair| pair[1].version > version)
+            .map(|pair| compare_replicas(&pair[0], &pair[1], node))
+            .fold(Some(ReplicaConfirmation::ReadsAndSeals), Option::min);
         Self { version, confirmation, voter_sets: log.list_voter_sets() }
     }
 }

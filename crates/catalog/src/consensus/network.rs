@@ -42,8 +42,12 @@ pub(super) enum Request {
     },
     Propose(Proposal),
     ReadVersion,
-    /// Applies to the receiver's current recovery only.
-    DeclareLost(NodeSet),
+    /// Applies to the receiver's current recovery only. Returns whether the receiver accepts it, which
+    /// one without a stored state does only if `is_forced`.
+    DeclareLost {
+        nodes: NodeSet,
+        is_forced: bool,
+    },
     /// Asks a recovered voter whether its last entries concern the replicas on `node`.
     InspectLog {
         node: NodeId,

@@ -112,33 +112,35 @@ impl StoredState {
 }
 
 /// Returns a state that includes every earlier vote and acknowledgement of this voter that can
-/// still be part of a majority.
+/// still be part of a majority, and whether that relies on the disks of a bare majority.
 pub(super) async fn recover_state(
     history: &History,
     file: &CatalogFile,
     min_terms: &MinTerms,
     lost_nodes: &Mutex<NodeSet>,
-) -> Result<VoterState> {
+) -> Result<(VoterState, bool)> {
     let start_time = Instant::now();
     let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), None).await?;
     // The voters that have answered, or whose terms the next request refuses.
     let mut covered_voters = NodeSet::new();
-    loop {
+    let is_bare_majority = loop {
         // While nodes start, a reply is lost if its sender has no route to this node yet.
         let timeout = VOTER_CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT + start_time.elapsed());
         let responders = state.poll_voters(history, timeout).await;
         covered_voters.extend(responders.iter());
+        let has_half =
+            |voters: &NodeSet| 2 * voters.intersection(&responders).len() >= voters.len();
         let meets_every_majority = |voters: &NodeSet| {
             let mut silent_voters = voters.difference(&responders);
             silent_voters.remove(history.mesh.get_node());
-            2 * voters.intersection(&responders).len() >= voters.len()
+            has_half(voters)
                 || (2 * silent_voters.len() < voters.len()
                     && silent_voters.is_subset(&lost_nodes.lock()))
         };
         if state.list_voter_sets(history).iter().all(meets_every_majority) {
             let silent_voters = state.list_other_voters(history).difference(&covered_voters);
             if silent_voters.is_empty() {
-                break;
+                break !state.list_voter_sets(history).iter().all(has_half);
             }
             if start_time.elapsed() >= FIRST_CALL_TIMEOUT {
                 state.refuse_current_terms(&silent_voters);
@@ -147,8 +149,8 @@ pub(super) async fn recover_state(
             }
         }
         sleep((start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
-    }
+    };
     min_terms.raise_terms(&state.min_terms).await?;
     let log = state.log.unwrap_or_else(|| RaftLog::new(history.get_snapshot()));
-    Ok(VoterState { vote: state.vote, log })
+    Ok((VoterState { vote: state.vote, log }, is_bare_majority))
 }

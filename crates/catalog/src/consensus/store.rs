@@ -13,8 +13,8 @@ use openraft::{EntryPayload, LogState, Membership, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::RaftTypes;
 use super::state_machine::AppliedState;
-use super::{Proposal, RaftTypes};
 use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
 
@@ -64,11 +64,18 @@ impl RaftLog {
         sets.iter().map(|voters| voters.iter().copied().map(NodeId).collect()).collect()
     }
 
-    pub fn list_unapplied_proposals(&self) -> impl Iterator<Item = &Proposal> {
-        self.list_unapplied_entries().filter_map(|entry| match &entry.payload {
-            EntryPayload::Normal(proposal) => Some(proposal),
-            _ => None,
-        })
+    /// Returns the catalog of the snapshot, and that after each later proposal, committed or not.
+    pub fn replay_catalogs(&self) -> Vec<Arc<CatalogSnapshot>> {
+        let mut state = self.snapshot.clone();
+        let mut catalogs = vec![state.catalog.clone()];
+        for entry in self.list_unapplied_entries() {
+            if let EntryPayload::Normal(proposal) = &entry.payload
+                && state.apply_proposal(proposal).is_ok()
+            {
+                catalogs.push(state.catalog.clone());
+            }
+        }
+        catalogs
     }
 
     /// Lists the entries that follow the snapshot.
@@ -77,7 +84,7 @@ impl RaftLog {
     }
 
     #[cfg(test)]
-    pub fn append_proposal(&mut self, proposal: Proposal) {
+    pub fn append_proposal(&mut self, proposal: super::Proposal) {
         let log_id = LogId::new(Vote::new(1, 0).leader_id, self.entries.len() as u64);
         self.entries
             .insert(log_id.index, Entry { log_id, payload: EntryPayload::Normal(proposal) });

@@ -24,7 +24,7 @@ use super::network::{
 };
 use super::recovery::{StoredState, recover_state};
 use super::state_machine::StateMachine;
-use super::store::{Vote, VoterStore};
+use super::store::{Vote, VoterState, VoterStore};
 use super::{Proposal, Raft};
 use crate::file::CatalogFile;
 use crate::history::{History, choose_class};
@@ -135,7 +135,8 @@ impl Voter {
     async fn run_raft(&self) -> Result<()> {
         let (history, mesh) = (&self.history, &self.history.mesh);
         *self.lost_nodes.lock() = NodeSet::new();
-        let state = recover_state(history, &self.file, &self.min_terms, &self.lost_nodes).await?;
+        let (state, mut may_lack_changes) =
+            recover_state(history, &self.file, &self.min_terms, &self.lost_nodes).await?;
         let is_new_cluster = state.vote.is_none();
         self.file.write_value(|| &state).await?;
         let store = VoterStore::new(state, self.file.clone());
@@ -158,6 +159,10 @@ impl Voter {
         loop {
             let voters = history.get_snapshot().voters.clone();
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_error)?;
+            if may_lack_changes {
+                may_lack_changes =
+                    self.client.commit_change(CatalogChange::SkipLostChanges(None)).await.is_err();
+            }
             let update = async {
                 self.update_membership(&raft).await?;
                 self.spread_voters(&raft, &voters, &mut spread_version).await
@@ -276,9 +281,12 @@ impl Voter {
                     &refusal.map_or(response, |vote| VoteResponse::new(vote, None, false)),
                 ))
             }
-            Request::DeclareLost(nodes) => {
-                self.lost_nodes.lock().extend(nodes.iter());
-                Some(encode_message(&true))
+            Request::DeclareLost { nodes, is_forced } => {
+                let is_accepted = is_forced
+                    || raft.is_some()
+                    || self.file.read_value::<VoterState>().await.ok()?.is_some();
+                self.lost_nodes.lock().extend(nodes.iter().filter(|_| is_accepted));
+                Some(encode_message(&is_accepted))
             }
             Request::InspectLog { node } => {
                 let log = store?.state.lock().log.clone();
@@ -299,6 +307,14 @@ impl Voter {
                 encode_message(&LeaderReply::Redirect(raft?.current_leader().await.map(NodeId))),
             ),
             Request::Propose(proposal) => {
+                // A leader's log has every committed change, unless several voters lost their disks.
+                let flooded = self.history.get_snapshot();
+                let log = store?.state.lock().log.clone();
+                if log.replay_catalogs().last()?.version < flooded.version {
+                    let change = CatalogChange::SkipLostChanges(Some(flooded));
+                    let adoption = Proposal { id: self.client.create_proposal_id(), change };
+                    raft.as_ref()?.client_write(adoption).await.ok()?;
+                }
                 let outcome = raft?.client_write(proposal).await.map(|response| response.data);
                 Some(encode_message(&outcome.map_or(LeaderReply::Interrupted, LeaderReply::Done)))
             }

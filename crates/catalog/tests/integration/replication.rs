@@ -188,7 +188,7 @@ async fn the_whole_cluster_restarts_without_a_minority_of_its_voters() {
             let error = cluster.propose(create_table("refused")).await.unwrap_err();
             assert_eq!(error.state, SqlState::UNAVAILABLE);
             let catalog = cluster.get_catalog(survivors.first().unwrap());
-            catalog.declare_voters_lost(&lost_nodes).await.unwrap();
+            catalog.declare_voters_lost(&lost_nodes, false).await.unwrap();
         }
         assert_eq!(cluster.propose(create_table("after")).await.unwrap().tables.len(), 2);
         cluster.check_agreement().await;
@@ -410,4 +410,48 @@ async fn upgraded_cluster_spreads_its_voters_and_keeps_its_changes() {
         let snapshot = cluster.check_agreement().await;
         assert_eq!((&snapshot.voters, snapshot.tables.len()), (&genesis.voters, table_count + 1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bare_majority_with_an_empty_disk_needs_force_and_then_prevails() {
+    let mut cluster = Cluster::start(TopologyKind::Clique, 3).await;
+    let [stale_node, replaced_node, lost_node] = [0, 1, 2].map(NodeId);
+    cluster.check_agreement().await;
+    cluster.running.remove(&stale_node);
+    cluster.propose(create_table("first")).await.unwrap();
+    let lost_id = cluster.propose(create_table("second")).await.unwrap().tables["first"].id;
+    cluster.running.clear();
+    cluster.disks.remove(&replaced_node);
+    cluster.start_node(stale_node).await;
+    cluster.start_node(replaced_node).await;
+    sleep(5 * SECOND).await;
+    let (catalog, lost_nodes) = (cluster.get_catalog(stale_node), NodeSet::single(lost_node));
+    let error = catalog.declare_voters_lost(&lost_nodes, false).await.unwrap_err();
+    assert_eq!(error.state, SqlState::DEPENDENT_OBJECTS);
+    cluster.propose(create_table("refused")).await.unwrap_err();
+
+    catalog.declare_voters_lost(&lost_nodes, true).await.unwrap();
+    sleep(5 * SECOND).await;
+    cluster.propose(create_table("third")).await.unwrap();
+    cluster.start_node(lost_node).await;
+    let snapshot = cluster.check_agreement().await;
+    assert_ne!(snapshot.tables["third"].id, lost_id);
+    assert!(snapshot.list_stored_tables().contains_key(&lost_id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_survives_on_other_nodes_when_all_voters_that_logged_it_are_replaced() {
+    let mut cluster = Cluster::start(TopologyKind::Clique, 9).await;
+    let voters = Vec::from_iter(cluster.genesis.voters.iter());
+    cluster.check_agreement().await;
+    cluster.running.retain(|node, _| !voters[..3].contains(node));
+    cluster.propose(create_table("first")).await.unwrap();
+    cluster.running.retain(|node, _| !voters.contains(node));
+    cluster.disks.retain(|node, _| !voters[3..].contains(node));
+    for &voter in &voters[..5] {
+        cluster.start_node(voter).await;
+    }
+    sleep(5 * SECOND).await;
+    cluster.propose(create_table("second")).await.unwrap();
+    assert_eq!(Vec::from_iter(cluster.check_agreement().await.tables.keys()), ["first", "second"]);
 }
