@@ -100,8 +100,10 @@ class Cluster:
         os.kill(self.nodes[index]["pid"], signal.SIGTERM)
         wait_until(lambda: not self.check_health(index, "live"))
 
-    def start_node(self, index):
-        self.nodes[index]["pid"] = self.start_process(self.nodes[index]["command"]).pid
+    def start_node(self, index, *options):
+        self.nodes[index]["pid"] = self.start_process(
+            [*self.nodes[index]["command"], *options]
+        ).pid
         wait_until(lambda: self.check_health(index, "ready"))
 
     def run_sql(self, index, text):

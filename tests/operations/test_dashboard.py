@@ -6,6 +6,7 @@ CUTWISE_NODE_COUNT sets the size of the mesh, and CUTWISE_SCREENSHOT names a fil
 import os
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlparse
 
 import psycopg
@@ -92,3 +93,122 @@ def check_node_failure(cluster, page):
     expect(page.locator("#map .link.down")).not_to_have_count(0)
     page.fill("#node-search", name)
     expect(page.locator("#map text", has_text=name)).to_be_in_viewport()
+
+
+def test_dashboard_serves_a_control_room(start_cluster, browser):
+    cluster = start_cluster(12)
+    dsn = urlparse(cluster.nodes[0]["dsn"])
+    page, errors = browser.new_page(ignore_https_errors=True), []
+    page.on("pageerror", lambda error: errors.append(error))
+    for scheme in ["http", "https"]:
+        origin = f"{scheme}://{dsn.username}:{dsn.password}@"
+        page.goto(cluster.get_url(0, "/").replace("http://", origin))
+        expect(page.locator("#map .node.healthy")).to_have_count(12)
+    check_statements_of_another_node(cluster, page)
+    check_restart_clears_the_selection(cluster, page)
+    check_refusals_and_their_remedies(cluster, page)
+    check_narrow_window(page)
+    check_node_search_and_link_rates(cluster, page)
+    check_link_between_dead_nodes(cluster, page)
+    assert errors == []
+
+
+def find_queries(page, text):
+    return page.locator("#queries button:visible", has_text=text)
+
+
+def check_statements_of_another_node(cluster, page):
+    statements = [
+        "SELECT count(*) FROM meters",
+        "SELECT max(kwh) FROM readings",
+        "SELECT 1 FROM feeders WHERE region = 'password'",
+    ]
+    cluster.run_sql(6, "; ".join(statements))
+    expect(page.locator("#queries code")).to_have_text(statements[::-1])
+    page.fill("#query-filter", f"METERS {cluster.nodes[6]['id']}")
+    expect(find_queries(page, "")).to_have_text(
+        [re.compile(r"\d\d:\d\d:\d\d \w+ operator 1 row")]
+    )
+
+    # The press and the release surround a poll.
+    find_queries(page, "meters").hover()
+    page.mouse.down()
+    page.wait_for_event(
+        "requestfinished", lambda request: "/api/queries" in request.url
+    )
+    page.mouse.up()
+    expect(page.locator("#detail-sql")).to_have_text(statements[0])
+    expect(page.locator("#map .tree").first).to_be_visible()
+    page.fill("#query-filter", "")
+
+
+def check_restart_clears_the_selection(cluster, page):
+    cluster.stop_node(6)
+    cluster.start_node(6, "--max-queries=1")
+    cluster.run_sql(6, "SELECT min(kwh) FROM readings")
+    expect(page.locator("#queries code")).to_have_text(
+        ["SELECT min(kwh) FROM readings"]
+    )
+    expect(page.locator("#detail")).to_be_hidden()
+
+
+def check_refusals_and_their_remedies(cluster, page):
+    def find_sqlstate(text):
+        try:
+            cluster.run_sql(6, text)
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    with ThreadPoolExecutor(8) as pool:
+        states = list(pool.map(find_sqlstate, [f"{LOAD_QUERY}; {LOAD_QUERY}"] * 8))
+    states += map(
+        find_sqlstate,
+        [
+            "SELECT * FROM meters FOR UPDATE",
+            "SELECT missing FROM meters",
+            "SET cutwise.max_query_time = 1; SELECT * FROM readings, meters",
+        ],
+    )
+    remedies = {"53000": "Retry", "0A000": "Rewrite", "54000": "Filter", "42703": ""}
+    for state, remedy in remedies.items():
+        expect(find_queries(page, state)).to_have_count(states.count(state))
+        find_queries(page, state).first.click()
+        expect(page.locator("#detail-title")).to_contain_text(state)
+        expect(page.locator("#detail-remedy")).to_contain_text(remedy)
+
+
+def check_narrow_window(page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    assert page.locator("#queries code").first.bounding_box()["width"] > 300
+    assert (
+        page.locator("aside").bounding_box()["y"]
+        > page.locator("#map").bounding_box()["y"]
+    )
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def check_node_search_and_link_rates(cluster, page):
+    name = cluster.nodes[11]["id"]
+    page.fill("#node-search", "s999")
+    expect(page.locator("#suggestions")).to_have_text('No node matches "s999".')
+    page.fill("#node-search", name[:-1].upper())
+    page.locator("#suggestions button", has_text=name).click()
+    expect(page.locator("#node-title")).to_have_text(f"Node {name}: healthy")
+    expect(page.locator("#node-replicas")).to_have_text(re.compile(r"Replicas on s\d"))
+    expect(page.locator("#node-links tr").first).to_have_text(
+        re.compile(r"up[1-9][\d,]* B/s")
+    )
+
+
+def check_link_between_dead_nodes(cluster, page):
+    names = [node["id"] for node in cluster.nodes]
+    [ends] = cluster.run_sql(
+        0,
+        "SELECT source, target FROM cutwise.links"
+        " WHERE current_node() NOT IN (source, target) LIMIT 1",
+    )
+    for name in ends:
+        cluster.stop_node(names.index(name))
+    expect(page.locator("#map .link.unknown", has_text=" – ".join(ends))).to_have_count(
+        1
+    )

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cutwise_execution::QueryRecord;
 use cutwise_types::{Error, NodeId, NodeSet, Result, truncate_text};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::SessionEntry;
 use crate::{Node, TransactionStatus};
@@ -22,6 +23,9 @@ pub struct ActivityFilter {
     pub includes_sessions: bool,
     /// Selects the queries that are running or ended within this time.
     pub max_query_age: Option<Duration>,
+    /// Selects only this query, with its whole text and its plan.
+    pub query_id: Option<u64>,
+    pub includes_links: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,6 +35,16 @@ pub struct ActivityReport {
     pub sessions: Vec<SessionReport>,
     /// Running queries come first, and then the others by their time since they ended.
     pub queries: Vec<QueryReport>,
+    pub links: Vec<LinkReport>,
+}
+
+/// The totals since `node` started.
+#[derive(Serialize, Deserialize)]
+pub struct LinkReport {
+    pub node: NodeId,
+    pub neighbour: NodeId,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
 }
 
 /// Timestamps are microseconds on the wall clock of `node`, as in [`QueryReport`].
@@ -67,6 +81,7 @@ pub struct QueryReport {
     pub rounds: f64,
     pub predicted_rounds: Option<f64>,
     pub attempt_count: u32,
+    pub plan_json: Option<String>,
 }
 
 impl QueryReport {
@@ -85,6 +100,7 @@ impl QueryReport {
             rounds: record.measurements.rounds,
             predicted_rounds: record.planned.as_ref().map(|planned| planned.prediction.rounds),
             attempt_count: record.measurements.attempt_count,
+            plan_json: None,
         }
     }
 }
@@ -102,7 +118,22 @@ impl ActivityReport {
                 .sessions
                 .extend(client_entries.map(|entry| describe_session(node, entry, viewer)));
         }
-        if filter.max_query_age.is_some() {
+        if filter.includes_links {
+            report.links.extend(node.mesh.list_link_statistics().iter().map(|link| LinkReport {
+                node: node.get_id(),
+                neighbour: link.neighbour,
+                sent_bytes: link.sent_bytes,
+                received_bytes: link.received_bytes,
+            }));
+        }
+        if let Some(id) = filter.query_id {
+            let record =
+                node.list_visible_queries(viewer).into_iter().find(|record| record.id == id);
+            report.queries.extend(record.map(|record| QueryReport {
+                plan_json: describe_plan(&record),
+                ..QueryReport::new(node.get_id(), &record)
+            }));
+        } else if filter.max_query_age.is_some() {
             let records = node.list_visible_queries(viewer);
             let queries = records.iter().map(|record| QueryReport::new(node.get_id(), record));
             for mut query in queries.filter(|query| query.age <= filter.max_query_age) {
@@ -121,6 +152,7 @@ impl ActivityReport {
             self.nodes.extend(other.nodes.iter());
             self.sessions.extend(other.sessions);
             self.queries.extend(other.queries);
+            self.links.extend(other.links);
         }
         self.sessions.sort_by_key(|session| session.process_id);
         self.queries.sort_by_key(|query| query.age);
@@ -133,6 +165,27 @@ impl ActivityReport {
         });
         self
     }
+}
+
+fn describe_plan(record: &QueryRecord) -> Option<String> {
+    let planned = record.planned.as_ref()?;
+    let explanation = planned.explanation.as_ref()?;
+    let bottleneck = explanation.bottleneck.as_ref().map(|(cut, bytes)| {
+        json!({ "links": cut.links, "bytes_per_second": cut.bytes_per_second, "bytes": bytes })
+    });
+    let bags = explanation.bags.iter().map(|bag| {
+        let nodes = Vec::from_iter(bag.nodes.iter());
+        json!({ "description": bag.description, "depth": bag.depth, "nodes": nodes })
+    });
+    let plan = json!({
+        "predicted_rounds": planned.prediction.rounds,
+        "bound_rounds": explanation.bound_rounds,
+        "bottleneck": bottleneck,
+        "bags": Value::from_iter(bags),
+        "lines": explanation.lines,
+        "routes": planned.plan.routes,
+    });
+    Some(plan.to_string())
 }
 
 fn describe_session(node: &Node, entry: &SessionEntry, viewer: &str) -> SessionReport {

@@ -1,4 +1,4 @@
-//! Serves metrics, health checks and the dashboard. No request changes state or crosses a link.
+//! Serves metrics, health checks and the dashboard. No request changes state.
 
 mod access;
 mod dashboard;
@@ -31,9 +31,12 @@ async fn handle_request(
         "/metrics" => metrics::render_metrics(node),
         "/health/live" => Response::from_status(StatusCode::OK, "ok"),
         "/health/ready" => check_readiness(node),
-        path => role
-            .and_then(|role| dashboard::find_resource(node, &role, path))
-            .unwrap_or_else(|| Response::from_status(StatusCode::NOT_FOUND, "not found")),
+        path if let Some(role) = role
+            && let Some(response) = dashboard::find_resource(node, &role, path).await =>
+        {
+            response
+        }
+        _ => Response::from_status(StatusCode::NOT_FOUND, "not found"),
     }
 }
 

@@ -21,7 +21,11 @@ function updateShape(shape, className, tooltip) {
   shape.firstChild.textContent = tooltip;
 }
 
+/** The state is unknown if neither end is reachable. */
+export const describeLinkState = (link) => (link.is_up === null ? "unknown" : link.is_up ? "up" : "down");
+
 export class MeshMap {
+  handleNodeClick = () => {};
   #svg;
   #layers = {};
   #mesh = { nodes: [], links: [] };
@@ -55,8 +59,8 @@ export class MeshMap {
     }
     mesh.links.forEach((link, offset) => {
       const ends = `${this.getNodeName(link.source)} – ${this.getNodeName(link.target)}`;
-      const status = link.is_up ? `load ${link.load * 100}%` : "down";
-      const className = `link ${link.is_up ? `load-${Math.round(link.load * 4)}` : "down"}`;
+      const status = link.is_up ? `load about ${link.load * 100}%; select an end for its rate` : describeLinkState(link);
+      const className = `link ${link.is_up ? `load-${Math.round(link.load * 4)}` : describeLinkState(link)}`;
       updateShape(this.#layers.links.children[offset], className, `${ends}: ${link.bandwidth_bps / 1e6} Mbit/s, ${status}`);
     });
     mesh.nodes.forEach((node, offset) => {
@@ -105,7 +109,7 @@ export class MeshMap {
     const layout = computeLayout(indexes.length, edges.map((edge) => edge.map((index) => offsets.get(index))));
     this.#points = new Map(layout.map(({ x, y }, offset) => [indexes[offset], { x: x * HOP_LENGTH, y: y * HOP_LENGTH }]));
     this.#layers.links.replaceChildren(...edges.map((edge) => this.#createPath([edge], "link")));
-    this.#layers.nodes.replaceChildren(...indexes.map((index) => this.#createPath([[index, index]], "node")));
+    this.#layers.nodes.replaceChildren(...indexes.map((index) => Object.assign(this.#createPath([[index, index]], "node"), { onclick: () => this.handleNodeClick(index) })));
     this.resetView();
   }
 
