@@ -60,8 +60,9 @@ pub struct TableWrites {
     pub inserted_bytes: usize,
     inserted: TableSnapshot,
     deleted_row_ids: Arc<RoaringTreemap>,
-    /// The ids of the rows in the first `indexed_part_count` parts, by the hash of their key.
-    key_index: HashMap<u64, Vec<u64>>,
+    /// The ids of the rows in the first `indexed_part_count` parts, by the hash of their key. A clone
+    /// shares these maps, and adds its own rows to a further one.
+    key_indexes: Vec<Arc<HashMap<u64, Vec<u64>>>>,
     indexed_part_count: usize,
 }
 
@@ -73,7 +74,7 @@ impl TableWrites {
             inserted_bytes: 0,
             inserted: TableSnapshot::default(),
             deleted_row_ids: Arc::default(),
-            key_index: HashMap::new(),
+            key_indexes: Vec::new(),
             indexed_part_count: 0,
         }
     }
@@ -105,7 +106,7 @@ impl TableWrites {
         if mark_deleted_rows(&mut inserted, &self.deleted_row_ids) > 0 {
             Arc::make_mut(&mut self.deleted_row_ids).remove_range(FIRST_PROVISIONAL_ROW_ID..);
         }
-        (self.inserted_bytes, self.key_index, self.indexed_part_count) = Default::default();
+        (self.inserted_bytes, self.key_indexes, self.indexed_part_count) = Default::default();
         let columns: Vec<usize> = (0..self.schema.columns.len()).collect();
         let batches =
             inserted.parts.iter().map(|part| part.read_live(&columns, 0..part.row_count()));
@@ -141,8 +142,14 @@ impl TableWrites {
         for (row, row_id) in row_ids.iter_mut().enumerate() {
             *row_id = row_id.filter(is_live);
             let key = keys.get_row(row);
-            for candidate in
-                self.key_index.get(&hash_row(&key)).into_iter().flatten().copied().filter(is_live)
+            let hash = hash_row(&key);
+            for candidate in self
+                .key_indexes
+                .iter()
+                .filter_map(|index| index.get(&hash))
+                .flatten()
+                .copied()
+                .filter(is_live)
             {
                 if compare_rows(&read_row(&self.inserted, candidate, key_columns)?, &key).is_eq() {
                     *row_id = Some(candidate);
@@ -165,8 +172,12 @@ impl TableWrites {
     fn index_inserted_keys(&mut self) -> Result<()> {
         for part in &self.inserted.parts[self.indexed_part_count..] {
             let keys = part.read(&self.schema.primary_key, 0..part.row_count())?;
+            if self.key_indexes.last_mut().and_then(Arc::get_mut).is_none() {
+                self.key_indexes.push(Arc::default());
+            }
+            let index = Arc::make_mut(self.key_indexes.last_mut().expect("there is an index"));
             for (row, row_id) in (0..keys.row_count).zip(part.first_row_id..) {
-                self.key_index.entry(hash_row(&keys.get_row(row))).or_default().push(row_id);
+                index.entry(hash_row(&keys.get_row(row))).or_default().push(row_id);
             }
         }
         self.indexed_part_count = self.inserted.parts.len();
@@ -185,9 +196,9 @@ impl TableWrites {
 
     /// Whether many small insertions or deletions have accumulated.
     pub fn needs_compaction(&self) -> bool {
-        const MAX_PART_COUNT: usize = 64;
+        const MIN_PART_COUNT: usize = 64;
         let row_count: usize = self.inserted.parts.iter().map(Part::row_count).sum();
-        self.inserted.parts.len() > MAX_PART_COUNT
+        self.inserted.parts.len() > MIN_PART_COUNT + row_count.isqrt()
             || self.deleted_row_ids.iter().nth(row_count / 2).is_some()
     }
 
@@ -197,7 +208,7 @@ impl TableWrites {
         self.inserted_bytes
             + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
             + size_of::<Range<u64>>() * self.deleted_row_ids.len() as usize
-            + KEY_ENTRY_BYTES * self.key_index.len()
+            + KEY_ENTRY_BYTES * self.key_indexes.iter().map(|index| index.len()).sum::<usize>()
     }
 }
 
