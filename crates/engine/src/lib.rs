@@ -5,6 +5,7 @@ mod added_keys;
 mod audit_log;
 mod authorization;
 mod bind_context;
+mod binding;
 mod catalog_barrier;
 mod command;
 mod commit;

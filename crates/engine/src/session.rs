@@ -5,16 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_runtime::run_compute_unless;
-use cutwise_sql::{Parameter, ParsedStatement, Statement};
+use cutwise_sql::{Parameter, Statement};
 use cutwise_types::{Error, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::activity::{ActivityFilter, ActivityReport, SessionEntry};
+use crate::activity::{ActivityFilter, SessionEntry};
 use crate::authorization::build_role_settings;
-use crate::bind_context::SessionContext;
 use crate::command::{Command, parse_request};
 use crate::cursors::Cursor;
 use crate::login::Login;
@@ -32,10 +30,6 @@ use crate::{Node, Outcome, StatementResult};
 const MAX_ATTEMPT_COUNT: usize = 5;
 /// How often a statement may start again because a node that it selected became unreadable.
 const MAX_RESTART_COUNT: usize = 32;
-/// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
-pub const CATALOG_REFRESH_TIMEOUT: Duration = Duration::from_secs(8);
-const UNKNOWN_NAME_STATES: [SqlState; 3] =
-    [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::UNAVAILABLE];
 
 /// Cancels a session's running statement from another task.
 #[derive(Clone, Default)]
@@ -76,7 +70,7 @@ pub struct Session {
     pub(crate) is_whole_transaction: bool,
     statement_deadline: Option<Instant>,
     /// The activity of other nodes that the current statement reads.
-    requested_activity: Arc<Mutex<ActivityFilter>>,
+    pub(crate) requested_activity: Arc<Mutex<ActivityFilter>>,
     pub(crate) entry: Arc<SessionEntry>,
     reported_settings: BTreeMap<&'static str, String>,
 }
@@ -229,27 +223,6 @@ impl Session {
             self.attempt_implicit_commit().await?;
         }
         Ok(outcome)
-    }
-
-    /// The binder performs no I/O, so a statement that reads the activity of other nodes is bound
-    /// twice: first to find out what it needs.
-    async fn bind_command(
-        &mut self,
-        command: &Command,
-        parameters: &[Parameter],
-    ) -> Result<Statement> {
-        let parameters: Arc<[Parameter]> = parameters.into();
-        let bind = move |statement: &ParsedStatement, context: &SessionContext| {
-            cutwise_sql::bind(statement, context, &parameters)
-        };
-        let statement = self.run_binder(command, None, bind.clone()).await?;
-        self.adopt_routed_binding()?;
-        let filter = *self.requested_activity.lock();
-        if filter == ActivityFilter::default() {
-            return Ok(statement);
-        }
-        let report = self.gather_activity(filter).await;
-        self.run_binder(command, Some(Arc::new(report)), bind).await
     }
 
     async fn bind_and_execute(
@@ -406,83 +379,6 @@ impl Session {
 
     pub(crate) fn get_user(&self) -> Arc<str> {
         self.login.as_ref().map(|login| login.user.clone()).unwrap_or_default()
-    }
-
-    /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have
-    /// acknowledged DDL that has not been flooded to this one yet.
-    pub(crate) async fn run_binder<T: Send + 'static>(
-        &mut self,
-        command: &Command,
-        activity: Option<Arc<ActivityReport>>,
-        bind: impl Fn(&ParsedStatement, &SessionContext) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<T> {
-        if !command.ends_transaction() {
-            self.check_transaction_status()?;
-        }
-        let bind = Arc::new(bind);
-        let mut is_catalog_current = false;
-        loop {
-            let context = SessionContext {
-                is_catalog_current,
-                activity: activity.clone(),
-                ..self.create_context()
-            };
-            self.bound_catalog = context.catalog.clone();
-            self.bound_views = context.bound_views.clone();
-            self.node_selection = context.node_selection.clone();
-            self.requested_activity = context.requested_activity.clone();
-            let (bind, command, is_short) =
-                (bind.clone(), command.clone(), command.is_cheap_to_bind());
-            let error =
-                match run_compute_unless(is_short, move || bind(command.get_statement(), &context))
-                    .await
-                {
-                    Err(error)
-                        if !is_catalog_current && UNKNOWN_NAME_STATES.contains(&error.state) =>
-                    {
-                        error
-                    }
-                    result => return result,
-                };
-            let refresh =
-                tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh());
-            is_catalog_current = matches!(refresh.await, Ok(Ok(_)));
-            if !is_catalog_current && self.get_catalog().version == self.bound_catalog.version {
-                return Err(error);
-            }
-        }
-    }
-
-    fn create_context(&mut self) -> SessionContext {
-        SessionContext {
-            node: Some(self.node.clone()),
-            catalog: self.get_catalog(),
-            is_catalog_current: false,
-            bound_views: Arc::default(),
-            node_selection: Arc::default(),
-            requested_activity: Arc::default(),
-            activity: None,
-            process_id: self.entry.process_id,
-            temporary_tables: self
-                .list_temporary_tables()
-                .values()
-                .map(|table| table.schema.clone())
-                .collect(),
-            user: self.get_user(),
-            is_administrator: self.is_administrator(),
-            prepared_statements: self.prepared_statements.clone(),
-            cursor_columns: self
-                .cursors
-                .iter()
-                .map(|(name, cursor)| (name.clone(), cursor.rows.columns.clone()))
-                .collect(),
-            is_describing_view: false,
-            settings: self.get_settings().clone(),
-            transaction_time: *self
-                .transaction
-                .start_time
-                .get_or_insert_with(&*self.node.config.wall_clock),
-        }
     }
 
     /// Returns the catalog with the transaction's own changes.

@@ -5,7 +5,7 @@ use cutwise_sql::HOME_COLUMN_NAME;
 use cutwise_types::{Column, Error, NodeId, Result, SqlState, TableSchema};
 
 use crate::Session;
-use crate::session::CATALOG_REFRESH_TIMEOUT;
+use crate::binding::CATALOG_REFRESH_TIMEOUT;
 use crate::settings::SCOPE;
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 
