@@ -8,7 +8,7 @@ One disconnected spur refused every grid-wide query. A setting that skips nodes 
 | --- | --- |
 | A semijoin at run time | Not built. Every fragment is pinned before any operator runs |
 | Evaluate the node list during binding | Not enough alone. A query that starts between a silent failure and its detection lists the node, and would wait 10 s |
-| **The same, and bind again when a listed node becomes unreadable** | Built |
+| **The same, and bind again when a listed node becomes unreadable** | Built. The slowest of 240 queries during four silent outages on 64 nodes took 2.1 s |
 
 ## Memory of idle sessions
 
@@ -34,4 +34,4 @@ reads tables, and a second is refused. That serves a scan or `postgres_query`, b
 ## Temporary tables
 
 They are write sets that are never committed. The first version copied the primary key's hash index in each transaction: with a million
-rows, 100 single-row inserts took 14.3 s. A copy now shares the index and adds a layer.
+rows, 100 single-row inserts took 14.3 s. A copy now shares the index and adds a layer, and they take 0.67 s, which includes indexing the million rows once.
