@@ -10,7 +10,7 @@ pub enum Failure {
     Error(Error),
     Fault(Fault),
     Stale(Stale),
-    /// An exchange is far larger than predicted. Has true sizes by `Exchange::fingerprint`.
+    /// A size is far from its prediction. Has true sizes by `Exchange::fingerprint`.
     Oversize(Vec<(u32, ExchangeSize)>),
 }
 

@@ -55,13 +55,18 @@ impl Retrier {
     }
 
     /// Dropping the future aborts `job` on every rank.
-    pub async fn run_job(&mut self, job: Job<'_>) -> JobResult<JobOutput> {
+    pub fn run_job<'a>(
+        &mut self,
+        job: Job<'a>,
+    ) -> impl Future<Output = JobResult<JobOutput>> + use<'a> {
         self.has_started_job = true;
-        run_job(&self.node, job, self.priority, self.state.has_lease_expired).await
+        let (node, priority, pins_first) =
+            (self.node.clone(), self.priority, self.state.has_lease_expired);
+        async move { run_job(&node, job, priority, pins_first).await }
     }
 
-    /// Runs a `job` that precedes the attempt's own, and so does not count as its start.
-    pub async fn run_preparatory_job(&self, job: Job<'_>) -> JobResult<JobOutput> {
+    /// Runs a `job` that is not the attempt's own, and so does not count as its start.
+    pub async fn run_auxiliary_job(&self, job: Job<'_>) -> JobResult<JobOutput> {
         run_job(&self.node, job, self.priority, false).await
     }
 

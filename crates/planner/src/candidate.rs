@@ -132,7 +132,7 @@ impl Planner<'_> {
         }
         let statistics = self.context.statistics.get_table(scan.table);
         let mut profile = profile_scan(scan, statistics.as_deref(), self.names.allocate_index());
-        profile.is_pessimistic = self.options.is_conservative;
+        self.estimator.match_factors.apply_to_scan(&mut profile);
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =
             self.create_candidate(Plan::Scan(scan.clone()), Vec::new(), nodes, profile);

@@ -9,7 +9,7 @@ use cutwise_topology::{Cut, Graph, Topology};
 use cutwise_types::{Error, NodeId, NodeSet, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnNames, FilteredScan};
+use crate::{ColumnNames, ExchangeEstimate, FilteredScan, MatchFactors};
 
 pub struct PlanningContext<'a> {
     pub coordinator: NodeId,
@@ -30,6 +30,7 @@ pub struct PlanningContext<'a> {
     pub seed: u64,
     /// What the aborted attempts of this query measured, by `Exchange::fingerprint`.
     pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
+    pub match_factors: &'a MatchFactors,
     /// What the sizing pass measured.
     pub measured_scans: &'a [(FilteredScan, ScanSize)],
     pub options: PlannerOptions,
@@ -88,8 +89,8 @@ pub struct PlannerOptions {
     pub early_stopping: bool,
     /// The attempts of this query in which those rows did not suffice.
     pub failed_prefix_count: u32,
-    /// Aggregates below every join that may repeat rows, and estimates joins pessimistically. Set
-    /// after a plan has failed by a wrong estimate of a join.
+    /// Aggregates below every join that may repeat rows, and sets wider limits. Set after a plan has
+    /// failed by a wrong estimate of a join.
     pub is_conservative: bool,
     /// Assumes that key filters remove most rows. Set for the last plan that is tried before a refusal.
     pub assumes_dangling_keys: bool,
@@ -159,6 +160,8 @@ pub struct PlannedQuery {
     /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
     pub refusal: Option<Error>,
     pub column_names: ColumnNames,
+    /// By `Exchange::fingerprint`.
+    pub exchange_estimates: BTreeMap<u32, ExchangeEstimate>,
     /// `Some` if [`PlanningContext::needs_explanation`] is set.
     pub explanation: Option<Explanation>,
 }

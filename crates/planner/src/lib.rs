@@ -29,6 +29,8 @@ pub use crate::context::{
     Prediction, Setup,
 };
 use crate::cost::setup::collect_setups;
+use crate::estimation::match_factors::list_exchange_estimates;
+pub use crate::estimation::match_factors::{ExchangeEstimate, MatchFactors};
 pub use crate::estimation::measured_scans::{FilteredScan, list_filtered_scans};
 use crate::narrowing::narrow_inputs;
 pub use crate::output::column_names::ColumnNames;
@@ -59,7 +61,9 @@ fn plan_with_options(
 ) -> Result<PlannedQuery> {
     let mut planner = Planner::new(plan, context, options);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
-    let root = bind_shared_values(&planner.search_plans(&narrow_inputs(plan.clone()), &homes)?);
+    let root = planner.search_plans(&narrow_inputs(plan.clone()), &homes)?;
+    let exchange_estimates = list_exchange_estimates(&root);
+    let root = bind_shared_values(&root);
     let routed = route_plan(&planner, &root, &homes)?;
     let refusal = check_time_budget(&planner, &routed).err();
     let max_pair_count = choose_max_pair_count(&planner, &root, &routed.plan.root);
@@ -105,6 +109,7 @@ fn plan_with_options(
         max_pair_count,
         refusal,
         column_names: routed.column_names,
+        exchange_estimates,
         explanation,
     })
 }

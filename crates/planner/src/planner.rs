@@ -36,6 +36,7 @@ impl<'a> Planner<'a> {
                 statistics: context.statistics,
                 observed_sizes: context.observed_sizes,
                 measured_scans: context.measured_scans,
+                match_factors: context.match_factors,
             },
             network: Network::new(context.graph),
             cpu: CpuModel { memory_bytes: context.memory_bytes },

@@ -37,7 +37,7 @@ async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
     let build_query = |limit: u32| {
         format!(
             "SELECT count(*) FROM bills b JOIN visits v USING (customer)
-             WHERE b.status = 0 AND v.status BETWEEN 2 AND {limit}"
+             WHERE b.status < 1 AND v.status BETWEEN 2 AND {limit}"
         )
     };
     let explain = format!("SET cutwise.shape_feedback = off; EXPLAIN ANALYZE {}", build_query(500));
@@ -56,15 +56,18 @@ async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_plan_is_sized_before_it_runs() {
+async fn sizing_pass_replaces_a_slow_plan_that_overestimates_a_filter() {
     let cluster = start_loaded_cluster().await;
     let query = "SELECT count(*) FROM bills b JOIN visits v USING (customer)
         WHERE b.status <> 0 AND v.status < 600";
     let mut byte_counts = Vec::new();
-    for value in ["off", "on"] {
+    for (value, attempt_count) in [("off", 1), ("on", 2)] {
         let settings =
             format!("SET cutwise.sizing_pass = {value}; SET cutwise.shape_feedback = off");
-        assert_eq!(run_query(&cluster, &format!("{settings}; {query}")).await, ("599".into(), 1));
+        assert_eq!(
+            run_query(&cluster, &format!("{settings}; {query}")).await,
+            ("599".into(), attempt_count)
+        );
         run_query(&cluster, &format!("{settings}; EXPLAIN ANALYZE {query}")).await;
         let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
         byte_counts.push(records[0].measurements.total_bytes);

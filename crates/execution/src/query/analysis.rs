@@ -80,6 +80,9 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
         }
         Some(Failure::Stale(Stale::Statistics(_))) => "the statistics were stale".to_owned(),
         Some(Failure::Stale(_)) => "a holder index was stale".to_owned(),
+        Some(Failure::Oversize(sizes)) if sizes.is_empty() => {
+            "the sizing pass refuted an estimate".to_owned()
+        }
         Some(Failure::Oversize(sizes)) => {
             let mut description = "an exchange exceeded its limit".to_owned();
             planned.plan.root.visit_operators(&mut |operator| {

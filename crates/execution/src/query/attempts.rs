@@ -221,11 +221,18 @@ impl<'a> QueryRun<'a> {
         let planning_time = start_time.elapsed();
         self.named_indexes.clone_from(&attempt.indexes);
         let job = self.build_job(&attempt, mode, cost)?;
-        let mut result = self.retrier.run_job(job).await;
+        let mut result = tokio::select! {
+            biased;
+            result = self.retrier.run_job(job) => result,
+            failure = self.refute_guesses(&attempt.catalog, &attempt.view.graph, &attempt.planned) => Err(failure),
+        };
         if let Err(Failure::Error(error)) = &mut result
             && error.state == SqlState::TOO_MANY_PAIRS
         {
             error.message = attempt.planned.column_names.insert_qualified_names(&error.message);
+        }
+        if let Err(Failure::Oversize(sizes)) = &result {
+            self.correct_joins(&attempt.planned, sizes);
         }
         let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
         self.record_step(

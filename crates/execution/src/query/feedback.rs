@@ -5,26 +5,27 @@ use std::num::NonZeroUsize;
 
 use cutwise_algebra::ScanSize;
 use cutwise_job::PlanFeedback;
-use cutwise_planner::ObservedSize;
+use cutwise_planner::{FilteredScan, MatchFactors, ObservedSize};
 use lru::LruCache;
 use parking_lot::Mutex;
 
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Measurements describe another query only if its inputs differ in size by less than this factor.
-pub(super) const MAX_SIZE_RATIO: f64 = 2.0;
+const MAX_SIZE_RATIO: f64 = 2.0;
 
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
 pub(super) struct KnownSizes {
     /// The rows of each table and filtered scan by the statistics alone.
-    assumed_row_counts: Vec<f64>,
+    pub assumed_row_counts: Vec<f64>,
     /// One for each filtered scan, or none before a sizing pass.
     pub scan_sizes: Vec<Option<ScanSize>>,
     /// By `Exchange::fingerprint`.
     pub exchange_sizes: BTreeMap<u32, ObservedSize>,
+    pub match_factors: MatchFactors,
     pub failed_prefix_count: u32,
     pub is_conservative: bool,
-    /// Whether a sizing pass after a failed attempt found a scan far larger than assumed.
+    /// Whether the wrong size of a scan explains one failed attempt.
     pub has_corrected_scans: bool,
     pub source: SizeSource,
 }
@@ -56,10 +57,17 @@ impl KnownSizes {
     pub fn set_scan_sizes(&mut self, scan_sizes: Vec<Option<ScanSize>>) {
         let [old_counts, new_counts] = [&self.scan_sizes, &scan_sizes]
             .map(|sizes| sizes.iter().flatten().map(|size| size.row_count));
-        if !are_similar(old_counts, new_counts) {
+        if self.source == SizeSource::EarlierQuery && !are_similar(old_counts, new_counts) {
             *self = Self::new(std::mem::take(&mut self.assumed_row_counts));
         }
         (self.scan_sizes, self.source) = (scan_sizes, SizeSource::ThisQuery);
+    }
+
+    /// Whether no measured scan is far from its estimate.
+    pub fn confirms_assumptions(&self, scans: &[FilteredScan]) -> bool {
+        scans.iter().zip(&self.scan_sizes).all(|(scan, size)| {
+            size.as_ref().is_none_or(|size| are_similar([scan.assumed_row_count], [size.row_count]))
+        })
     }
 
     /// Adds what the failed attempts of this query found.

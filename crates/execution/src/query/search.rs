@@ -1,12 +1,12 @@
 //! Calls the planner, and decides whether its input is worth a sizing pass.
 
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::ScanSize;
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_job::{JobResult, MeshView};
+use cutwise_job::{ExchangeSize, Failure, JobResult, MeshView};
 use cutwise_metadata::{SetupPolicy, StatisticsView};
 use cutwise_planner::{
     FilteredScan, PlannedQuery, PlanningContext, list_filtered_scans, plan_query,
@@ -19,15 +19,16 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::QueryRun;
-use super::feedback::{KnownSizes, MAX_SIZE_RATIO, SizeSource};
+use super::feedback::{KnownSizes, SizeSource};
 use super::planning::classify_error;
 
 /// The time of a sizing pass beyond its round trip.
 const SIZING_SECONDS: f64 = 0.015;
-/// A plan on guessed sizes runs only if it takes less than this many sizing passes.
-const MAX_GUESSED_COST_RATIO: f64 = 3.0;
-/// The same for a plan on the sizes of an earlier query of the shape.
-const MAX_INHERITED_COST_RATIO: f64 = 10.0;
+/// A plan on guessed sizes whose network time exceeds this many sizing passes has one run beside it.
+/// CPU time does not count, because most of it is in scans, which every plan has.
+const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
+/// A plan that takes longer than this many waits for one, even if an earlier query has measured it.
+const MAX_UNMEASURED_COST_RATIO: f64 = 10.0;
 
 impl QueryRun<'_> {
     pub(super) async fn call_planner(
@@ -38,7 +39,7 @@ impl QueryRun<'_> {
     ) -> JobResult<PlannedQuery> {
         let statistics = Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy });
         let graph = Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state()));
-        let scans = list_filtered_scans(&self.request.plan, &*statistics);
+        let scans = self.list_filtered_scans();
         let mut sizes = self.load_known_sizes(&scans);
         let search = |sizes, max_seconds| {
             self.search_plan(catalog, &graph, &statistics, &scans, sizes, max_seconds)
@@ -52,9 +53,9 @@ impl QueryRun<'_> {
                 }
             }));
             if !self.retrier.get_feedback().has_misestimate() {
-                let is_join = is_measurable && self.request.plan.list_scans().len() > 1;
+                let is_join = self.is_filtered_join(&scans);
                 let max_seconds = match is_join {
-                    true => self.compute_max_unmeasured_seconds(sizes.source, &graph),
+                    true => MAX_UNMEASURED_COST_RATIO * self.estimate_sizing_seconds(&graph),
                     false => f64::INFINITY,
                 };
                 // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
@@ -76,12 +77,11 @@ impl QueryRun<'_> {
             sizing.as_mut().await;
             let scan_sizes = sizing.take_output().expect("the sizing pass has finished")?;
             sizes.set_scan_sizes(scan_sizes);
-            let is_underestimate = |(scan, size): (&FilteredScan, &Option<ScanSize>)| {
-                size.as_ref()
-                    .is_some_and(|size| size.row_count > MAX_SIZE_RATIO * scan.assumed_row_count)
-            };
-            sizes.has_corrected_scans = self.retrier.get_feedback().replan_count > 0
-                && scans.iter().zip(&sizes.scan_sizes).any(is_underestimate);
+            sizes.has_corrected_scans =
+                self.retrier.get_feedback().replan_count > 0 && !sizes.confirms_assumptions(&scans);
+            if sizes.has_corrected_scans {
+                sizes.match_factors = Default::default();
+            }
             *self.known_sizes.lock() = Some(sizes.clone());
         }
         let planned = search(sizes.clone(), f64::INFINITY).await?;
@@ -92,6 +92,49 @@ impl QueryRun<'_> {
         sizes.exchange_sizes.clear();
         *self.known_sizes.lock() = Some(sizes.clone());
         search(sizes, f64::INFINITY).await
+    }
+
+    /// Runs the sizing pass beside the job of `planned`. Returns only if that job should be aborted.
+    pub(super) async fn refute_guesses(
+        &self,
+        catalog: &CatalogSnapshot,
+        graph: &Graph,
+        planned: &PlannedQuery,
+    ) -> Failure {
+        let sizes =
+            self.known_sizes.lock().clone().filter(|sizes| sizes.source == SizeSource::Statistics);
+        if let Some(mut sizes) = sizes
+            && planned.prediction.rounds * graph.get_round_seconds()
+                > MAX_UNCHECKED_COST_RATIO * self.estimate_sizing_seconds(graph)
+            && let scans = self.list_filtered_scans()
+            && self.is_filtered_join(&scans)
+            && let Ok(scan_sizes) = self.run_sizing_pass(&scans, catalog, graph).await
+        {
+            sizes.set_scan_sizes(scan_sizes);
+            let has_corrected_scans = !sizes.confirms_assumptions(&scans);
+            *self.known_sizes.lock() = Some(KnownSizes { has_corrected_scans, ..sizes });
+            if has_corrected_scans {
+                return Failure::Oversize(Vec::new());
+            }
+        }
+        pending().await
+    }
+
+    fn list_filtered_scans(&self) -> Vec<FilteredScan> {
+        list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table))
+    }
+
+    fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
+        self.request.options.planner.sizing_pass
+            && !scans.is_empty()
+            && self.request.plan.list_scans().len() > 1
+    }
+
+    fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
+        let latencies = graph.get_latencies(self.node.id);
+        let latency_seconds =
+            self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
+        2.0 * f64::from(latency_seconds) + SIZING_SECONDS
     }
 
     fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
@@ -111,6 +154,16 @@ impl QueryRun<'_> {
         self.known_sizes.lock().get_or_insert_with(find_sizes).clone()
     }
 
+    /// Corrects the joins below the exchange that ended the job of `planned`, the last of `sizes`.
+    pub(super) fn correct_joins(&self, planned: &PlannedQuery, sizes: &[(u32, ExchangeSize)]) {
+        if let (Some(known_sizes), Some((fingerprint, size))) =
+            (&mut *self.known_sizes.lock(), sizes.last())
+            && let Some(estimate) = planned.exchange_estimates.get(fingerprint)
+        {
+            known_sizes.match_factors.correct_estimate(estimate, size.row_count);
+        }
+    }
+
     /// Passes what this query measured to the later queries of its shape.
     pub(super) fn save_known_sizes(&self) {
         if let Some(sizes) =
@@ -119,18 +172,6 @@ impl QueryRun<'_> {
             self.shape_feedback
                 .record_sizes(self.shape, sizes.add_feedback(self.retrier.get_feedback()));
         }
-    }
-
-    fn compute_max_unmeasured_seconds(&self, source: SizeSource, graph: &Graph) -> f64 {
-        let latencies = graph.get_latencies(self.node.id);
-        let latency_seconds =
-            self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
-        let ratio = if source == SizeSource::Statistics {
-            MAX_GUESSED_COST_RATIO
-        } else {
-            MAX_INHERITED_COST_RATIO
-        };
-        ratio * (2.0 * f64::from(latency_seconds) + SIZING_SECONDS)
     }
 
     async fn search_plan(
@@ -181,6 +222,7 @@ impl QueryRun<'_> {
                 memory_bytes: node.resources.memory.get_limit_bytes(),
                 seed,
                 observed_sizes: &sizes.exchange_sizes,
+                match_factors: &sizes.match_factors,
                 measured_scans: &measured_scans,
                 options: options.planner,
                 needs_explanation: true,

@@ -78,7 +78,7 @@ impl QueryRun<'_> {
             waits_for_completion: false,
         };
         let start_time = Instant::now();
-        let output = self.retrier.run_preparatory_job(job).await?;
+        let output = self.retrier.run_auxiliary_job(job).await?;
         self.record_step(start_time, "Sizing pass".to_owned());
         Ok(decode_message(&output.profile.unwrap_or_default())?)
     }

@@ -22,14 +22,16 @@ pub struct KeyMatch {
     skew_factor: f64,
     /// Whether a key filter has already confined both inputs to a part of the domain.
     pub is_filtered: bool,
-    /// The share of the rows that have the most frequent key, if that is assumed to match.
-    min_shares: [f64; 2],
+    /// The factor by which a matching key of the larger set has more rows than another.
+    frequency_factor: f64,
 }
 
 impl KeyMatch {
     /// Returns the share of the rows of input `side` that have a match.
     pub fn get_matched_share(&self, side: usize) -> f64 {
-        (self.key_counts[1 - side].total / self.domain_size).min(1.0).max(self.min_shares[side])
+        let [own_count, other_count] = [side, 1 - side].map(|side| self.key_counts[side].total);
+        let factor = self.frequency_factor.min(own_count / other_count).max(1.0);
+        (factor * other_count / self.domain_size).min(1.0)
     }
 
     /// Returns the id of the scan in which the keys of `side` identify one row, if they do.
@@ -64,7 +66,7 @@ fn group_by_scans<'a>(keys: impl Iterator<Item = KeyPair<'a>>) -> Vec<Vec<KeyPai
 }
 
 /// Estimates the domain of one group of `keys`, between inputs with `row_counts`.
-fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2], is_pessimistic: bool) -> f64 {
+fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2]) -> f64 {
     let get_size =
         |[left, right]: &KeyPair| left.estimate.domain_size.max(right.estimate.domain_size);
     keys.sort_by(|first, second| get_size(second).total_cmp(&get_size(first)));
@@ -77,8 +79,8 @@ fn estimate_domain(mut keys: Vec<KeyPair>, row_counts: [f64; 2], is_pessimistic:
         left.determinants.source.is_some() && left.determinants.source == right.determinants.source
     });
     keys[1..].iter().map(get_size).fold(get_size(&keys[0]), |total, size| {
-        if is_self_join || is_pessimistic {
-            // Each row of the smaller table has a match.
+        if is_self_join {
+            // Each row matches itself.
             (total * size).min(larger_count)
         } else if total >= UNIQUE_RATIO * smaller_count {
             total * size.powf(EXTRA_KEY_EXPONENT)
@@ -97,10 +99,9 @@ impl Profile {
             self.profile_keys(keys.iter().map(|key| &key.left)),
             right.profile_keys(keys.iter().map(|key| &key.right)),
         ];
-        let is_pessimistic = self.is_pessimistic || right.is_pessimistic;
         let pairs = columns[0].iter().zip(&columns[1]).map(KeyPair::from);
         let domain_size: f64 = (group_by_scans(pairs).into_iter())
-            .map(|keys| estimate_domain(keys, [self.row_count, right.row_count], is_pessimistic))
+            .map(|keys| estimate_domain(keys, [self.row_count, right.row_count]))
             .product();
         let share = self.reductions.get_common_share(&right.reductions, removes_left_rows(kind));
         let mut key_counts = [self.count_tuples(&columns[0]), right.count_tuples(&columns[1])];
@@ -114,21 +115,19 @@ impl Profile {
             _ => 1.0,
         };
         let domain_size = (domain_size * share).max(1.0);
-        let estimate_top_share = |keys: &Vec<ColumnProfile>| {
-            let shares =
-                keys.iter().map(|key| key.estimate.skew.sqrt() + 1.0 / key.estimate.distinct_count);
-            if is_pessimistic { shares.product::<f64>().min(1.0) } else { 0.0 }
+        let get_factor = |(left, right): (&ColumnProfile, &ColumnProfile)| {
+            left.estimate.match_factor.max(right.estimate.match_factor)
         };
-        let top_shares = columns.each_ref().map(estimate_top_share);
-        let is_skewed =
-            columns.each_ref().map(|keys| keys.iter().any(|key| key.estimate.skew > 0.0));
-        let skew_factor = match is_skewed.contains(&true) {
-            true => skew_factor.max(domain_size * top_shares[0] * top_shares[1]),
-            false => skew_factor,
-        };
-        let min_shares = [0, 1].map(|side| top_shares[side] * f64::from(is_skewed[side]));
+        let match_factor = columns[0].iter().zip(&columns[1]).map(get_factor).fold(1.0, f32::max);
+        // Once all keys of the larger set match, only frequent keys can explain more rows.
+        let domain_factor = (domain_size / key_counts[0].total.max(key_counts[1].total))
+            .clamp(1.0, match_factor.into());
+        let (domain_size, frequency_factor) =
+            (domain_size / domain_factor, f64::from(match_factor) / domain_factor);
+        let size_ratio = key_counts[0].total / key_counts[1].total;
+        let skew_factor = skew_factor * frequency_factor.min(size_ratio.max(1.0 / size_ratio));
         KeyMatch {
-            min_shares,
+            frequency_factor,
             is_filtered: share < 1.0,
             key_counts,
             skew_factor,
@@ -142,7 +141,6 @@ impl Profile {
         let key_match = self.match_keys(right, &join.keys, join.kind);
         let matched_share = key_match.get_matched_share(0);
         let mut profile = self.clone();
-        profile.is_pessimistic |= right.is_pessimistic;
         profile.reductions = self.reductions.join(&right.reductions, removes_left_rows(join.kind));
         if removes_left_rows(join.kind) {
             profile.keep_matches(&join.keys, &key_match, 0, matched_share);

@@ -1,9 +1,11 @@
 //! Lists the scans that the sizing pass measures, and replaces their estimates by its results.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use cutwise_algebra::{Plan, Scan, Statistics};
+use cutwise_algebra::{Plan, Scan, TableStatistics};
 use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::TableId;
 
 use crate::estimation::Estimator;
 use crate::estimation::profile::Profile;
@@ -31,7 +33,10 @@ impl FilteredScan {
 }
 
 /// Plans that differ only in their literals give corresponding lists.
-pub fn list_filtered_scans(plan: &Plan, statistics: &dyn Statistics) -> Vec<FilteredScan> {
+pub fn list_filtered_scans(
+    plan: &Plan,
+    get_statistics: &dyn Fn(TableId) -> Option<Arc<TableStatistics>>,
+) -> Vec<FilteredScan> {
     let (mut scans, mut key_ids) = (Vec::new(), BTreeSet::new());
     // An operator is visited before its inputs.
     plan.visit_operators(&mut |operator| {
@@ -41,7 +46,7 @@ pub fn list_filtered_scans(plan: &Plan, statistics: &dyn Statistics) -> Vec<Filt
             && let Plan::Scan(scan) = &**input
             && !scan.homes.is_empty()
         {
-            let mut profile = profile_scan(scan, statistics.get_table(scan.table).as_deref(), 0);
+            let mut profile = profile_scan(scan, get_statistics(scan.table).as_deref(), 0);
             profile.apply_filter(predicate);
             let keys = (profile.columns.iter())
                 .filter(|column| {

@@ -4,6 +4,7 @@ mod cardinality;
 mod feedback;
 pub mod join_estimate;
 mod locality;
+pub mod match_factors;
 pub mod measured_scans;
 pub mod message_size;
 pub mod profile;
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 
 use cutwise_algebra::{ScanSize, Statistics};
 
-use crate::{FilteredScan, ObservedSize};
+use crate::{FilteredScan, MatchFactors, ObservedSize};
 
 /// The sources of the estimates.
 pub struct Estimator<'a> {
@@ -26,4 +27,5 @@ pub struct Estimator<'a> {
     pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
     /// See [`PlanningContext::measured_scans`](crate::PlanningContext::measured_scans).
     pub measured_scans: &'a [(FilteredScan, ScanSize)],
+    pub match_factors: &'a MatchFactors,
 }

@@ -31,8 +31,6 @@ pub struct Profile {
     /// Fact: that node is this function of `partition_keys`.
     pub partitioner: Option<Partitioner>,
     pub reductions: Reductions,
-    /// Whether joins assume that several keys are correlated, and that the most frequent key matches.
-    pub is_pessimistic: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +76,8 @@ pub struct ColumnEstimate {
     /// The least share of the rows that are not on the node with most rows of their value. `None`
     /// if no statistic of a fragmented table bounds it.
     pub remote_share: Option<f32>,
+    /// See [`MatchFactors`](crate::MatchFactors).
+    pub match_factor: f32,
 }
 
 /// A column with this many distinct values for each row is nearly unique.
@@ -110,6 +110,7 @@ impl ColumnEstimate {
             skew: 0.0,
             is_nearly_unique: false,
             remote_share: None,
+            match_factor: 1.0,
         }
     }
 
@@ -183,7 +184,6 @@ impl Profile {
             partition_keys: None,
             partitioner: None,
             reductions: Reductions::default(),
-            is_pessimistic: false,
         }
     }
 

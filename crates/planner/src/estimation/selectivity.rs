@@ -168,7 +168,8 @@ impl Profile {
         let (estimate, value_count) = (self.estimate_expr(value), list.len() as f64);
         let domain_fraction = (value_count / estimate.domain_size).min(1.0);
         self.narrow_domain(value, domain_fraction, estimate.range);
-        domain_fraction * (1.0 - estimate.null_fraction)
+        // A query is more likely to name a frequent value than a rare one.
+        (domain_fraction * (1.0 - estimate.null_fraction) + estimate.skew).min(1.0)
     }
 
     fn narrow_range(&mut self, value: &Expr, comparison: Function, bound: &Value) -> Option<f64> {

@@ -1,7 +1,7 @@
 //! Bounds the damage of a wrong estimate: the sizes at which the executor stops a plan, and the refusal
 //! of a plan that is known to be too slow.
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::candidate::Candidate;
@@ -18,8 +18,11 @@ const REPLANNING_SECONDS: f64 = 0.05;
 /// The least and the greatest CPU time for one pair of a join, with the operators that read it.
 const PAIR_SECONDS: (f64, f64) = (4e-9, 50e-9);
 
-fn compute_max_delay_seconds(plan_cost: Cost) -> f64 {
-    MAX_DELAY_RATIO * plan_cost.get_elapsed_seconds() + REPLANNING_SECONDS
+/// A conservative plan has already cost an attempt, and a third plan is unlikely to be much better.
+fn compute_max_delay_seconds(planner: &Planner, plan_cost: Cost) -> f64 {
+    MAX_DELAY_RATIO.powi(1 + i32::from(planner.options.is_conservative))
+        * plan_cost.get_elapsed_seconds()
+        + REPLANNING_SECONDS
 }
 
 /// Keeps three significant bits, so that the plans of similar queries compress each other.
@@ -28,15 +31,16 @@ fn round_limit(limit: f64) -> u64 {
     limit.next_multiple_of(1 << (limit.ilog2() - 2))
 }
 
-/// Returns the most bytes that one rank may send in the exchange of `input`.
+/// Returns the most bytes that one rank may send in `operator`, an exchange of `input`.
 pub fn choose_byte_limit(
     planner: &Planner,
     plan_cost: Cost,
+    operator: &Plan,
     transfer: &Transfer,
     input: &Candidate,
 ) -> u64 {
     let budget_seconds = planner.context.time_budget.as_secs_f64();
-    let max_seconds = (transfer.busy_seconds + compute_max_delay_seconds(plan_cost))
+    let max_seconds = (transfer.busy_seconds + compute_max_delay_seconds(planner, plan_cost))
         .min(budget_seconds / transfer.get_time_share());
     let link_bytes = max_seconds * planner.network.link_rate;
     let total_bytes = match transfer.busy_seconds > 0.0 {
@@ -54,9 +58,11 @@ pub fn choose_byte_limit(
         None if is_affordable => total_bytes * (2.0 * input.profile.largest_share).min(1.0),
         None => total_bytes / input.nodes.len() as f64,
     };
-    round_limit(
-        limit.max((REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate),
-    )
+    // Less does no harm from one sender. But if each row may move, many senders exceed it together.
+    let min_limit = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
+    let moves_any_row = matches!(operator, Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::Shuffle { .. } | ExchangeKind::ToNode { .. }));
+    let sender_count = if moves_any_row { input.nodes.len() as f64 } else { 1.0 };
+    round_limit(limit.max(min_limit / sender_count.sqrt()))
 }
 
 /// Returns the most pairs that a join of `root`, lowered to `plan`, may enumerate on one rank.
@@ -77,7 +83,9 @@ pub fn choose_max_pair_count(planner: &Planner, root: &Candidate, plan: &Plan) -
     // No further plan follows a conservative one.
     let max_seconds = match planner.context.options.is_conservative {
         true => budget_seconds,
-        false => budget_seconds.min(compute_seconds + compute_max_delay_seconds(root.cost)),
+        false => {
+            budget_seconds.min(compute_seconds + compute_max_delay_seconds(planner, root.cost))
+        }
     };
     Some(round_limit(max_seconds / pair_seconds))
 }

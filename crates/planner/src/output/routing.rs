@@ -125,7 +125,13 @@ impl Router<'_> {
             let route_index = self.add_exchange(transfer, input, &candidate.nodes)?;
             fill_transfer(
                 &mut plan,
-                choose_byte_limit(self.planner, self.plan_cost, transfer, input),
+                choose_byte_limit(
+                    self.planner,
+                    self.plan_cost,
+                    &candidate.operator,
+                    transfer,
+                    input,
+                ),
                 input,
                 route_index,
             );

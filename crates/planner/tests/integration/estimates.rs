@@ -49,7 +49,10 @@ fn estimates_follow_skew_correlation_and_arbitrary_predicates() {
     ] {
         let plan = fixture.bind_query(&format!("SELECT {query}"));
         fixture.measured_scans =
-            list_filtered_scans(&plan, &fixture).into_iter().map(measure).collect();
+            list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
+                .into_iter()
+                .map(measure)
+                .collect();
         let text = fixture
             .plan_query(&plan, PlannerOptions::default())
             .unwrap()
@@ -119,4 +122,24 @@ fn no_directory_is_elected_for_a_key_that_every_node_has() {
     );
     let root = grid.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root.to_string();
     assert!(!root.contains("ToNode"), "{root}");
+}
+
+#[test]
+fn oversize_exchange_corrects_its_joins_for_every_other_plan() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    fixture.model_table("events", Some(1), 1_000_000, &[("kind", 10_000, 1.0)]);
+    fixture.model_table("alarms", Some(1), 10, &[("kind", 10, 1.0)]);
+    let plan = fixture.bind_query("SELECT kind FROM events JOIN alarms USING (kind)");
+    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    let [estimate] = Vec::from_iter(planned.exchange_estimates.values())[..] else {
+        panic!("{planned:?}")
+    };
+    fixture.match_factors.correct_estimate(estimate, 200_000);
+    let semijoin =
+        fixture.bind_query("SELECT kind FROM events WHERE kind IN (SELECT kind FROM alarms)");
+    for plan in [plan, semijoin] {
+        let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+        let text = planned.explanation.unwrap().lines.join("\n");
+        assert!(text.contains("from s001 (estimated rows=200000 "), "{text}");
+    }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use cutwise_algebra::{HolderStatistics, KeySource, Plan, ScanSize, Statistics, TableStatistics};
 use cutwise_planner::{
-    FilteredScan, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext, plan_query,
+    FilteredScan, MatchFactors, ObservedSize, PlannedQuery, PlannerOptions, PlanningContext,
+    plan_query,
 };
 use cutwise_sql::{BindContext, CatalogRelation, Statement, bind, parse};
 use cutwise_topology::{Graph, Topology, TopologyKind};
@@ -22,6 +23,7 @@ pub struct Fixture {
     pub statistics: Vec<Option<Arc<TableStatistics>>>,
     pub observed_sizes: BTreeMap<u32, ObservedSize>,
     pub measured_scans: Vec<(FilteredScan, ScanSize)>,
+    pub match_factors: MatchFactors,
     pub time_budget: Duration,
     pub needs_explanation: bool,
     /// The planner is cancelled once it has checked this many times.
@@ -39,6 +41,7 @@ impl Fixture {
             statistics: Vec::new(),
             observed_sizes: BTreeMap::new(),
             measured_scans: Vec::new(),
+            match_factors: MatchFactors::default(),
             time_budget: Duration::from_secs(60),
             needs_explanation: true,
             remaining_check_count: Cell::new(usize::MAX),
@@ -80,6 +83,7 @@ impl Fixture {
             time_budget: self.time_budget,
             memory_bytes: 1536 << 20,
             seed: 1,
+            match_factors: &self.match_factors,
             max_useful_seconds: f64::INFINITY,
             measured_scans: &self.measured_scans,
             observed_sizes: &self.observed_sizes,

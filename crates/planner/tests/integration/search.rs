@@ -221,7 +221,11 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
                 "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
             ));
             let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
-            fixture.measured_scans = vec![(list_filtered_scans(&plan, &fixture).remove(0), size)];
+            fixture.measured_scans = vec![(
+                list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
+                    .remove(0),
+                size,
+            )];
             fixture
                 .plan_query(&plan, PlannerOptions::default())
                 .unwrap()
