@@ -12,18 +12,18 @@ use std::ops::Range;
 
 use cutwise_algebra::SortKey;
 use cutwise_expression::{ColumnId, Expr, evaluate};
-use cutwise_types::{Batch, Result};
+use cutwise_types::{Batch, ColumnData, Result};
 use kernel::sort_first_rows;
 pub(crate) use kernel::{SortColumn, sort_rows};
 pub(crate) use ranks::{mark_changes, rank_float, rank_prefix, rank_values};
 use sorter::SORT_BYTES_PER_ROW;
 pub(crate) use sorter::{ColumnOrder, GroupSorter, Sorter};
 
-use crate::LocalContext;
 use crate::collector::Collector;
 use crate::relation::evaluate_all;
 use crate::runtime_filter::{RuntimeFilter, Threshold};
-use crate::stream::{Flow, Input, Sink, slice_stream};
+use crate::stream::{Flow, Input, Sink, emit_batch, slice_stream};
+use crate::{LocalContext, Relation};
 
 /// Makes each sort key a column: an input column, or a computed one that follows those.
 pub(crate) struct KeyColumns<'a> {
@@ -79,6 +79,19 @@ pub(crate) fn stream_sort(
         let mut columns = KeyColumns::new(input.get_column_ids());
         let order: Vec<ColumnOrder> =
             keys.iter().map(|key| ColumnOrder::new(columns.add_key(&key.expr), key)).collect();
+        // Partitioning copies each text twice, so materialized texts are sorted by reference.
+        let mut reservation = context.resources.memory.create_reservation();
+        if let Input::Computed(Relation { batch, .. }) = input
+            && batch.columns.iter().any(|column| matches!(column.data, ColumnData::Text { .. }))
+            && context.try_resize_table(
+                &mut reservation,
+                batch.estimate_bytes() + SORT_BYTES_PER_ROW * batch.row_count,
+            )
+            && columns.computed.is_empty()
+            && output_rows.start == 0
+        {
+            return emit_batch(sorter::sort_batch(batch, &order), sink);
+        }
         let mut sorter = Sorter::new(columns.count_columns(), &order, context);
         let _ = input.stream(context, &[], &mut |chunk| {
             sorter.add_rows(columns.append_keys(chunk)?).map(Flow::Continue)
