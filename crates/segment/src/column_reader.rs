@@ -1,5 +1,6 @@
 //! Decodes the blocks of one column of a segment.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch, decode_integer_set};
@@ -59,8 +60,15 @@ impl<'a> ColumnReader<'a> {
     }
 
     /// If the column has a dictionary, blocks then hold the ids that `map_entries` gives its entries.
+    /// A dense range of integers becomes a dictionary.
     pub fn translate_dictionary(&mut self, map_entries: impl FnOnce(&Column) -> Vec<u32>) {
+        let mut first_index = 0;
         let entries = match (&self.layout.format, self.dictionary.take()) {
+            (ColumnFormat::Direct(IntegerMapping::Integer), _) => {
+                let Some(range) = self.find_dense_range() else { return };
+                first_index = *range.start();
+                ColumnData::Integer(range.collect())
+            }
             (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
                 mapping.restore_values(Arc::unwrap_or_clone(entries))
             }
@@ -72,7 +80,16 @@ impl<'a> ColumnReader<'a> {
             }
             _ => return,
         };
-        self.dictionary = Some(Dictionary::Ids(map_entries(&entries.into())));
+        self.dictionary = Some(Dictionary::Ids { ids: map_entries(&entries.into()), first_index });
+    }
+
+    /// Returns the range of the values, if they repeat and fill at least half of it.
+    fn find_dense_range(&self) -> Option<RangeInclusive<i64>> {
+        let (min, max) = self.layout.zone.range.as_ref()?;
+        let (min, max) = (min.as_integer()?, max.as_integer()?);
+        let max_span =
+            (2 * self.layout.sketch.estimate_count()).min(self.layout.zone.row_count / 4);
+        (max.abs_diff(min) < max_span).then_some(min..=max)
     }
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
@@ -123,7 +140,7 @@ impl<'a> ColumnReader<'a> {
     fn unpack_values(&self, packing: Packing, bytes: &[u8], count: usize) -> Result<ColumnData> {
         // A checksum covers the indexes. Clamping keeps them in bounds without a branch.
         Ok(match (&self.layout.format, &self.dictionary) {
-            (ColumnFormat::Direct(mapping), _) => {
+            (ColumnFormat::Direct(mapping), None) => {
                 mapping.restore_values(unpack_integers(packing, bytes, count, |value| value)?)
             }
             (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
@@ -138,10 +155,12 @@ impl<'a> ColumnReader<'a> {
                 let codes = unpack_integers(packing, bytes, count, to_code)?;
                 ColumnData::Text { dictionary: texts.clone(), codes }
             }
-            (_, Some(Dictionary::Ids(ids))) => {
-                let ids = ids.as_slice();
+            (_, Some(Dictionary::Ids { ids, first_index })) => {
+                let (ids, first_index) = (ids.as_slice(), *first_index);
                 let last_index = ids.len().checked_sub(1).ok_or_else(create_format_error)?;
-                let get_id = move |index| i64::from(ids[(index as usize).min(last_index)]);
+                let get_id = move |index: i64| {
+                    i64::from(ids[(index.wrapping_sub(first_index) as usize).min(last_index)])
+                };
                 ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
             }
             (_, Some(Dictionary::CommonTexts { texts, codes })) => {

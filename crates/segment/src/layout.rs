@@ -48,7 +48,10 @@ pub(crate) enum Dictionary {
     Integers(Arc<Vec<i64>>),
     Texts(Arc<Vec<Arc<str>>>),
     /// The ids that a reader outputs instead of the entries.
-    Ids(Vec<u32>),
+    Ids {
+        ids: Vec<u32>,
+        first_index: i64,
+    },
     /// Entry `i` is `texts[codes[i]]`.
     CommonTexts {
         texts: Arc<Vec<Arc<str>>>,

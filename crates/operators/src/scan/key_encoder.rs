@@ -17,11 +17,17 @@ pub(super) struct KeyEncoder {
     /// With [`Access::Insert`], it also gets the keys of rows that are not selected.
     pub keys: ValueMap,
     pub access: Access,
+    /// The value to output instead of each id. Empty to output the ids.
+    pub outputs: Vec<u32>,
 }
 
 impl KeyEncoder {
     pub fn map_values(&mut self, values: &Column) -> Vec<u32> {
-        self.keys.map_values(values, self.access)
+        let (ids, outputs) = (self.keys.map_values(values, self.access), self.outputs.as_slice());
+        if outputs.is_empty() {
+            return ids;
+        }
+        map_slice(&ids, move |id| *outputs.get(id as usize).unwrap_or(&ABSENT))
     }
 
     pub fn encode_column(&mut self, values: &Column) -> Column {

@@ -1,16 +1,17 @@
 //! The fused message pass: a scan finds a message's row by one key, and aggregates by another.
 //!
-//! Both keys are translated once for each segment's dictionary, so a row costs four array accesses
-//! whatever their types. The ordinary accumulators evaluate the calls, so every semiring is covered.
-//! journal/message-pass.md has the measurements.
+//! Both keys are translated once for each segment's dictionary, so a row costs three or four array
+//! accesses whatever their types. The ordinary accumulators evaluate the calls, so every semiring is
+//! covered. journal/message-pass.md has the measurements.
 
 use std::sync::Arc;
 
 use cutwise_algebra::{Aggregate, JoinKey, JoinKind, Plan};
+use cutwise_encoding::IntegerMapping;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{DistinctSketch, Part};
-use cutwise_types::simd::map_slice;
-use cutwise_types::{Batch, Result, find_set_indexes};
+use cutwise_types::simd::{find_min_max, map_slice};
+use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
 use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
 use super::part_scanner::{PartScan, ScanState, get_segment};
@@ -121,10 +122,22 @@ impl<'a> MessagePass<'a> {
         scanned_columns.extend(list_columns(outputs.clone()));
 
         let [join_column, group_column] = self.key_columns;
+        let (narrow_weight, offsets) = NarrowWeight::encode(&weights).unzip();
         let encoders = [
-            KeyEncoder { column: join_column, keys, access: Access::Find }.into(),
-            KeyEncoder { column: group_column, keys: ValueMap::default(), access: Access::Insert }
-                .into(),
+            KeyEncoder {
+                column: join_column,
+                keys,
+                access: Access::Find,
+                outputs: offsets.unwrap_or_default(),
+            }
+            .into(),
+            KeyEncoder {
+                column: group_column,
+                keys: ValueMap::default(),
+                access: Access::Insert,
+                outputs: Vec::new(),
+            }
+            .into(),
         ];
         let mut scan_state = ScanState::new(&encoders);
         let mut states = Vec::from_iter(calls.map(|call| CallState::new(call, true, context)));
@@ -141,7 +154,10 @@ impl<'a> MessagePass<'a> {
             let group_count = encoders[1].borrow().keys.len();
             groups.insert_ids(&group_ids, group_count);
             let mut inputs = evaluate_all(outputs.clone(), &scanned_columns, &chunk)?;
-            inputs.columns.extend(weights.take(&message_rows).columns);
+            match &narrow_weight {
+                Some(weight) => inputs.columns.push(weight.decode(&message_rows)),
+                None => inputs.columns.extend(weights.take(&message_rows).columns),
+            }
             for state in &mut states {
                 state.add_chunk(&group_ids, group_count, &columns, &inputs)?;
             }
@@ -179,6 +195,29 @@ impl<'a> MessagePass<'a> {
             context,
             sink,
         )
+    }
+}
+
+/// A message's only weight, as a 32-bit offset. It replaces the row index, which saves an access.
+struct NarrowWeight {
+    mapping: IntegerMapping,
+    base: i64,
+}
+
+impl NarrowWeight {
+    /// Also returns the offset of each row.
+    fn encode(weights: &Batch) -> Option<(Self, Vec<u32>)> {
+        let [column] = &weights.columns[..] else { return None };
+        let (mapping, values) = IntegerMapping::map_column(column)?;
+        let (base, max) = find_min_max(&values)?;
+        (column.nulls.is_none() && max.abs_diff(base) < ABSENT.into())
+            .then(|| (Self { mapping, base }, map_slice(&values, |value| (value - base) as u32)))
+    }
+
+    fn decode(&self, offsets: &[u32]) -> Arc<Column> {
+        let base = self.base;
+        let values = map_slice(offsets, move |offset| base + i64::from(offset));
+        Arc::new(self.mapping.restore_values(values).into())
     }
 }
 

@@ -40,7 +40,7 @@ fn create_snapshot(create_key: &dyn Fn(u64) -> Value) -> TableSnapshot {
 #[test]
 fn every_key_type_and_semiring_matches_the_separate_operators() {
     let key_kinds: [fn(u64) -> Value; 3] = [
-        |index| Value::Integer(index as i64),
+        |index| Value::Integer(index as i64 - 700),
         |index| Value::Integer(mix_bits(index) as i64),
         |index| format!("meter_{index}").into(),
     ];
@@ -55,13 +55,17 @@ fn every_key_type_and_semiring_matches_the_separate_operators() {
         let mut context = create_context();
         context.tables.insert(TableId(0), create_snapshot(&create_key).into());
         // The last message repeats keys.
-        for (kind, message_length) in
-            [(JoinKind::Inner, 6000), (JoinKind::Semi, 6000), (JoinKind::Inner, 6100)]
-        {
+        for (kind, message_length, weight_step) in [
+            (JoinKind::Inner, 6000, 1),
+            (JoinKind::Inner, 6000, 1 << 30),
+            (JoinKind::Semi, 6000, 1),
+            (JoinKind::Inner, 6100, 1),
+        ] {
             let columns = (0..3).map(ScanColumn::Stored).zip(fields.clone()).collect();
             let scan = Scan { table: TableId(0), columns, homes: NodeSet::single(NodeId(0)) };
-            let rows = (0..message_length)
-                .map(|row| vec![create_key(row % 6000), Value::Integer(row as i64)]);
+            let rows = (0..message_length).map(|row| {
+                vec![create_key(row % 6000), Value::Integer(weight_step * (row as i64 - 9))]
+            });
             let message = Plan::Values { fields: fields[3..].to_vec(), rows: rows.collect() };
             let key = JoinKey { left: get_column(0), right: get_column(3), nulls_equal: false };
             let weight = if kind == JoinKind::Semi { Expr::bigint(3) } else { get_column(4) };
