@@ -88,8 +88,9 @@ impl SectionStore {
     pub fn refresh_summaries(&self, fragment: ModelFragment<'_>) -> Result<()> {
         let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
         let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, |_| None)?;
-        self.summarize_changes::<FastWeight>(file, fragment, &shared_codes, Attempt::FIRST, &[])
-            .map(drop)
+        self.summarize_changes::<FastWeight>(file, fragment, &shared_codes, Attempt::FIRST, &[])?;
+        let slot = self.open_slot(fragment.home, fragment.table);
+        SummaryFile::save_summaries(&slot.summaries, &*self.disk)
     }
 
     pub(crate) fn load_fragment<W: Weight>(
@@ -122,7 +123,7 @@ impl SectionStore {
         let is_current =
             slot.file.lock().as_ref().is_some_and(|current| Arc::ptr_eq(current, &file));
         if attempt == Attempt::FIRST && is_current {
-            summary_file.replace_summaries(&*self.disk, changed);
+            summary_file.replace_summaries(changed);
         }
         Ok(sections)
     }
@@ -198,7 +199,7 @@ impl SectionStore {
                 let summaries = summarize_writes(file.clone()).unwrap_or_default();
                 let mut summary_file = slot.summaries.lock();
                 *slot.file.lock() = Some(file.clone());
-                summary_file.replace_summaries(&*self.disk, summaries);
+                summary_file.replace_summaries(summaries);
                 Ok(file)
             }
             Err(error) => self.disk.remove_file(&name).and(Err(error)),

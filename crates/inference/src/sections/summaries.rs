@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_disk::Disk;
 use cutwise_types::Result;
+use parking_lot::Mutex;
 
 use super::file::{FileWriter, open_content, read_footer};
 use crate::wire::Version;
 
-/// A restart compiles at most this many sections again.
+/// Compiling this many sections again after a restart costs less than saving them.
 const MAX_UNSAVED_COUNT: usize = 8;
 
 /// By the version of the section.
@@ -29,18 +30,23 @@ impl SummaryFile {
         Self { name, summaries: Arc::new(footer.unwrap_or_default().0), unsaved_count: 0 }
     }
 
-    pub fn replace_summaries(&mut self, disk: &dyn Disk, summaries: ChangedSummaries) {
+    pub fn replace_summaries(&mut self, summaries: ChangedSummaries) {
         self.unsaved_count +=
             summaries.keys().filter(|version| !self.summaries.contains_key(version)).count();
         self.summaries = Arc::new(summaries);
-        if self.unsaved_count > MAX_UNSAVED_COUNT && self.write_file(disk).is_ok() {
-            self.unsaved_count = 0;
-        }
     }
 
-    fn write_file(&self, disk: &dyn Disk) -> Result<()> {
-        let mut writer = FileWriter::create(disk, &self.name)?;
-        writer.append_footer(&self.summaries)?;
+    /// Writes without the lock, because creating a file waits for the disk.
+    pub fn save_summaries(file: &Mutex<Self>, disk: &dyn Disk) -> Result<()> {
+        let mut file = file.lock();
+        if file.unsaved_count <= MAX_UNSAVED_COUNT {
+            return Ok(());
+        }
+        file.unsaved_count = 0;
+        let (name, summaries) = (file.name.clone(), file.summaries.clone());
+        drop(file);
+        let mut writer = FileWriter::create(disk, &name)?;
+        writer.append_footer(&summaries)?;
         writer.finish_file().map(drop)
     }
 }
