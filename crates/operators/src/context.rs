@@ -113,7 +113,12 @@ impl LocalContext {
     ) -> bool {
         byte_count <= self.resources.limits.table_bytes
             && (byte_count <= reservation.get_byte_count()
-                || reservation.resize(2 * byte_count).is_ok())
+                || (self.resources.memory)
+                    .wait_for_admission(byte_count - reservation.get_byte_count(), &|| {
+                        self.check_cancellation()
+                    })
+                    .and_then(|()| reservation.resize(2 * byte_count))
+                    .is_ok())
             && reservation.resize(byte_count).is_ok()
     }
 

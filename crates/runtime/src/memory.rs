@@ -7,10 +7,15 @@ use std::time::Duration;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
-use crate::compute::{can_block_thread, run_without_core};
+use crate::compute::{can_block_thread, hold_token, run_without_core};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An account is large above the limit divided by this. Memory is short above a third of the limit.
+const LARGE_ACCOUNT_DIVISOR: usize = 128;
+const SHORTAGE_DIVISOR: usize = 3;
+const MAX_LARGE_COMPUTATION_COUNT: usize = 3;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// One account of a limit that several accounts may share. Clones are the same account.
 #[derive(Clone, Debug)]
@@ -30,6 +35,8 @@ struct Pool {
     used_bytes: AtomicUsize,
     /// The bytes of the accounts that are waiting for memory, and so release none.
     blocked_bytes: AtomicUsize,
+    /// Each large computation holds a clone.
+    large_token: Mutex<Arc<()>>,
     caches: Mutex<Vec<Weak<dyn EvictableCache>>>,
 }
 
@@ -59,6 +66,7 @@ impl MemoryBudget {
             limit_bytes,
             used_bytes: 0.into(),
             blocked_bytes: 0.into(),
+            large_token: Mutex::default(),
             caches: Mutex::default(),
         };
         Self(Arc::new(Account { pool: Arc::new(pool), parent: None, used_bytes: 0.into() }))
@@ -104,6 +112,38 @@ impl MemoryBudget {
         Ok(reservation)
     }
 
+    /// Call this before the account grows by `byte_count`. While memory is short, a computation that
+    /// thereby becomes large waits until few others are, so that they do not all fail half done.
+    pub fn wait_for_admission(
+        &self,
+        byte_count: usize,
+        check_cancellation: &dyn Fn() -> Result<()>,
+    ) -> Result<()> {
+        let pool = &self.0.pool;
+        if self.get_used_bytes().saturating_add(byte_count)
+            <= pool.limit_bytes / LARGE_ACCOUNT_DIVISOR
+        {
+            return Ok(());
+        }
+        let try_acquire = || {
+            let token = pool.large_token.lock();
+            (Arc::strong_count(&token) <= MAX_LARGE_COMPUTATION_COUNT
+                || pool.used_bytes.load(Ordering::Relaxed) <= pool.limit_bytes / SHORTAGE_DIVISOR)
+                .then(|| token.clone())
+        };
+        let wait_for_token = || {
+            for _ in 0..ADMISSION_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
+                std::thread::sleep(POLL_INTERVAL);
+                check_cancellation()?;
+                if let Some(token) = try_acquire() {
+                    return Ok(token);
+                }
+            }
+            Ok(pool.large_token.lock().clone())
+        };
+        hold_token(|| try_acquire().map_or_else(|| run_without_core(wait_for_token), Ok))
+    }
+
     fn list_counters(&self) -> impl Iterator<Item = &AtomicUsize> {
         std::iter::successors(Some(self), |budget| budget.0.parent.as_ref())
             .map(|budget| &budget.0.used_bytes)
@@ -143,6 +183,7 @@ impl Reservation {
         byte_count: usize,
         check_cancellation: &dyn Fn() -> Result<()>,
     ) -> Result<()> {
+        self.budget.wait_for_admission(byte_count, check_cancellation)?;
         let mut result = self.grow(byte_count);
         if result.is_ok() || !can_block_thread() {
             return result;

@@ -1,8 +1,9 @@
 //! Suspends the thread of a computation at the points that the computation chooses.
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use cutwise_types::Result;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
@@ -16,6 +17,8 @@ struct State {
     resumption: Condvar,
     /// Whether the computation is in [`run_without_core`].
     is_blocked: watch::Sender<bool>,
+    /// See [`hold_token`].
+    token: OnceLock<Arc<()>>,
 }
 
 /// Dropping it resumes the computation, so that a cancelled one can end.
@@ -61,6 +64,18 @@ pub fn yield_if_preempted() {
 /// Whether this thread runs only one computation, which holds no lock that others wait for.
 pub(crate) fn can_block_thread() -> bool {
     CURRENT_STATE.with_borrow(Option::is_some)
+}
+
+/// Keeps the result of `acquire` until this computation ends. Does nothing if it has one already,
+/// or cannot block its thread.
+pub(crate) fn hold_token(acquire: impl FnOnce() -> Result<Arc<()>>) -> Result<()> {
+    if let Some(state) = CURRENT_STATE.with_borrow(Clone::clone)
+        && state.token.get().is_none()
+    {
+        let token = acquire()?;
+        state.token.get_or_init(|| token);
+    }
+    Ok(())
 }
 
 /// Runs `wait`, which mostly sleeps, while other computations have this one's core.
