@@ -66,6 +66,10 @@ async fn view_changes_rows_of_a_fragment_that_has_sections() {
         0: SELECT probability FROM marginals('model', ARRAY['v7']) => [0.5, 0.5]
         0: SELECT probability FROM marginals('scenario', ARRAY['v7']) ORDER BY state => [0.25, 0.75]
         0: SELECT * FROM most_probable_states('scenario', NULL) WHERE state <> 0 => [v7|1]
-        0: SELECT count(*), max(state) FROM most_probable_states('model', NULL) => [10002|0]";
+        0: SELECT count(*), max(state) FROM most_probable_states('model', NULL) => [10002|0]
+        1: INSERT INTO model SELECT 'hidden', 2, '{secret,secret}', ARRAY[id, id], 1 FROM generate_series(0, 19999) AS id => INSERT 0 20000
+        1: INSERT INTO model SELECT NULL, 3, '{wide}', ARRAY[id], 1 FROM generate_series(0, 19999) AS id => INSERT 0 20000
+        0: CREATE VIEW visible AS SELECT * FROM model WHERE note IS DISTINCT FROM 'hidden'; CREATE ROLE viewer NOACCESS PASSWORD 'example'; GRANT SELECT ON visible TO viewer => GRANT
+        0@viewer: SELECT probability FROM marginals('visible', ARRAY['storm']) ORDER BY state => [0.75, 0.25]";
     check_script(&start_with_model().await, script).await;
 }

@@ -10,6 +10,7 @@ async fn table_is_created_from_a_query() {
          0: CREATE TABLE IF NOT EXISTS totals AS SELECT 7, 7 AS other => CREATE TABLE
          2: SELECT cutwise_node, * FROM totals ORDER BY parity => [s000|0|20, s000|1|10]
          0: CREATE TABLE empty AS SELECT * FROM counters WITH NO DATA; SELECT total FROM empty => []
+         0: CREATE TABLE types AS SELECT atttypid, typtype FROM pg_attribute, pg_type LIMIT 1; SELECT pg_typeof(atttypid), pg_typeof(typtype) FROM types => [bigint|text]
          0: CREATE TABLE remote WITH (nodes = 's001') AS SELECT 1 AS id => 0A000 connected node
          0: CREATE TABLE failed AS SELECT 1 / (id - 1) AS ratio FROM counters => 22012
          0: SELECT * FROM failed => 42P01",

@@ -8,8 +8,7 @@ use cutwise_types::{
 use itertools::Itertools;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
-use super::catalog_type::CatalogType;
-use super::data_type::bind_data_type;
+use super::data_type::{MAX_VARCHAR_LENGTH, bind_data_type};
 use super::naming::{get_unqualified_name, split_object_name};
 use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
@@ -43,6 +42,18 @@ fn parse_retention(text: &str) -> Result<Option<Interval>> {
         )));
     }
     Ok(parse_value(text, &DataType::Interval)?.as_interval())
+}
+
+/// Replaces the types that only catalog queries have.
+fn choose_stored_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Array(element_type) => choose_stored_type(element_type).to_array(),
+        DataType::Oid => DataType::BigInt,
+        DataType::Varchar(Some(length)) if u64::from(*length) > MAX_VARCHAR_LENGTH => {
+            DataType::Text
+        }
+        _ => data_type.clone(),
+    }
 }
 
 pub fn check_column_name(name: &str) -> Result<()> {
@@ -133,8 +144,7 @@ impl Binder<'_> {
         let query = self.bind_result_query(query)?;
         for OutputColumn { name, data_type } in query.columns {
             check_column_name(&name)?;
-            let data_type =
-                CatalogType::from_data_type(&data_type).map_or(data_type, |_| DataType::Text);
+            let data_type = choose_stored_type(&data_type);
             schema.columns.push(ColumnSchema {
                 name,
                 data_type,

@@ -113,6 +113,10 @@ impl Binder<'_> {
         if predicate.is_true() && *weight == stored_weight {
             return Some(FactorSource::Stored { scan, changes: None });
         }
+        // Sections are built from all stored rows, so their errors could quote a row that the view hides.
+        if self.barrier.is_restricted {
+            return None;
+        }
 
         let (mut source, row_id) =
             (source.clone(), self.factory.columns.allocate_field(DataType::BigInt));
