@@ -46,7 +46,8 @@ A witness heard every 64 s of a home with two candidates, and now every 4 s. In 
 link bytes a write grew from 1,723 to 2,068 with that and the other changes here, which is 0.14% of one link.
 
 The simulated operator found that an empty leaf skipped all its witnesses if its neighbour was replaced over 5 s after it: the wait
-for routes counted from the start of the process.
+for routes counted from the start of the process. It also found a home that was replaced with its only remaining candidate while the
+dropped one, its witness, was cut off. A shortened list in the catalog now shows that the home has run.
 
 ## A forked catalog
 

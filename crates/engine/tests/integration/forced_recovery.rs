@@ -276,3 +276,17 @@ async fn loss_of_the_only_complete_copy_needs_force() {
     let error = follow_refusal(&cluster, "").await.unwrap_err();
     assert!(error.message.contains("no running node has all rows of node s009"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn empty_home_that_has_dropped_a_candidate_refuses_without_a_witness() {
+    let (cluster, home) = (start_grid().await, NodeId(0));
+    cluster.crash_node(FIRST);
+    cluster.crash_node(CENTRE);
+    sleep(10 * SECOND).await;
+    cluster.crash_node(home);
+    cluster.crash_node(SECOND_CANDIDATE);
+    replace_node(&cluster, NodeId(6)).await;
+    replace_node(&cluster, SECOND_CANDIDATE).await;
+    replace_node(&cluster, home).await;
+    check_script(&cluster, &format!("0: {INSERT} => 57P03 lost acknowledged writes")).await;
+}
