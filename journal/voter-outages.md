@@ -42,3 +42,9 @@ had heartbeats of 13 s. Voters keep at least three links, so a mesh of 16 nodes 
 
 An upgraded cluster moves one vote at a time, because a node stops voting as soon as the catalog drops it, before Raft's
 membership follows.
+
+## On real processes
+
+64 nodes with 12 million rows, loaded by d0c88f3, shared one busy machine of 8 cores, with links of 2 Mbit/s and 5 ms. After the upgrade they moved seven
+votes in 14 s. Then, three times, four random voters whose loss left the mesh connected were killed. All 244 grid-wide queries of the next 45 s
+were answered and exact.
