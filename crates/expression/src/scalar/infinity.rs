@@ -35,7 +35,10 @@ pub fn apply_to_infinity(
         Datetime(Extract | DatePart) | Zoned(ZonedFunction::Extract | ZonedFunction::DatePart) => {
             extract_from_infinity(call, values[0].as_text()?, infinity)
         }
-        Datetime(Age) | Zoned(ZonedFunction::Age) => Err(create_range_error("timestamp")),
+        // PostgreSQL 15 subtracts the internal representation, and returns about 292,000 years.
+        Datetime(Age) | Zoned(ZonedFunction::Age) => {
+            Err(Error::unsupported("the age of an infinite timestamp"))
+        }
         Datetime(DateBin) if index == 2 => Err(create_range_error("origin")),
         _ if call.result_type.is_datetime() => {
             Ok(Value::Integer(infinity.to_integer(call.result_type)))
