@@ -93,7 +93,7 @@ def measure_minute(cluster: Cluster, label: str) -> None:
         end - start_cpu[name] for name, end in cluster.read_cpu_seconds().items()
     )
     memory_bytes = max(
-        cluster.read_metric(name, "query_memory_bytes") for name in cluster.nodes
+        cluster.read_metric(name, "holder_index_bytes") for name in cluster.nodes
     )
     print(
         f"{label:10} join median {statistics.median(durations):.3f} s, maximum {max(durations):.3f} s;"

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{decode_columns, encode_columns};
-use crate::{IndexMemory, KeyCode, Side, Sides};
+use crate::{IndexMemory, KeyCode, NULL_CODE, Side, Sides};
 
 /// A code and its sides, both little-endian.
 type Entry = [u8; 12];
@@ -100,6 +100,10 @@ impl KeySet {
 
     pub(crate) fn get_code(&self, index: usize) -> KeyCode {
         decode_entry(&self.get_entries()[index]).0
+    }
+
+    pub fn without_null(&self) -> Self {
+        Self::from_sorted(self.iter().filter(|(code, _)| *code != NULL_CODE))
     }
 
     pub fn union(&self, other: &Self) -> Self {

@@ -56,7 +56,12 @@ pub async fn guess_holders(
         let mut keys = search.keys;
         if !changes.is_empty() {
             keys.holders = Arc::new(keys.holders.apply_changes(&changes));
-            let hashes = changes.iter().map(|(code, holders)| hash_entry(code, holders));
+            // Most holders of a widespread key hear nothing of it, so only its new holders count.
+            let pending = HolderMap::from_keys(search.rank, &keys.pending);
+            let entries = changes.iter().filter(|(code, holders)| {
+                holders.get_widespread_sides().is_empty() || pending.get(*code).is_some()
+            });
+            let hashes = entries.map(|(code, holders)| hash_entry(code, holders));
             keys.guess_checksum = hashes.fold(0, u64::wrapping_add);
         }
         Ok(keys)

@@ -150,7 +150,9 @@ pub async fn synchronize_keys(
             Some(patch) => (decode_message(&patch)?, None),
             None => {
                 let entries = changes.entries.merge(&holdings.entries);
-                let patch = create_patch(&changes, &entries, holdings.checksum);
+                let patch = create_patch(&changes, &entries, holdings.checksum, |_, holders| {
+                    Some(holders.count_holders())
+                });
                 (patch, changes.reset_ranks.is_empty().then_some(entries))
             }
         };
@@ -264,7 +266,14 @@ impl Report {
         {
             let known =
                 known.map_lists(|holders| Some(holders.clone().remove_ranks(&self.reset_ranks)));
-            let patch = create_patch(self, &known.merge(&self.entries), self.checksum);
+            let entries = known.merge(&self.entries);
+            // If the key has only now become widespread on a side, its earlier holders need a patch.
+            let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
+                sides if sides.is_empty() => Some(holders.count_holders()),
+                sides if known.get(code)?.get_widespread_sides() != sides => None,
+                _ => Some(self.entries.get(code)?.count_holders()),
+            };
+            let patch = create_patch(self, &entries, self.checksum, count_guesses);
             return Announcement::Resolved(
                 EncodedKeys::new(patch.entries.len(), &patch),
                 self.entries.len(),
@@ -276,13 +285,20 @@ impl Report {
 }
 
 /// `entries` has the true holders of the changed keys, and `checksum` is of those in the maps.
-fn create_patch(changes: &Report, entries: &HolderMap, checksum: u64) -> Patch {
+/// `count_terms` returns how many ranks should have added an entry to it, or `None` if a patch is needed anyway.
+fn create_patch(
+    changes: &Report,
+    entries: &HolderMap,
+    checksum: u64,
+    count_terms: impl Fn(KeyCode, &Holders) -> Option<usize>,
+) -> Patch {
     let entries = HolderMap::default().apply_changes(entries);
-    let expected_checksum = entries.iter().fold(0u64, |sum, (code, holders)| {
-        sum.wrapping_add(hash_entry(code, holders).wrapping_mul(holders.count_holders() as u64))
+    let expected_checksum = entries.iter().try_fold(0u64, |sum, (code, holders)| {
+        let term_count = count_terms(code, holders)? as u64;
+        Some(sum.wrapping_add(hash_entry(code, holders).wrapping_mul(term_count)))
     });
     let has_void_entries = changes.has_deleted_keys || !changes.reset_ranks.is_empty();
-    let is_needed = expected_checksum != checksum || has_void_entries;
+    let is_needed = expected_checksum != Some(checksum) || has_void_entries;
     Patch {
         is_needed,
         has_shared_keys: !entries.is_empty(),

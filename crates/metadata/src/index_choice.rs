@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_algebra::{KeySource, Plan};
+use cutwise_algebra::{ExchangeKind, KeySource, Plan};
 use cutwise_holders::{IndexSummary, Sides, WidespreadKeys};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub struct NamedIndex {
     pub version: Version,
     /// Those that the query consults.
     pub(crate) sides: Sides,
+    /// Whether the holders of NULL matter. They do not to a join.
+    pub(crate) consults_null: bool,
     pub(crate) widespread_keys: WidespreadKeys,
     /// Whether ranks guess the holders of pending keys from those nearby. Otherwise they guess none.
     pub(crate) searches_nearby: bool,
@@ -88,11 +90,15 @@ impl Metadata {
                 definition: definition.clone(),
                 version: entry.publication.version,
                 sides,
+consults_null: plan.contains_operator(&|operator| {
+    let is_join = matches!(operator, Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::ToHolders { .. }));
+    !is_join && IndexDefinition::for_operator(operator).is_some_and(|required| definition.find_sides(&required).is_some())
+}),
                 widespread_keys: summary.widespread_keys.select_sides(sides),
                 searches_nearby: entry
                     .last_sharing_time
                     .is_some_and(|time| time.elapsed() < SEARCH_PERIOD),
-                is_speculative: entry.consecutive_patch_count < 2,
+                is_speculative: entry.patch_counts.get(&sides).is_none_or(|&count| count < 2),
             });
         }
         if missing_indexes.is_empty() { Ok(indexes) } else { Err(missing_indexes) }

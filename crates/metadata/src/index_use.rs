@@ -54,6 +54,11 @@ impl IndexUse<'_> {
     ) -> JobResult<HolderView> {
         let subject = self.index.definition.compute_id();
         let (mut keys, sides) = (self.load_keys(subject).await?, self.index.sides);
+        if !self.index.consults_null && !keys.pending.is_empty() {
+            let pending = keys.pending;
+            keys.pending =
+                compute_keys(pending.len() / 8, move || Ok(pending.without_null())).await?;
+        }
         keys.directory = self.metadata.directories.find_directory(subject, self.index.version);
         if self.index.searches_nearby {
             let mut neighbours = self.rank.catalog.topology.get_neighbours(self.rank.id()).to_vec();
@@ -92,7 +97,7 @@ impl IndexUse<'_> {
         let needs_refresh = view.is_patched || outcome.pending_count > REFRESH_PENDING_COUNT;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.metadata.record_use(subject, view.is_patched);
+        self.metadata.record_use(subject, sides, view.is_patched);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
             suggest_refresh(self.metadata, subject);
         }

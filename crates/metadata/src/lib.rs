@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_algebra::TableStatistics;
-use cutwise_holders::IndexSummary;
+use cutwise_holders::{IndexSummary, Sides};
 use cutwise_job::JobNode;
 use cutwise_runtime::encode_message;
 use cutwise_types::{NodeId, TableId};
@@ -113,8 +113,8 @@ struct Entry {
     /// `None` for an index, and if this node took no part in the refresh.
     own_rows: Option<DescribedRows>,
     last_use_time: Instant,
-    /// How many of the latest queries, without a gap, guessed the holders of a key wrongly.
-    consecutive_patch_count: u32,
+    /// For each set of sides, how many of the latest queries, without a gap, guessed the holders of a key wrongly.
+    patch_counts: BTreeMap<Sides, u32>,
     /// When a query or a refresh last found a pending key with several holders.
     last_sharing_time: Option<Instant>,
     /// When this node last received a version or suggested a refresh.
@@ -128,7 +128,7 @@ impl Entry {
             publication,
             own_rows,
             last_use_time: Instant::now(),
-            consecutive_patch_count: 0,
+            patch_counts: BTreeMap::new(),
             last_sharing_time: None,
             last_refresh_time: Instant::now(),
         }
@@ -202,11 +202,11 @@ impl Metadata {
     }
 
     /// Keeps `subject` from being evicted.
-    pub fn record_use(&self, subject: SubjectId, is_patched: bool) {
+    fn record_use(&self, subject: SubjectId, sides: Sides, is_patched: bool) {
         if let Some(entry) = self.entries.lock().get_mut(&subject) {
             entry.last_use_time = Instant::now();
-            entry.consecutive_patch_count =
-                if is_patched { entry.consecutive_patch_count.saturating_add(1) } else { 0 };
+            let count = entry.patch_counts.remove(&sides).unwrap_or(0);
+            entry.patch_counts.extend(is_patched.then_some((sides, count.saturating_add(1))));
         }
     }
 
@@ -227,7 +227,7 @@ impl Metadata {
         if let Some(previous) = entries.get(&id) {
             entry.last_use_time = previous.last_use_time;
             entry.last_sharing_time = previous.last_sharing_time;
-            entry.consecutive_patch_count = previous.consecutive_patch_count;
+            entry.patch_counts.clone_from(&previous.patch_counts);
         }
         entries.insert(id, entry);
         self.persistence.schedule_save(id);

@@ -10,7 +10,7 @@ use cutwise_types::{NodeId, mix_bits};
 use tokio::time::sleep;
 
 /// Enough for a key to be widespread.
-const NODE_COUNT: u64 = 18;
+const NODE_COUNT: u64 = 21;
 const KEYS_PER_NODE: u64 = 400;
 const TABLES: [&str; 3] = ["first", "second", "third"];
 
@@ -66,6 +66,11 @@ impl Scenario {
                 self.cluster.run_sql(NodeId(node as u16), &statement).await.unwrap();
                 self.keys.entry((table, node)).or_default().retain(|key| key % 3 == first % 3);
             }
+            9 => {
+                let statement = format!("INSERT INTO {table} VALUES (NULL, 0)");
+                self.cluster.run_sql(NodeId(node as u16), &statement).await.unwrap();
+            }
+            10 => self.insert_keys(table, node, 0, 1).await,
             6..9 => sleep(Duration::from_secs(6)).await,
             _ => {
                 let count = 1 + self.draw_below(100);
@@ -123,6 +128,10 @@ async fn joins_stay_exact_while_keys_change() {
     for node in 0..NODE_COUNT {
         for table in TABLES {
             scenario.insert_keys(table, node, node * KEYS_PER_NODE, KEYS_PER_NODE * 3 / 4).await;
+            // Key 0 is widespread, and gains further holders.
+            scenario
+                .insert_keys(table, node, 0, u64::from(node % 6 != 1 && table != TABLES[2]))
+                .await;
         }
     }
     sleep(Duration::from_secs(30)).await;
