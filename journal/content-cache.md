@@ -39,3 +39,19 @@ that it joins depend on its literals. The registry does not, but the planner wou
 larger side whole. The cache's gain for retries and new plans was not measured by itself.
 
 The residuals of `marginals` still have their own cache.
+
+## Validation by content
+
+A lookup slice and a stage output were named by the greatest row id and the row count of their fragments, and a replica read its
+home's published keys below a row id. A fragment that continues from a backup or a lagging copy repeats all of those with other
+rows: a cached slice returned a deleted row.
+
+| Option | Assessment |
+| --- | --- |
+| Add a hash of the live row ids | Not enough. After a restore from backups, an `UPDATE` gives the same id to another value; `other_histories.rs` has that case. |
+| The hash of the parts, `SnapshotVersion` | Correct, but every flush, and every failover, would discard all slices. |
+| **A sum of row hashes, for slices** | Chosen. It does not depend on the parts, and a segment's sum is kept. The first lookup reads its columns of the whole table once. |
+| **Segments by their hash and the rows in memory by that sum, for stage outputs** | Chosen. No large segment is read, and a flush keeps the output valid. A merge of segments does not. |
+| **The keys themselves, for a replica's copy of an index** | Chosen. A digest would fail as soon as one key was deleted. The first copy costs one transfer of the keys to a neighbour. |
+
+Messages and programs were already named by their SHA-256 digests. Statistics affect only costs, and their files have a checksum.

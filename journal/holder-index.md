@@ -1,5 +1,7 @@
 # The holder index
 
+[first-runs.md](first-runs.md) revises what an index covers, when a query waits, and how pending keys are checked.
+
 ## Problem
 
 A join of two fragmented tables is only node-local if no key occurs on two nodes. Nobody declares
