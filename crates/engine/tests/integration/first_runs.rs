@@ -170,3 +170,19 @@ async fn null_in_another_column_of_the_domain_makes_no_partner() {
     let query = "SELECT count(*) FROM (SELECT DISTINCT meter FROM readings) AS meters";
     assert!(is_prepared(check_query(&cluster, query, 24_001).await));
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_holder_of_null_or_of_a_widespread_key_costs_no_round_trip() {
+    let cluster = start_ring(20).await;
+    for node in (0..20).filter(|&node| node != 12).map(NodeId) {
+        cluster.run_sql(node, "INSERT INTO readings VALUES (-1, 0, 0)").await.unwrap();
+    }
+    sleep(Duration::from_secs(15)).await;
+    let quiet_rounds = check_query(&cluster, JOIN, 48_000).await.measurements.rounds;
+    for (node, key) in [(12, "-1"), (1, "NULL"), (11, "NULL")] {
+        let insert = format!("INSERT INTO readings VALUES ({key}, 0, 0)");
+        cluster.run_sql(NodeId(node), &insert).await.unwrap();
+        let rounds = check_query(&cluster, JOIN, 48_000).await.measurements.rounds;
+        assert!(rounds < quiet_rounds + 10.0, "{key}: {rounds} rounds, {quiet_rounds} before");
+    }
+}
