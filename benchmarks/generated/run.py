@@ -110,7 +110,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--idle",
         type=int,
-        default=15,
+        default=40,
         help="seconds without background work that precede the first query",
     )
     add(
