@@ -9,6 +9,7 @@ use cutwise_types::{Result, SqlState};
 
 use crate::activity::{ActivityFilter, ActivityReport};
 use crate::bind_context::SessionContext;
+use crate::readable_nodes::NodeSelection;
 use crate::{Command, Session};
 
 /// Bounds the delay of an error for a misspelled name while the catalog's voters are unreachable.
@@ -89,7 +90,9 @@ impl Session {
             catalog: self.get_catalog(),
             is_catalog_current: false,
             bound_views: Arc::default(),
-            node_selection: Arc::default(),
+            node_selection: Arc::new(NodeSelection::with_excluded_homes(
+                self.excluded_homes.clone(),
+            )),
             requested_activity: Arc::default(),
             activity: None,
             process_id: self.entry.process_id,

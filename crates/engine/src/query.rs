@@ -89,7 +89,7 @@ impl Session {
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
         let request = self.build_request(plan)?;
-        let outage = self.node_selection.clone().wait_for_outage(&self.node, &request.plan);
+        let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let output = tokio::select! {
             biased;
             output = self.node.executor.run_query(request) => output?,
@@ -201,6 +201,7 @@ impl Session {
             catalog: self.bound_catalog.clone(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
             origin: self.describe_statement(),
+            unavailable_homes: Default::default(),
             submission_time: (self.node.config.wall_clock)(),
             options,
             overlay,

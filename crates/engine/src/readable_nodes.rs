@@ -2,12 +2,12 @@
 //!
 //! A statement sees one link state. If a node that it includes becomes unreadable before the
 //! answer, the statement is bound again with the new state, as if it had been submitted then.
+//! That includes a reachable node without a current copy, such as one with a write in doubt.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use cutwise_algebra::Plan;
-use cutwise_execution::format_node_names;
+use cutwise_execution::{QueryRequest, format_node_names};
 use cutwise_topology::Topology;
 use cutwise_transport::LinkState;
 use cutwise_types::{Error, NodeSet, SqlState};
@@ -15,15 +15,21 @@ use parking_lot::Mutex;
 
 use crate::Node;
 
+/// How long a reachable home may lack a current copy before it counts as unreadable.
+const UNAVAILABLE_HOME_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// What one binding of a statement read from `cutwise.nodes`, and which fragments it pruned.
 #[derive(Default)]
 pub struct NodeSelection {
     link_state: OnceLock<Arc<LinkState>>,
     pruned_homes: Mutex<NodeSet>,
-    is_outdated: AtomicBool,
+    /// The reachable homes that earlier runs of the statement could not read.
+    excluded_homes: NodeSet,
+    /// Set when the statement must start again.
+    next_excluded_homes: OnceLock<NodeSet>,
 }
 
-pub fn list_readable_nodes(state: &LinkState) -> NodeSet {
+fn list_readable_nodes(state: &LinkState) -> NodeSet {
     state.get_reachable_nodes().difference(state.get_unreadable_nodes())
 }
 
@@ -36,31 +42,59 @@ impl NodeSelection {
         self.pruned_homes.lock().extend(homes.iter());
     }
 
-    /// Whether [`Self::wait_for_outage`] has completed.
-    pub fn is_outdated(&self) -> bool {
-        self.is_outdated.load(Ordering::Relaxed)
+    pub fn with_excluded_homes(excluded_homes: NodeSet) -> Self {
+        Self { excluded_homes, ..Self::default() }
     }
 
-    /// Completes when a home of `plan` that the statement saw as readable no longer is.
+    /// Returns the nodes for which `is_readable` is true.
+    pub fn list_selectable_nodes(&self, state: &LinkState) -> NodeSet {
+        list_readable_nodes(state).difference(&self.excluded_homes)
+    }
+
+    /// Returns `None` unless [`Self::wait_for_outage`] has completed.
+    pub fn get_next_excluded_homes(&self) -> Option<NodeSet> {
+        self.next_excluded_homes.get().cloned()
+    }
+
+    /// Completes when a home of `request` that the statement saw as readable no longer is.
     pub fn wait_for_outage(
         self: Arc<Self>,
         node: &Node,
-        plan: &Plan,
+        request: &QueryRequest,
     ) -> impl Future<Output = Error> + use<> {
         let watch = self.link_state.get().map(|state| {
             let homes: NodeSet =
-                plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
-            (homes.intersection(&list_readable_nodes(state)), node.mesh.watch_link_state())
+                request.plan.list_scans().iter().flat_map(|scan| scan.homes.iter()).collect();
+            (homes.intersection(&self.list_selectable_nodes(state)), node.mesh.watch_link_state())
         });
+        let (mut unavailable_homes, topology) =
+            (request.unavailable_homes.subscribe(), request.catalog.topology.clone());
         async move {
             let Some((homes, mut states)) = watch else { return std::future::pending().await };
-            let outage = states.wait_for(|state| !homes.is_subset(&list_readable_nodes(state)));
-            let Ok(state) = outage.await.map(|state| state.clone()) else {
-                return std::future::pending().await;
+            let find_disconnected_homes = async {
+                let outage = states.wait_for(|state| !homes.is_subset(&list_readable_nodes(state)));
+                outage.await.ok().map(|state| homes.difference(&list_readable_nodes(&state)))
             };
-            self.is_outdated.store(true, Ordering::Relaxed);
-            let lost_homes = homes.difference(&list_readable_nodes(&state));
-            let names = format_node_names(state.get_topology(), &lost_homes);
+            let find_unavailable_homes = async {
+                loop {
+                    let failure = unavailable_homes
+                        .wait_for(|failed| !failed.intersection(&homes).is_empty());
+                    let suspects = failure.await.ok()?.intersection(&homes);
+                    tokio::time::sleep(UNAVAILABLE_HOME_TIMEOUT).await;
+                    let confirmed = unavailable_homes.borrow().intersection(&suspects);
+                    if !confirmed.is_empty() {
+                        return Some(confirmed);
+                    }
+                }
+            };
+            let (excluded_homes, lost_homes) = tokio::select! {
+                biased;
+                Some(lost_homes) = find_disconnected_homes => (self.excluded_homes.clone(), lost_homes),
+                Some(lost_homes) = find_unavailable_homes => (self.excluded_homes.union(&lost_homes), lost_homes),
+                else => std::future::pending().await,
+            };
+            self.next_excluded_homes.get_or_init(|| excluded_homes);
+            let names = format_node_names(&topology, &lost_homes);
             Error::new(
                 SqlState::UNAVAILABLE,
                 format!("{names} became unreadable during the statement"),
@@ -71,7 +105,7 @@ impl NodeSelection {
     /// Returns the notice that names the unreadable nodes that the statement left out.
     pub fn describe_omitted_nodes(&self, topology: &Topology) -> Option<String> {
         let state = self.link_state.get()?;
-        let omitted_homes = self.pruned_homes.lock().difference(&list_readable_nodes(state));
+        let omitted_homes = self.pruned_homes.lock().difference(&self.list_selectable_nodes(state));
         let names = format_node_names(topology, &omitted_homes);
         (!omitted_homes.is_empty()).then(|| format!("left out the unreadable nodes {names}"))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{Parameter, Statement};
-use cutwise_types::{Error, Result, SqlState, TimeZone};
+use cutwise_types::{Error, NodeSet, Result, SqlState, TimeZone};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -64,6 +64,8 @@ pub struct Session {
     pub(crate) bound_catalog: Arc<CatalogSnapshot>,
     pub(crate) bound_views: Arc<Mutex<BTreeSet<String>>>,
     pub(crate) node_selection: Arc<NodeSelection>,
+    /// The reachable homes that the current statement found unreadable.
+    pub(crate) excluded_homes: NodeSet,
     /// Set in a session that runs the writes of another node's client.
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
@@ -100,6 +102,7 @@ impl Session {
             statement_start_time: Instant::now(),
             statement_number: 0,
             node_selection: Arc::default(),
+            excluded_homes: NodeSet::new(),
             routed_binding: None,
             is_whole_transaction: false,
             statement_deadline: None,
@@ -232,6 +235,7 @@ impl Session {
         is_retry: bool,
     ) -> Result<Outcome> {
         let mut restart_count = 0;
+        self.excluded_homes = NodeSet::new();
         loop {
             let statement = self.bind_command(command, parameters).await?;
             if let Some(description) = &command.description {
@@ -242,8 +246,9 @@ impl Session {
                 let topology = &self.bound_catalog.topology;
                 self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
             }
-            if !self.node_selection.is_outdated() || restart_count == MAX_RESTART_COUNT {
-                return outcome;
+            match self.node_selection.get_next_excluded_homes() {
+                Some(homes) if restart_count < MAX_RESTART_COUNT => self.excluded_homes = homes,
+                _ => return outcome,
             }
             restart_count += 1;
         }

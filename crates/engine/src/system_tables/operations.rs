@@ -9,12 +9,11 @@ use cutwise_types::NodeId;
 use super::TableBuilder;
 use crate::Node;
 use crate::bind_context::SessionContext;
-use crate::readable_nodes::list_readable_nodes;
 
 pub fn list_nodes(node: &Node, context: &SessionContext) -> CatalogRelation {
     let (catalog, state) = (&context.catalog, context.node_selection.get_link_state(node));
     let topology = &catalog.topology;
-    let readable_nodes = list_readable_nodes(state);
+    let readable_nodes = context.node_selection.list_selectable_nodes(state);
     let incomplete_homes = catalog.list_incomplete_homes();
     TableBuilder::new(topology.list_nodes().iter())
         .add_column("node", |&node| topology.get_name(node).to_owned())

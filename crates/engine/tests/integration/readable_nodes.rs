@@ -107,3 +107,31 @@ async fn queries_over_views_stay_exact_while_spurs_fail_silently_and_return() {
         }
     }
 }
+
+/// `s000` has three neighbours. During a write, it loses all nodes but the one that is no candidate.
+#[tokio::test(start_paused = true)]
+async fn reachable_home_with_a_write_in_doubt_is_left_out() {
+    let pairs = [(0, 1), (0, 2), (0, 3), (1, 4), (2, 4), (3, 4), (4, 5), (5, 6), (6, 4)];
+    let topology = Topology::from_pairs(7, &pairs).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    let candidates = cluster.genesis.get_candidates(NodeId(0));
+    let reader = (1..4).map(NodeId).find(|node| !candidates.contains(node)).unwrap();
+    let mut session = cluster.open_session(reader);
+    session.run_sql("INSERT INTO readings VALUES (1, 5)").await.unwrap();
+    // An entry is in doubt only if it was sent, which needs recent contact with a candidate.
+    cluster.run_sql(NodeId(0), "INSERT INTO readings VALUES (0, 2)").await.unwrap();
+    for &node in candidates.iter().chain(&[NodeId(4)]) {
+        cluster.get_pause_switch(node).set_paused(true);
+    }
+    check_script(&cluster, "0: INSERT INTO readings VALUES (0, 1) => 40003").await;
+
+    let start_time = Instant::now();
+    let text = "SELECT sum(kw) FROM readings WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)";
+    assert_eq!(run_statement(&mut session, text).await, "[5]");
+    let notices = session.take_notices();
+    assert!(notices.last().unwrap().contains("unreadable nodes s000"), "{notices:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+    let text =
+        "SELECT sum(kw) FROM readings JOIN cutwise.nodes ON node = cutwise_node WHERE is_reachable";
+    assert!(run_statement(&mut session, text).await.starts_with("57P03"));
+}

@@ -183,6 +183,7 @@ impl<'a> QueryRun<'a> {
         let start_time = Instant::now();
         let (hosts, unavailable_homes) =
             self.retrier.choose_hosts(&catalog, &self.homes, &self.tables).await;
+        self.request.unavailable_homes.send_replace(unavailable_homes.clone());
         if !unavailable_homes.is_empty() {
             let (plan, timeout) = (&self.request.plan, self.request.options.unavailable_timeout);
             let mut error = create_unavailable_error(plan, &catalog, &unavailable_homes, timeout);

@@ -46,6 +46,8 @@ pub struct QueryRequest {
     pub submission_time: i64,
     pub options: QueryOptions,
     pub overlay: Option<SnapshotOverlay>,
+    /// Gets the homes that the latest attempt found no current copy of.
+    pub unavailable_homes: tokio::sync::watch::Sender<cutwise_types::NodeSet>,
 }
 
 #[derive(Clone, Debug)]
