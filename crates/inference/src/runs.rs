@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_runtime::check_cancellation;
+use cutwise_runtime::{check_cancellation, yield_if_preempted};
 use cutwise_segment::{BLOCK_ROW_COUNT, TableSnapshot};
 use cutwise_types::{Batch, Column, ColumnData, Error, NodeId, Result, SqlState, TableId, Value};
 use serde::Deserialize;
@@ -48,6 +48,7 @@ impl ModelFragment<'_> {
                 if part.count_deleted_rows(rows.clone()) == rows.len() {
                     continue;
                 }
+                yield_if_preempted();
                 check_cancellation()?;
                 let batch = part.read(&self.column_indexes, rows.clone())?;
                 let row_ids = Vec::from_iter(part.list_row_ids(rows.clone()));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use cutwise_disk::Disk;
 use cutwise_holders::KeyCode;
-use cutwise_runtime::{MemoryBudget, check_cancellation, encode_message};
+use cutwise_runtime::{MemoryBudget, check_cancellation, encode_message, yield_if_preempted};
 use cutwise_segment::SnapshotVersion;
 use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
@@ -133,6 +133,7 @@ impl SpilledRuns {
         mut visit: impl FnMut(u32, &[u8]) -> Result<()>,
     ) -> Result<()> {
         for chunk in &self.chunks {
+            yield_if_preempted();
             check_cancellation()?;
             let chunk = chunk.read_bytes(&self.content)?;
             let mut records = &chunk[..];
@@ -193,6 +194,7 @@ impl Assembler<'_> {
                 boundary.insert(index, codes[variable]);
             }
         }
+        yield_if_preempted();
         check_cancellation()?;
         let mut map = KeyMapWriter::default();
         for (code, section) in sort_entries(codes, &sections) {

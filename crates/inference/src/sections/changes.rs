@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{
     MemoryBudget, Reservation, check_cancellation, decode_message, encode_message,
+    yield_if_preempted,
 };
 use cutwise_types::{Error, Result};
 use itertools::Itertools;
@@ -168,6 +169,7 @@ pub fn compile_section<W: Weight>(
     evidence: &[(String, i32)],
     memory: &MemoryBudget,
 ) -> Result<Forest<W>> {
+    yield_if_preempted();
     check_cancellation()?;
     let mut loader = Loader::new(memory);
     decode_runs(runs, |run| loader.add_run(run, &change.deleted_row_ids))?;

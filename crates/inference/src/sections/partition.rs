@@ -5,7 +5,7 @@
 //! union-find algorithm, without computing any fill, and cuts it into subtrees from the leaves up.
 //! The result does not depend on how the ids or the row order relate to the graph.
 
-use cutwise_runtime::{MemoryBudget, check_cancellation};
+use cutwise_runtime::{MemoryBudget, check_cancellation, yield_if_preempted};
 use cutwise_types::Result;
 
 use super::graph::{FactorGraph, IndexLists, prefetch_items};
@@ -59,6 +59,7 @@ pub fn partition_factors(
     let (mut owners, mut children) = (vec![UNSET; factor_count], Vec::new());
     for (step, &variable) in order.iter().rev().enumerate() {
         if step % BATCH_LENGTH == 0 {
+            yield_if_preempted();
             check_cancellation()?;
             let batch = &order[order.len().saturating_sub(step + BATCH_LENGTH)..order.len() - step];
             let factors = occurrences.gather_lists(batch).into_iter();
@@ -121,6 +122,7 @@ fn search_breadth_first(scopes: &IndexLists, occurrences: &IndexLists) -> Result
     for start in variables {
         visit_variable(start, &mut order);
         while let Some(batch) = order[next_index..].chunks(BATCH_LENGTH).next() {
+            yield_if_preempted();
             check_cancellation()?;
             next_index += batch.len();
             for other in scopes.gather_lists(&occurrences.gather_lists(batch)) {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_runtime::{check_cancellation, encode_message};
+use cutwise_runtime::{check_cancellation, encode_message, yield_if_preempted};
 use cutwise_segment::{Part, SnapshotVersion, TableSnapshot};
 use cutwise_types::Result;
 use roaring::RoaringTreemap;
@@ -56,6 +56,7 @@ impl SectionFile {
             Ok(())
         })?;
         for section in sections {
+            yield_if_preempted();
             check_cancellation()?;
             let runs = self.footer.sections[section as usize].runs.read_bytes(&self.content)?;
             decode_runs(&runs, |run| {
