@@ -12,7 +12,7 @@ use crate::compute::{can_block_thread, hold_token, run_without_core};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An account is large above the limit divided by this. Memory is short above a third of the limit.
-const LARGE_ACCOUNT_DIVISOR: usize = 128;
+const LARGE_ACCOUNT_DIVISOR: usize = 256;
 const SHORTAGE_DIVISOR: usize = 3;
 const MAX_LARGE_COMPUTATION_COUNT: usize = 3;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -131,17 +131,35 @@ impl MemoryBudget {
                 || pool.used_bytes.load(Ordering::Relaxed) <= pool.limit_bytes / SHORTAGE_DIVISOR)
                 .then(|| token.clone())
         };
-        let wait_for_token = || {
-            for _ in 0..ADMISSION_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
-                std::thread::sleep(POLL_INTERVAL);
-                check_cancellation()?;
-                if let Some(token) = try_acquire() {
-                    return Ok(token);
-                }
+        hold_token(|| {
+            let mut token = try_acquire();
+            if token.is_none() {
+                self.wait_until(ADMISSION_TIMEOUT, || {
+                    token = try_acquire();
+                    check_cancellation().map(|()| token.is_some())
+                })?;
             }
-            Ok(pool.large_token.lock().clone())
-        };
-        hold_token(|| try_acquire().map_or_else(|| run_without_core(wait_for_token), Ok))
+            Ok(token.unwrap_or_else(|| pool.large_token.lock().clone()))
+        })
+    }
+
+    /// Polls `is_done` without a core, for at most `timeout`. Meanwhile the account counts as blocked.
+    fn wait_until(
+        &self,
+        timeout: Duration,
+        mut is_done: impl FnMut() -> Result<bool>,
+    ) -> Result<()> {
+        let (blocked_bytes, own_bytes) = (&self.0.pool.blocked_bytes, self.get_used_bytes());
+        blocked_bytes.fetch_add(own_bytes, Ordering::Relaxed);
+        run_without_core(|| {
+            let (mut outcome, mut waiting_time) = (is_done(), Duration::ZERO);
+            while outcome == Ok(false) && waiting_time < timeout {
+                std::thread::sleep(POLL_INTERVAL);
+                (outcome, waiting_time) = (is_done(), waiting_time + POLL_INTERVAL);
+            }
+            blocked_bytes.fetch_sub(own_bytes, Ordering::Relaxed);
+            outcome.map(drop)
+        })
     }
 
     fn list_counters(&self) -> impl Iterator<Item = &AtomicUsize> {
@@ -188,20 +206,16 @@ impl Reservation {
         if result.is_ok() || !can_block_thread() {
             return result;
         }
-        let (pool, own_bytes) = (self.budget.0.pool.clone(), self.budget.get_used_bytes());
-        let blocked_bytes = pool.blocked_bytes.fetch_add(own_bytes, Ordering::Relaxed) + own_bytes;
-        if blocked_bytes.saturating_add(byte_count) <= pool.limit_bytes {
-            run_without_core(|| {
-                for _ in 0..WAIT_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
-                    std::thread::sleep(POLL_INTERVAL);
-                    result = check_cancellation().and_then(|()| self.grow(byte_count));
-                    if !result.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
-                        break;
-                    }
-                }
-            });
-        }
-        pool.blocked_bytes.fetch_sub(own_bytes, Ordering::Relaxed);
+        let budget = self.budget.clone();
+        let Pool { blocked_bytes, limit_bytes, .. } = &*budget.0.pool;
+        budget.wait_until(WAIT_TIMEOUT, || {
+            if blocked_bytes.load(Ordering::Relaxed).saturating_add(byte_count) > *limit_bytes {
+                return Ok(true);
+            }
+            check_cancellation()?;
+            result = self.grow(byte_count);
+            Ok(result.is_ok())
+        })?;
         result
     }
 
