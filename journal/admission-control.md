@@ -101,6 +101,14 @@ which understates the wait on a shared core. Raising a running rank's class with
 On idle machines, with release builds of `c48bcda` and `4d4be88` and 30 million rows, four runs refused none of 100 small
 queries. Their p99 was 41 to 50 ms, and the last query ended 3.3 to 5.2 s after the load.
 
+## Shapes that have never finished
+
+An unmeasured shape counted as 2 ns a row, so all 100 queries of 0.8 s were admitted. A high default was not built, because it
+would refuse bursts of scans that zone maps make cheap. Scans now report their progress, and the backlog extrapolates from it.
+In one run of `overload.py --rows 30000000 --new-shape`, 73 of 774 heavy queries were answered and no small one was refused.
+The small ones had a p99 of 55 ms, and the last query ended 2.9 s after the load. With 10 million rows and a compiler on the same
+cores, 34 of 100 small queries were refused; the cause was not examined.
+
 ## Open
 
 Writes miss their target in the first table. A write waits for fences, and a fence lasts a round trip over

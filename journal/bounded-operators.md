@@ -80,3 +80,17 @@ which were not timed by themselves at all. `2ba9674` has the earlier forms.
 - A top-k for each group drops rows only by its first sort key, and a text by its first eight bytes. With many
   ties it sorts most rows, within the memory limit.
 - A moving average of doubles divides big integers for each row, about 400 ns.
+
+## Many large queries at once
+
+Forty aggregates, windows, self-joins and sorts of 6 million rows started together on one core with `--memory-limit-mib 256`.
+In sequence they would take 12 to 18 s. Each row includes the changes above it.
+
+| Change | Seconds | Failed with 53200 |
+| --- | --- | --- |
+| `d0c88f3` | 38 | 16 |
+| A query that waits for memory gives up its core | 12 | 19 |
+| At most three large computations start while memory is short | 76, 16 | 5, 1 |
+| Those that wait to start count as blocked, and hold half as much | 16, 11, 13 | 0, 6, 0 |
+
+The remaining failures are probably computations that all started before memory was short.

@@ -48,3 +48,21 @@ New evidence costs about 5 ms more CPU than before, because its section is compi
   sets, removed them from it. The time on a busy machine did not show a gain: 1.4 to 1.8 s before, and 1.6 to 1.8 s after.
 - The profile is now flat. The 128-bit arithmetic has 7% of it, so the floor is about 3 s for 60 million rows. Getting near that
   needs a second compiler on flat arrays, and array columns that are not decoded into one allocation for each value.
+
+## Scattered updates
+
+A query compiled every section that had changed since the last one, at 5 ms each. `marginals.py --shapes chain --rows 8000000
+--update-seconds 100` updates 100 factors a second and runs 49 queries. Each row is one run beside other benchmarks, and
+includes the changes above it.
+
+| Seconds | Median | Maximum |
+| --- | ---: | ---: |
+| `d0c88f3` | 1.05 | 3.9 |
+| Sections of 2,048 rows; changed sections summarized in the background | 0.36 | 1.2 |
+| A new file is used only after the writes during its build are summarized | 0.45 | 1.7 |
+| Summaries saved outside queries | 0.30 | 1.4 |
+| Queries preempt builds | 0.26 | 0.98 |
+
+The slow queries come in one stretch, probably during a rebuild. The guesses that a new file or a sync caused them were not
+confirmed. The target of 0.5 s is missed: each query still reads all changed rows since the build and compiles all summaries,
+and repeats sections that the background is compiling at the same time.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Times first runs of aggregates over a path of large pinned tables, and checks every answer.
+"""Times aggregates over a path of large pinned tables, and checks every answer.
 
-The mesh is a ladder, so a cut of two links lies between any two tables.
+The mesh is a ladder, so a cut of two links lies between any two tables. Later aggregates reuse
+the messages that they share with the first.
 """
 
 import argparse
