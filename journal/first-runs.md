@@ -45,7 +45,8 @@ and a second planning after the answer starts what later runs would repay. A led
 
 Wrong guess: that a cold lookup sends its slices' bytes twice, as keys out and rows back. A response refers to keys by position, so
 they cross once. With the doubled price, `load_per_meter_model` sent 1.2 million groups to the registry in 12.2 s, where filling the
-slices had taken 3.6 s. That first run still decides the p99 of the mix. Filling a registry's slices before any query would
+slices had taken 3.6 s. Halving the price did not change that plan: the keys were still priced as a random sample, where each node has dense lots of
+them. A lookup now takes their size from the holder index. That first run still decides the p99 of the mix. Filling a registry's slices before any query would
 remove it, but would copy rows to every node that nobody has asked for.
 
 ## One round trip while keys are added

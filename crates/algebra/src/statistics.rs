@@ -19,6 +19,12 @@ pub trait Statistics {
 
     /// Returns the share of their requesters' keys that the lookup slices `name` probably cover.
     fn get_filled_share(&self, name: u64) -> f64;
+
+    /// Returns the mean size of a key of `source` in the encoded set of one node's keys, if a holder
+    /// index has measured it.
+    fn get_key_bytes(&self, _source: &KeySource) -> Option<f64> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -56,6 +56,12 @@ impl Statistics for StatisticsView {
         }
     }
 
+    fn get_key_bytes(&self, source: &KeySource) -> Option<f64> {
+        let entry = self.metadata.find_index(&IndexDefinition::for_pair(source, source))?;
+        let (_, summary) = entry.get_index()?;
+        (summary.entry_count > 0).then(|| summary.encoded_bytes as f64 / summary.entry_count as f64)
+    }
+
     fn get_filled_share(&self, name: u64) -> f64 {
         self.metadata.filled_slices.0.lock().peek(&name).map_or(0.0, |&share| share.into())
     }

@@ -122,7 +122,7 @@ impl ColumnEstimate {
     }
 
     /// The smaller of the plain and the dictionary encoding.
-    fn estimate_bytes(&self, row_count: f64) -> f64 {
+    pub fn estimate_bytes(&self, row_count: f64) -> f64 {
         let distinct_count = self.distinct_count.min(row_count).max(1.0);
         let dictionary_bytes =
             distinct_count * self.value_bytes + row_count * distinct_count.log2() / 8.0;

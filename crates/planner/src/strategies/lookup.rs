@@ -47,6 +47,8 @@ pub fn join_by_lookup(
         table.profile.find_key_source(scan_keys.iter()),
         left.profile.find_key_source(keys.iter()).ok_or_else(|| list_tables(left)),
     ));
+    let key_bytes = (left.profile.find_key_source(keys.iter()))
+        .and_then(|source| planner.context.statistics.get_key_bytes(&source));
     let left = planner.share_rows(left);
     // Rows that are too many to hold are produced twice, and only their keys are held.
     let (requests, keys) = if left.as_shared_value().is_some() {
@@ -73,7 +75,7 @@ pub fn join_by_lookup(
         Rc::make_mut(&mut matches).profile.reductions = right.profile.reductions.clone();
         planner.apply_join(join, &left, &matches)
     };
-    create_lookup(planner, lookup, &requests, table, home, name)
+    create_lookup(planner, lookup, &requests, table, home, name, key_bytes)
         .into_iter()
         .map(join_slices)
         .collect()
@@ -87,6 +89,7 @@ fn create_lookup(
     table: &Candidate,
     home: NodeId,
     name: u64,
+    key_bytes: Option<f64>,
 ) -> Option<Rc<Candidate>> {
     let key_estimates = lookup.keys.iter().map(|key| requester.profile.estimate_expr(key));
     // Other literals select other keys, until the slices cover the keys' whole domain.
@@ -100,7 +103,16 @@ fn create_lookup(
         lookup.scan_keys.iter().map(|key| profile.estimate_expr(key).distinct_count).product();
     let slice_row_count = request_count * (profile.row_count / table_key_count).max(1.0);
     let slice_bytes = profile.estimate_bytes(slice_row_count / requester.profile.node_count);
-    let cold_bytes = slice_bytes * requester.profile.node_count;
+    let mut cold_bytes = slice_bytes * requester.profile.node_count;
+    // The keys of one node are often runs, which take far fewer bytes than a sample of the table's.
+    if let Some(key_bytes) = key_bytes {
+        let is_key = |id| lookup.scan_keys.iter().any(|key| key.as_column() == Some(id));
+        let node_count = requester.profile.node_count;
+        let value_bytes: f64 = (profile.columns.iter().filter(|column| !is_key(column.field.id)))
+            .map(|column| column.estimate.estimate_bytes(slice_row_count / node_count))
+            .sum();
+        cold_bytes = cold_bytes.min(request_count * key_bytes + value_bytes * node_count);
+    }
     let cold_seconds = cold_bytes / planner.context.graph.get_cut_capacity(home, &requester.nodes);
     if cold_seconds > planner.context.time_budget.as_secs_f64() {
         return None;
