@@ -28,11 +28,13 @@ pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String
         nodes.extend(context.list_neighbours(home));
         nodes.extend(configuration.get_candidates(home).iter().copied());
     }
-    let nodes = nodes.intersection(&unreachable_nodes);
-    let names: Vec<_> = nodes.iter().map(|node| topology.get_name(node)).collect();
+    if nodes.intersection(&unreachable_nodes).is_empty() {
+        return String::new();
+    }
+    // A refusal need not list every unreadable fragment, and one command must restore them all.
+    let names: Vec<_> = unreachable_nodes.iter().map(|node| topology.get_name(node)).collect();
     let command = match names.len() {
-        0 => return String::new(),
-        1..=MAX_NAMED_NODE_COUNT => format!("`cutwise recover --lost {}`", names.join(",")),
+        ..=MAX_NAMED_NODE_COUNT => format!("`cutwise recover --lost {}`", names.join(",")),
         _ => "the `cutwise recover` command that `cutwise status` prints".to_owned(),
     };
     format!("; if the unreachable nodes are switched off and stay off, run {command}")

@@ -268,3 +268,14 @@ async fn rows_of_a_dead_leaf_outlive_its_only_neighbour() {
     sleep(5 * SECOND).await;
     assert_eq!(count_complete_copies(&cluster, LEAF), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_one_fragment_names_the_same_command_as_the_status() {
+    let cluster = start_cluster(build_grid(&[])).await;
+    run_blackout(&cluster, &[NodeId(0), LEAF]).await;
+    let script = format!(
+        "4: {COUNT} WHERE cutwise_node = 's000' => 57P03 `cutwise recover --lost s000,s009`
+         4: SELECT command FROM cutwise.advice => [cutwise recover --lost s000,s009]"
+    );
+    check_script(&cluster, &script).await;
+}
