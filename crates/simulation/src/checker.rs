@@ -19,6 +19,11 @@ pub fn check_history(history: &History) -> Result<(), String> {
         let snapshot = match &query.result {
             Ok(rows) => check_answer(rows),
             Err(error) if error.state == SqlState::UNAVAILABLE => continue,
+            Err(error)
+                if error.state == SqlState::LIMIT_EXCEEDED && query.was_paused_at_time_limit =>
+            {
+                continue;
+            }
             Err(error) => Err(format!("failed with {:?}: {error}", error.state)),
         }
         .map_err(|cause| {

@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use cutwise_engine::{Node, StatementResult, TestCluster};
 use cutwise_types::{NodeId, NodeSet, Result, SqlState};
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::audit::ActionRecord;
 use crate::model::{Change, QueryShape, Row};
+
+/// With default settings, a coordinator ends a query with 54000 after this time.
+const QUERY_TIME_LIMIT: Duration = Duration::from_secs(130);
 
 /// A simulated time. `event_index` orders the events of one instant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +83,8 @@ pub struct QueryRecord {
     pub result: Result<Vec<Row>>,
     /// The homes whose rows may lack acknowledged writes, according to a warning.
     pub warned_homes: NodeSet,
+    /// Whether the coordinator was paused when [`QUERY_TIME_LIMIT`] passed.
+    pub was_paused_at_time_limit: bool,
 }
 
 impl std::fmt::Debug for Time {
@@ -160,7 +166,18 @@ impl Clients {
         };
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let text = format!("{prefix}{}", shape.format_sql());
-        let (result, warnings) = self.run_sql_with_warnings(node, &text).await?;
+        let mut was_paused_at_time_limit = false;
+        let check_pause = async {
+            sleep(QUERY_TIME_LIMIT).await;
+            let probe = self.cluster.get_pause_switch(node).control_future(async {});
+            was_paused_at_time_limit = probe.now_or_never().is_none();
+            std::future::pending().await
+        };
+        let (result, warnings) = tokio::select! {
+            biased;
+            output = self.run_sql_with_warnings(node, &text) => output?,
+            never = check_pause => never,
+        };
         let words = warnings.iter().flat_map(|warning| warning.split([' ', ',']));
         let warned_homes =
             words.filter_map(|word| self.cluster.genesis.topology.find_node(word)).collect();
@@ -176,6 +193,7 @@ impl Clients {
             end_time,
             result,
             warned_homes,
+            was_paused_at_time_limit,
         });
         Some(status)
     }
