@@ -19,7 +19,7 @@ fn run_seeds(
 
 #[test]
 fn promises_hold_under_faults() {
-    if let Err(failures) = run_seeds(0, 660, None) {
+    if let Err(failures) = run_seeds(0, 750, None) {
         panic!("{failures}");
     }
 }

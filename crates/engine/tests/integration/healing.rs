@@ -5,7 +5,7 @@ use std::time::Duration;
 use cutwise_engine::TestCluster;
 use cutwise_storage::DiskImage;
 use cutwise_topology::{Topology, TopologyKind};
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_types::{NodeId, NodeSet, Result, SqlState};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -19,7 +19,7 @@ pub const LEAF_NEIGHBOUR: NodeId = NodeId(8);
 pub const INSERT: &str = "INSERT INTO events VALUES (1)";
 pub const COUNT: &str = "SELECT count(*) FROM events";
 
-/// Each node has one row, which only its first candidate has received.
+/// Each node has one row, which has just been acknowledged.
 pub async fn start_cluster(topology: Topology) -> TestCluster {
     let cluster =
         TestCluster::start(topology, "CREATE TABLE events (id INTEGER)", 1).await.unwrap();
@@ -262,7 +262,8 @@ async fn rows_of_a_dead_leaf_outlive_its_only_neighbour() {
     sleep(30 * SECOND).await;
     assert_eq!(count_complete_copies(&cluster, LEAF), 2);
     cluster.crash_node(LEAF_NEIGHBOUR);
-    follow_refusal(&cluster, "").await.unwrap_err();
+    let error = follow_refusal(&cluster, "").await.unwrap_err();
+    assert_eq!(error.state, SqlState::DEPENDENT_OBJECTS);
     follow_refusal(&cluster, "FORCE").await.unwrap();
     check_service(&cluster, 10).await;
     sleep(5 * SECOND).await;
