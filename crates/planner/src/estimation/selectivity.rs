@@ -83,7 +83,13 @@ impl Profile {
         &self,
         keys: impl IntoIterator<Item = &'a Expr>,
     ) -> Option<f32> {
-        keys.into_iter().filter_map(|key| self.estimate_expr(key).remote_share).reduce(f32::min)
+        let estimate_share = |key| {
+            let estimate = self.estimate_expr(key);
+            // Each value keeps the rows of at most one node.
+            let min_share = 1.0 - estimate.distinct_count * self.largest_share;
+            Some(estimate.remote_share?.max(min_share as f32))
+        };
+        keys.into_iter().filter_map(estimate_share).reduce(f32::min)
     }
 
     pub fn apply_filter(&mut self, predicate: &Expr) {
