@@ -73,6 +73,9 @@ async fn sizing_pass_replaces_a_slow_plan_that_overestimates_a_filter() {
         byte_counts.push(records[0].measurements.total_bytes);
     }
     assert!(10 * byte_counts[1] < byte_counts[0], "{byte_counts:?}");
+
+    assert_eq!(run_query(&cluster, query).await, ("599".into(), 2));
+    assert_eq!(run_query(&cluster, &query.replace("600", "290")).await, ("289".into(), 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 
 use cutwise_algebra::ScanSize;
 use cutwise_job::PlanFeedback;
-use cutwise_planner::{FilteredScan, MatchFactors, ObservedSize};
+use cutwise_planner::{MatchFactors, ObservedSize};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -16,7 +16,7 @@ const MAX_SIZE_RATIO: f64 = 2.0;
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
 pub(super) struct KnownSizes {
-    /// The rows of each table and filtered scan by the statistics alone.
+    /// The rows of each table, and then of each filtered scan, by the statistics alone.
     pub assumed_row_counts: Vec<f64>,
     /// One for each filtered scan, or none before a sizing pass.
     pub scan_sizes: Vec<Option<ScanSize>>,
@@ -34,6 +34,8 @@ pub(super) struct KnownSizes {
 pub(super) enum SizeSource {
     #[default]
     Statistics,
+    /// The statistics, which were wrong for a query of the same shape with other input sizes.
+    RefutedStatistics,
     /// A query of the same shape, whose literals or rows may have differed.
     EarlierQuery,
     ThisQuery,
@@ -64,10 +66,12 @@ impl KnownSizes {
     }
 
     /// Whether no measured scan is far from its estimate.
-    pub fn confirms_assumptions(&self, scans: &[FilteredScan]) -> bool {
-        scans.iter().zip(&self.scan_sizes).all(|(scan, size)| {
-            size.as_ref().is_none_or(|size| are_similar([scan.assumed_row_count], [size.row_count]))
-        })
+    pub fn confirms_assumptions(&self) -> bool {
+        self.assumed_row_counts.iter().rev().zip(self.scan_sizes.iter().rev()).all(
+            |(&row_count, size)| {
+                size.as_ref().is_none_or(|size| are_similar([row_count], [size.row_count]))
+            },
+        )
     }
 
     /// Adds what the failed attempts of this query found.
@@ -102,8 +106,13 @@ impl ShapeFeedback {
     /// Returns what the last query of `shape` measured, if the statistics gave it similar inputs.
     pub(super) fn find_sizes(&self, shape: u32, assumed_row_counts: &[f64]) -> Option<KnownSizes> {
         let sizes = self.0.lock().get(&shape).cloned()?;
-        are_similar(sizes.assumed_row_counts.iter().copied(), assumed_row_counts.iter().copied())
-            .then_some(sizes)
+        if are_similar(sizes.assumed_row_counts.iter().copied(), assumed_row_counts.iter().copied())
+        {
+            return Some(sizes);
+        }
+        let source = SizeSource::RefutedStatistics;
+        (!sizes.confirms_assumptions())
+            .then(|| KnownSizes { source, ..KnownSizes::new(assumed_row_counts.to_vec()) })
     }
 
     pub(super) fn record_sizes(&self, shape: u32, sizes: KnownSizes) {

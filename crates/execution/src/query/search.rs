@@ -64,21 +64,22 @@ impl QueryRun<'_> {
                     sizing.as_mut().await
                 };
                 tokio::select! {
-                    biased;
-                    planned = search(sizes.clone(), max_seconds) => {
-                        let planned = planned?;
-                        if planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
-                            return Ok(planned);
-                        }
-                    }
-                    () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => {}
-                }
+                                    biased;
+                                    planned = search(sizes.clone(), max_seconds) => {
+                                        let planned = planned?;
+                                        let is_suspect = is_join && sizes.source == SizeSource::RefutedStatistics && self.needs_check(&planned, &graph);
+                if !is_suspect && planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
+                                            return Ok(planned);
+                                        }
+                                    }
+                                    () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => {}
+                                }
             }
             sizing.as_mut().await;
             let scan_sizes = sizing.take_output().expect("the sizing pass has finished")?;
             sizes.set_scan_sizes(scan_sizes);
             sizes.has_corrected_scans =
-                self.retrier.get_feedback().replan_count > 0 && !sizes.confirms_assumptions(&scans);
+                self.retrier.get_feedback().replan_count > 0 && !sizes.confirms_assumptions();
             if sizes.has_corrected_scans {
                 sizes.match_factors = Default::default();
             }
@@ -104,14 +105,13 @@ impl QueryRun<'_> {
         let sizes =
             self.known_sizes.lock().clone().filter(|sizes| sizes.source == SizeSource::Statistics);
         if let Some(mut sizes) = sizes
-            && planned.prediction.rounds * graph.get_round_seconds()
-                > MAX_UNCHECKED_COST_RATIO * self.estimate_sizing_seconds(graph)
+            && self.needs_check(planned, graph)
             && let scans = self.list_filtered_scans()
             && self.is_filtered_join(&scans)
             && let Ok(scan_sizes) = self.run_sizing_pass(&scans, catalog, graph).await
         {
             sizes.set_scan_sizes(scan_sizes);
-            let has_corrected_scans = !sizes.confirms_assumptions(&scans);
+            let has_corrected_scans = !sizes.confirms_assumptions();
             *self.known_sizes.lock() = Some(KnownSizes { has_corrected_scans, ..sizes });
             if has_corrected_scans {
                 return Failure::Oversize(Vec::new());
@@ -128,6 +128,11 @@ impl QueryRun<'_> {
         self.request.options.planner.sizing_pass
             && !scans.is_empty()
             && self.request.plan.list_scans().len() > 1
+    }
+
+    fn needs_check(&self, planned: &PlannedQuery, graph: &Graph) -> bool {
+        planned.prediction.rounds * graph.get_round_seconds()
+            > MAX_UNCHECKED_COST_RATIO * self.estimate_sizing_seconds(graph)
     }
 
     fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
