@@ -174,7 +174,8 @@ impl QueryGenerator<'_> {
 
     fn draw_band_width(&mut self, family: Family) -> Option<&'static str> {
         let widths = match family {
-            Family::Integer | Family::Date => ["1", "3", "9"],
+            Family::Integer => ["1", "3", "9"],
+            Family::Date => ["3", "9", "INTERVAL '9 days'"],
             Family::Timestamp => {
                 ["INTERVAL '227 hours'", "INTERVAL '9 days'", "INTERVAL '1 month'"]
             }

@@ -26,6 +26,15 @@ pub fn get_max_magnitude(data_type: &DataType) -> Option<i64> {
     }
 }
 
+/// Whether both count in microseconds, or neither does.
+fn has_same_unit(first: &Expr, second: &Expr) -> bool {
+    use DataType::{Interval, Timestamp, TimestampTz};
+    [first, second]
+        .iter()
+        .map(|expr| matches!(expr.get_type(), Timestamp | TimestampTz | Interval))
+        .all_equal()
+}
+
 /// `minuend - subtrahend + offset`, where `None` is zero.
 #[derive(Clone, Default)]
 struct Difference {
@@ -62,6 +71,12 @@ impl Difference {
                 if value.get_type().is_integer() && expr.get_type().is_integer() =>
             {
                 parse(value)
+            }
+            // A date plus an interval is a timestamp.
+            (Function::Add | Function::Subtract, operands)
+                if !operands.iter().all(|operand| has_same_unit(operand, expr)) =>
+            {
+                None
             }
             (Function::Add, [first, second]) => parse(first)?.add_difference(parse(second)?),
             (Function::Subtract, [first, second]) => {
@@ -112,6 +127,9 @@ impl Constraints {
 
     /// Adds `smaller + gap <= larger`.
     fn add_inequality(&mut self, smaller: &Expr, gap: i64, larger: &Expr) {
+        if !has_same_unit(smaller, larger) {
+            return;
+        }
         let sides = Difference::parse_expr(smaller).zip(Difference::parse_expr(larger));
         let difference =
             sides.and_then(|(smaller, larger)| smaller.add_difference(larger.negate()));
