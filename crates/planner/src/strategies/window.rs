@@ -59,8 +59,11 @@ fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -
     let totals =
         planner.broadcast_rows(&planner.aggregate_partially(rows, group_by, calls), &rows.nodes);
     let join_totals = |totals| {
-        let joined = planner.create_join_candidate(&join, rows, totals, result.profile.clone());
-        planner.estimator.apply_feedback(Candidate { lineage: result.lineage, ..joined })
+        let joined = planner.apply_join(&join, rows, totals);
+        let output =
+            Rc::unwrap_or_clone(planner.select_fields(&joined, result.profile.list_fields()));
+        let (profile, lineage) = (result.profile.clone(), result.lineage);
+        planner.estimator.apply_feedback(Candidate { profile, lineage, ..output })
     };
     totals.iter().map(join_totals).collect()
 }
