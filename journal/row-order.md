@@ -38,3 +38,9 @@ queries on d0c88f3 (seeds 101 to 106).
 - The generator's first version had `GROUP BY k ORDER BY k DESC` over rows sorted by `k`, and 3 of
   3,189 answers differed. PostgreSQL sorts those rows again, with an unstable sort. The generator now
   tests ties only where the input is already in the sort's order.
+- The oracle first isolated each ordered query in a `MATERIALIZED` CTE, and 8 of 101,563 answers differed.
+  All had a scalar subquery in such a CTE that references only an enclosing query. In those that we
+  worked through, PostgreSQL 15.18 had kept the subquery's first value. The oracle now uses `OFFSET 0`
+  and a test of the whole row.
+- Row ids in a subquery's order looked like the target of an `UPDATE` or `DELETE`, which was then refused.
+  The binder now traces the modified row ids to their own scan.
