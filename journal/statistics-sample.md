@@ -39,3 +39,7 @@ trip to the farthest scanned node. It held for all 447 answered first runs.
 
 80% of predicted times are within 3x. The worst underestimates are network time, such as 0.05 s
 predicted for 1,517 measured rounds, so other CPU constants would not repair them.
+
+## Replaced
+
+The [sizing pass](sizing-pass.md) has replaced the sample.
