@@ -37,7 +37,7 @@ pub(crate) fn list_newer_publications(
     let newer_entries = entries.iter().filter(|(id, entry)| match versions.get(id) {
         Some(&version) => entry.publication.version > version,
         None => {
-            entry.get_definition().is_none_or(IndexDefinition::is_domain)
+            (entry.get_definition().is_none_or(IndexDefinition::is_domain) || entry.is_in_use())
                 && !matches!(entry.publication.content, Content::OversizeIndex)
         }
     });

@@ -43,7 +43,7 @@ pub struct RefreshRequest {
 pub enum Urgency {
     /// A statement waits for the result.
     Awaited,
-    /// A build uses only the capacity that queries leave. The refresh is skipped while a home is
+    /// A first build uses only the capacity that queries leave. The refresh is skipped while a home is
     /// unavailable: if both sides of a partition moved to new epochs, its end would need a build.
     Background,
 }
@@ -209,16 +209,14 @@ async fn refresh_subject(
     let is_index = matches!(subject, Subject::Index(_));
     let _slot =
         if is_index { None } else { Some(metadata.refreshes.statistics_slots.acquire().await) };
-    let create_retrier = |base: Option<Version>| {
-        let priority = match request.urgency {
-            Urgency::Background if is_index && base.is_none() => {
-                node.job_ids.get_background_priority()
-            }
-            _ => node.job_ids.get_refresh_priority(),
-        };
-        Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default())
+    // Queries depend on an index that exists. Their plans without it could starve its new build.
+    let priority = match request.urgency {
+        Urgency::Background if is_index && stale.is_none() => {
+            node.job_ids.get_background_priority()
+        }
+        _ => node.job_ids.get_refresh_priority(),
     };
-    let mut retrier = create_retrier(base);
+    let mut retrier = Retrier::new(node.clone(), priority, RETRY_LIMITS, Default::default());
     loop {
         let version = Version { generation, tag: node.draw_random().to_le_bytes() };
         let task = base.map_or(Task::Compute, |base| Task::Fold { base });
@@ -232,16 +230,9 @@ async fn refresh_subject(
             Err(failure) => failure,
         };
         match retrier.prepare_retry(failure).await {
-            Ok(Some(Stale::PendingKeys { .. })) => {
-                base = next_base.take();
-                retrier = create_retrier(base);
-            }
+            Ok(Some(Stale::PendingKeys { .. })) => base = next_base.take(),
             Ok(_) => {}
-            Err(error)
-                if matches!(error.state, SqlState::OUT_OF_MEMORY | SqlState::LIMIT_EXCEEDED)
-                    && is_index
-                    && stale.is_none() =>
-            {
+            Err(error) if stale.is_none() && is_oversize(subject, &error) => {
                 let publication = Publication { version, content: Content::OversizeIndex };
                 metadata.store_publication(subject, publication.clone(), None);
                 return Ok(publication);
@@ -249,6 +240,13 @@ async fn refresh_subject(
             Err(error) => return Err(error),
         }
     }
+}
+
+/// A timeout may be due to load, so it rules out only a domain: queries can still build pairs.
+fn is_oversize(subject: &Subject, error: &Error) -> bool {
+    let Subject::Index(definition) = subject else { return false };
+    error.state == SqlState::OUT_OF_MEMORY
+        || (error.state == SqlState::LIMIT_EXCEEDED && definition.is_domain())
 }
 
 /// Fills this node's empty directory of the epoch `version`, in one attempt.

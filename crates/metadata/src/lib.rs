@@ -113,6 +113,8 @@ struct Entry {
     /// `None` for an index, and if this node took no part in the refresh.
     own_rows: Option<DescribedRows>,
     last_use_time: Instant,
+    /// Whether a query has used the index on this node.
+    was_used: bool,
     /// For each set of sides, how many of the latest queries, without a gap, guessed the holders of a key wrongly.
     patch_counts: BTreeMap<Sides, u32>,
     /// When a query or a refresh last found a pending key with several holders.
@@ -122,12 +124,18 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_in_use(&self) -> bool {
+        const USE_PERIOD: std::time::Duration = std::time::Duration::from_secs(3600);
+        self.was_used && self.last_use_time.elapsed() < USE_PERIOD
+    }
+
     fn new(subject: Subject, publication: Publication, own_rows: Option<DescribedRows>) -> Self {
         Self {
             subject: Arc::new(subject),
             publication,
             own_rows,
             last_use_time: Instant::now(),
+            was_used: false,
             patch_counts: BTreeMap::new(),
             last_sharing_time: None,
             last_refresh_time: Instant::now(),
@@ -204,7 +212,7 @@ impl Metadata {
     /// Keeps `subject` from being evicted.
     fn record_use(&self, subject: SubjectId, sides: Sides, is_patched: bool) {
         if let Some(entry) = self.entries.lock().get_mut(&subject) {
-            entry.last_use_time = Instant::now();
+            (entry.last_use_time, entry.was_used) = (Instant::now(), true);
             let count = entry.patch_counts.remove(&sides).unwrap_or(0);
             entry.patch_counts.extend(is_patched.then_some((sides, count.saturating_add(1))));
         }
@@ -225,7 +233,7 @@ impl Metadata {
         let mut entry = Entry::new(subject.clone(), publication, own_rows);
         let mut entries = self.entries.lock();
         if let Some(previous) = entries.get(&id) {
-            entry.last_use_time = previous.last_use_time;
+            (entry.last_use_time, entry.was_used) = (previous.last_use_time, previous.was_used);
             entry.last_sharing_time = previous.last_sharing_time;
             entry.patch_counts.clone_from(&previous.patch_counts);
         }

@@ -112,7 +112,16 @@ impl QueryRun<'_> {
             && indexes.iter().all(|index| Some(index.definition.compute_id()) != stale)
             && let Ok(duration) = Duration::try_from_secs_f64(planned.prediction.seconds)
         {
-            sleep(duration.saturating_sub(start_time.elapsed())).await;
+            // The plan shares its links with the running queries, which may have abandoned their waits too.
+            let estimate_duration = || {
+                let work = Duration::from_secs_f64(
+                    planned.prediction.work_seconds.min(duration.as_secs_f64()),
+                );
+                duration.saturating_add(work.saturating_mul(self.node.count_running_ranks() as u32))
+            };
+            while start_time.elapsed() < estimate_duration() {
+                sleep(estimate_duration().saturating_sub(start_time.elapsed())).await;
+            }
             return planned;
         }
         pending().await
