@@ -83,3 +83,6 @@ not validated by content.
 
 - A node with NULL in another column of the domain waited for a partner's NULL group, which was never sent. The differential test
   found it in one query of 150; the simulation, which has no NULL keys, did not.
+- A column joined a domain while few nodes had its values, and then gained the same values on every node. Each of those nodes counted
+  the keys as widespread in all columns of the domain, so the planner gave up the index, and joins saturated the links. The history
+  test found it. A node now counts only the columns in which it holds a key, and such a column leaves the domain.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cutwise_algebra::HolderStatistics;
 use cutwise_types::{NodeId, NodeSet};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{HolderMap, Holders, KnownKeys, NULL_CODE, Side, Sides};
@@ -66,16 +67,24 @@ impl IndexSummary {
         map: &HolderMap,
         count_hops: impl Fn(NodeId) -> u32,
     ) -> Self {
+        // The rank may hold a widespread key on fewer sides than its entry has.
+        let widespread = map.map_lists(|holders| {
+            (!holders.get_widespread_sides().is_empty()).then(|| holders.clone())
+        });
+        let widespread_counts = (known.find_known(&widespread.to_key_set(Sides::ALL)).iter())
+            .filter_map(|(code, sides)| Some((sides, widespread.get(code)?.get_widespread_sides())))
+            .counts();
         let summarize_source = |source: Side| {
             let key_count = known.count_keys(source);
             let mut row = vec![HolderStatistics { key_count, ..Default::default() }; side_count];
             let mut partners = vec![NodeSet::new(); side_count];
+            for (&(own_sides, sides), &key_count) in &widespread_counts {
+                for target in sides.iter().filter(|_| own_sides.contains(source)) {
+                    row[target.0].widespread_key_count += key_count as u64;
+                }
+            }
             for (holders, key_count) in map.iterate_lists() {
-                if holders.is_widespread_on(source) {
-                    for target in holders.get_widespread_sides().iter() {
-                        row[target.0].widespread_key_count += key_count;
-                    }
-                } else if holders.iterate_side(source).any(|holder| holder == rank) {
+                if holders.iterate_side(source).any(|holder| holder == rank) {
                     for &(partner, sides) in holders.get_listed_holders() {
                         for target in sides.iter().filter(|_| partner != rank) {
                             row[target.0].transfer_count += key_count;

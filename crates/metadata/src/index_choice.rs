@@ -105,16 +105,22 @@ consults_null: plan.contains_operator(&|operator| {
     }
 
     /// Returns the index that replaces the domains which overlap `sources`, or `None` if one of them
-    /// has all `sources` and no later one has any.
+    /// has all `sources`, no further column that makes its keys widespread, and no successor.
     pub(crate) fn define_domain(&self, sources: Vec<KeySource>) -> Option<IndexDefinition> {
         let required = IndexDefinition::for_domain(sources.clone(), 0);
         let entries = self.entries.lock();
-        let definitions = entries.values().filter_map(Entry::get_definition);
-        let latest = definitions
-            .filter(|definition| definition.is_domain() && definition.shares_source(&required))
-            .max_by_key(|definition| definition.get_generation());
-        let generation = latest.map_or(0, IndexDefinition::get_generation) + 1;
-        let is_missing = latest.is_none_or(|latest| latest.find_sides(&required).is_none());
+        let latest = (entries.values().filter_map(|entry| Some((entry.get_definition()?, entry))))
+            .filter(|(definition, _)| definition.is_domain() && definition.shares_source(&required))
+            .max_by_key(|(definition, _)| definition.get_generation());
+        let generation = latest.map_or(0, |(definition, _)| definition.get_generation()) + 1;
+        let is_missing = latest.is_none_or(|(definition, entry)| {
+            let Some(sides) = definition.find_sides(&required) else { return true };
+            let Some((_, summary)) = entry.get_index() else { return false };
+            definition.iterate_sources(Sides::ALL - sides).any(|(side, _)| {
+                let statistics = summary.get_statistics(side, side);
+                2 * statistics.widespread_key_count > statistics.key_count
+            })
+        });
         is_missing.then(|| IndexDefinition::for_domain(sources, generation))
     }
 }

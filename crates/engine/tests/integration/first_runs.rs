@@ -186,3 +186,22 @@ async fn new_holder_of_null_or_of_a_widespread_key_costs_no_round_trip() {
         assert!(rounds < quiet_rounds + 10.0, "{key}: {rounds} rounds, {quiet_rounds} before");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn column_that_becomes_widespread_does_not_spoil_its_domain() {
+    let cluster = start_ring(20).await;
+    let insert = "SET cutwise.scope = 'local'; DELETE FROM alarms;
+        INSERT INTO alarms SELECT i * i * 7919 % 2147483647, 1 FROM generate_series(0::bigint, 1199) AS i";
+    for node in (0..20).map(NodeId) {
+        cluster.run_sql(node, insert).await.unwrap();
+    }
+    let query = "SELECT count(*) FROM readings JOIN meters ON meter = id WHERE energy + model >= 0";
+    let mut byte_counts = Vec::new();
+    for seconds in [15, 120] {
+        sleep(Duration::from_secs(seconds)).await;
+        let record = check_query(&cluster, query, 48_000).await;
+        byte_counts.push(record.planned.as_ref().unwrap().prediction.busiest_link_bytes);
+        assert!(is_prepared(record), "after {seconds} s");
+    }
+    assert!(byte_counts[0] < 20_000.0 && byte_counts[1] < 2000.0, "{byte_counts:?}");
+}
