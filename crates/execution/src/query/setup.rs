@@ -24,8 +24,9 @@ use crate::executor::ExecutorState;
 /// A shape is expected to run this many more times for each time that it has run.
 const EXPECTED_RUN_RATIO: u32 = 15;
 const MAX_EXPECTED_RUN_COUNT: u32 = 150;
-/// A shape is planned for later queries at most this often.
+/// A shape is planned for later queries at most this often. The interval doubles with each run.
 const MIN_PLANNING_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_DOUBLING_COUNT: u32 = 6;
 /// A smaller predicted gain is within the error of the estimates.
 const MAX_TIME_SHARE: f64 = 0.9;
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
@@ -61,7 +62,9 @@ pub(crate) fn start_background_setup(
     let mut shapes = executor.background_setups.shapes.lock();
     let runs = shapes.get_or_insert_mut(compute_shape(&request.plan), ShapeRuns::default);
     runs.run_count = runs.run_count.saturating_add(1);
-    if runs.planning_time.is_some_and(|time| time.elapsed() < MIN_PLANNING_INTERVAL) {
+    let interval =
+        MIN_PLANNING_INTERVAL * (1 << runs.run_count.saturating_sub(2).min(MAX_DOUBLING_COUNT));
+    if runs.planning_time.is_some_and(|time| time.elapsed() < interval) {
         return;
     }
     runs.planning_time = Some(Instant::now());
