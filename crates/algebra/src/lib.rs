@@ -7,6 +7,7 @@ mod display;
 mod exchange;
 mod marginals;
 mod plan;
+mod range_condition;
 mod representation;
 mod statistics;
 mod traversal;
@@ -22,6 +23,7 @@ pub use marginals::{FactorChanges, FactorSource, InferenceArguments, Marginals};
 pub use plan::{
     Aggregate, Join, JoinKey, JoinKind, Plan, Recursive, RelationId, Scan, ScanColumn, SortKey,
 };
+pub use range_condition::RangeCondition;
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{
     ColumnSize, ColumnStatistics, HolderStatistics, ScanSize, Statistics, TableStatistics,

@@ -4,6 +4,7 @@
 //! joins, and normalizes the result into the form that the planner consumes.
 
 mod access;
+mod as_of;
 mod binder;
 mod context;
 mod decorrelate;

@@ -22,6 +22,7 @@ mod other_histories;
 mod outages;
 mod overload;
 mod privileges;
+mod range_joins;
 mod readable_nodes;
 mod replica_changes;
 mod retention;

@@ -8,6 +8,7 @@ mod estimate;
 mod pair_limit;
 mod payload;
 mod probe;
+mod range_index;
 mod residual;
 mod table;
 
@@ -17,6 +18,7 @@ use cutwise_types::{Batch, Result};
 use estimate::estimate_row_counts;
 use pair_limit::PairLimit;
 use probe::Prober;
+use range_index::RangeIndex;
 use table::JoinTable;
 
 use crate::LocalContext;
@@ -157,10 +159,16 @@ impl<'a> HashJoin<'a> {
         let mut table = JoinTable::new(&build_keys, movable_rows);
         context.resize_reservation(&mut reservation, build_rows.estimate_bytes())?;
         let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
+        let (mut ranges, _range_reservation) = prober.build_range_index(&table).unzip();
+        // The limit counts the pairs of equal keys, of which a search between two bounds visits few.
+        let is_limited = !ranges.as_ref().is_some_and(RangeIndex::has_two_bounds);
         let mut pair_limit = PairLimit::new(join, estimates[probe_side as usize], context);
         try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
-            if pair_limit.record_rows(chunk.row_count, || table.count_repeated_matches(&key_ids)) {
+            if is_limited
+                && pair_limit
+                    .record_rows(chunk.row_count, || table.count_repeated_matches(&key_ids))
+            {
                 let context = &LocalContext { profiler: None, ..context.clone() };
                 let produce_rows =
                     |sink: &mut Sink<'_>| probe_input.stream(context, &probe_filters, sink);
@@ -170,7 +178,7 @@ impl<'a> HashJoin<'a> {
                     Ok(table.count_repeated_matches(&key_ids))
                 })?;
             }
-            prober.probe_chunk(&table, &chunk, &key_ids, sink)
+            prober.probe_chunk(&table, ranges.as_mut(), &chunk, &key_ids, sink)
         }));
         prober.finish(sink)
     }

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Join, JoinKind};
 use cutwise_expression::ColumnId;
+use cutwise_runtime::Reservation;
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
 
 use super::payload::Payload;
+use super::range_index::{Cursor, RANGE_INDEX_BYTES_PER_ROW, RangeIndex};
 use super::residual::{Residual, ResidualInputs};
 use super::{JoinTable, Side};
 use crate::LocalContext;
@@ -86,9 +88,23 @@ impl<'a> Prober<'a> {
         }
     }
 
+    /// Returns `None` if the join has no inequality to search, or no memory for the index.
+    pub fn build_range_index(&self, table: &JoinTable) -> Option<(RangeIndex<'a>, Reservation)> {
+        let build_columns = &self.columns[self.build_side as usize];
+        let conditions =
+            RangeIndex::choose_conditions(self.join.residual.as_ref()?, build_columns)?;
+        let (offsets, rows) = table.get_repeated_keys()?;
+        let reservation =
+            self.context.reserve_memory(RANGE_INDEX_BYTES_PER_ROW * rows.len()).ok()?;
+        let inputs =
+            ResidualInputs { build_columns, build_rows: self.build_rows, probe_columns: &[] };
+        Some((RangeIndex::new(conditions, &inputs, offsets, rows)?, reservation))
+    }
+
     pub fn probe_chunk(
         &mut self,
         table: &JoinTable,
+        ranges: Option<&mut RangeIndex<'_>>,
         chunk: &Batch,
         key_ids: &[u32],
         sink: &mut Sink<'_>,
@@ -103,6 +119,8 @@ impl<'a> Prober<'a> {
         };
         if let Some(build_rows) = table.find_unique_rows(list_matched_ids) {
             try_continue!(self.match_pairs(chunk, Pairs { probe_rows, build_rows }, sink));
+        } else if let Some(ranges) = ranges {
+            try_continue!(self.match_ranges(ranges, chunk, &probe_rows, key_ids, sink));
         } else if self.join.kind.outputs_right_columns() {
             try_continue!(self.match_candidates(chunk, &probe_rows, &get_candidates, sink));
         } else if self.join.residual.is_none() {
@@ -150,6 +168,68 @@ impl<'a> Prober<'a> {
                 !self.is_probe_matched[row as usize] && get_candidates(row).len() > range.end
             });
             range = range.end..2 * range.end + 1;
+        }
+        Ok(Flow::Continue(()))
+    }
+
+    /// Pairs each of `probe_rows` with the candidates in its range. A left probe row that needs only
+    /// one match takes them in rounds of doubling length.
+    fn match_ranges(
+        &mut self,
+        ranges: &mut RangeIndex<'_>,
+        chunk: &Batch,
+        probe_rows: &[u32],
+        key_ids: &[u32],
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        let (is_existential, is_build_left) =
+            (!self.join.kind.outputs_right_columns(), self.build_side == Side::Left);
+        let bounds =
+            ranges.encode_bounds(&self.columns[self.build_side.get_opposite() as usize], chunk);
+        let mut quota = if is_existential && !is_build_left { 1 } else { usize::MAX };
+        let (mut pairs, mut unfinished) = (Pairs::default(), Vec::new());
+        for &row in probe_rows {
+            if is_existential && is_build_left {
+                ranges.skip_matched_rows(key_ids[row as usize], &self.is_build_matched);
+            }
+            let mut cursor = ranges.open_cursor(row, key_ids[row as usize], &bounds);
+            let candidates = std::iter::from_fn(|| ranges.take_candidate(&mut cursor, &bounds));
+            try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
+            unfinished.extend(Some(cursor).filter(Cursor::has_entries));
+        }
+        loop {
+            try_continue!(self.match_pairs(chunk, std::mem::take(&mut pairs), sink));
+            unfinished.retain(|cursor| {
+                cursor.has_entries() && !self.is_probe_matched[cursor.probe_row as usize]
+            });
+            if unfinished.is_empty() {
+                return Ok(Flow::Continue(()));
+            }
+            quota *= 2;
+            for cursor in &mut unfinished {
+                let row = cursor.probe_row;
+                let candidates = std::iter::from_fn(|| ranges.take_candidate(cursor, &bounds));
+                try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
+            }
+        }
+    }
+
+    /// Matches and empties `pairs` whenever they fill a chunk.
+    #[inline(always)]
+    fn add_pairs(
+        &mut self,
+        chunk: &Batch,
+        probe_row: u32,
+        build_rows: impl Iterator<Item = u32>,
+        pairs: &mut Pairs,
+        sink: &mut Sink<'_>,
+    ) -> Result<Flow> {
+        for build_row in build_rows {
+            pairs.probe_rows.push(probe_row);
+            pairs.build_rows.push(build_row);
+            if pairs.build_rows.len() == CHUNK_ROW_COUNT {
+                try_continue!(self.match_pairs(chunk, std::mem::take(pairs), sink));
+            }
         }
         Ok(Flow::Continue(()))
     }

@@ -110,14 +110,15 @@ impl JoinTable {
 
     /// Counts the build rows that have each of `key_ids`. Returns zero if the keys are unique.
     pub fn count_repeated_matches(&self, key_ids: &[u32]) -> u64 {
-        match &self.layout {
-            RowLayout::Grouped { rows, .. } if self.keys.key_count() < rows.len() => key_ids
-                .iter()
-                .filter(|&&id| id != ABSENT)
-                .map(|&id| self.get_rows(id).len() as u64)
-                .sum(),
-            _ => 0,
-        }
+        let counts =
+            key_ids.iter().filter(|&&id| id != ABSENT).map(|&id| self.get_rows(id).len() as u64);
+        self.get_repeated_keys().map_or(0, |_| counts.sum())
+    }
+
+    /// Returns the fields of [`RowLayout::Grouped`], or `None` if the keys are unique.
+    pub fn get_repeated_keys(&self) -> Option<(&[u32], &[u32])> {
+        let RowLayout::Grouped { offsets, rows } = &self.layout else { return None };
+        (self.keys.key_count() < rows.len()).then_some((offsets, rows))
     }
 
     /// Returns the build rows, at least one, that have the key. The keys must not be unique.

@@ -1,6 +1,6 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
-use cutwise_algebra::{Aggregate, Join, Plan};
+use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
 
 use crate::candidate::Candidate;
 use crate::estimation::profile::{ColumnProfile, Profile};
@@ -110,8 +110,14 @@ impl CpuModel {
         });
         let key_seconds = join.keys.len() as f64 * estimate_lookup_seconds(build_count)
             + count_texts_without_dictionary(probe_keys) * TEXT_LOOKUP_SECONDS;
-        let pair_count = match join.residual {
-            Some(_) if join.keys.is_empty() => build_count * probe_count,
+        let is_build_column = |id| inputs[0].find_column(id).is_some();
+        let pair_count = match &join.residual {
+            Some(residual)
+                if join.keys.is_empty()
+                    && RangeCondition::list_conditions(residual, &is_build_column).is_empty() =>
+            {
+                build_count * probe_count
+            }
             Some(_) => 3.0 * output.get_largest_row_count(),
             None => 0.0,
         };

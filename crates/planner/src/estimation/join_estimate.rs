@@ -4,6 +4,7 @@ use cutwise_algebra::{Join, JoinKey, JoinKind, has_distinguishable_equal_values}
 use cutwise_expression::{Expr, Field};
 use cutwise_types::DataType;
 
+use crate::estimation::period_join::estimate_period;
 use crate::estimation::profile::{ColumnProfile, Origin, Profile, UNIQUE_RATIO};
 use crate::estimation::tuple_count::{Determinant, TupleCount};
 
@@ -176,7 +177,10 @@ impl Profile {
                     column.estimate.is_nearly_unique &= is_left_key_unique;
                     column.update_counts(|count| count.local = count.local.min(local_match_count));
                 }
-                profile.append_matches(matches, join, self.row_count, fanout);
+                let period = estimate_period(join, [self, right], &key_match);
+                let (share, join) =
+                    period.as_ref().map_or((1.0, join), |(share, rest)| (*share, rest));
+                profile.append_matches(matches, join, self.row_count, fanout * share);
             }
         }
         profile

@@ -7,6 +7,7 @@ mod locality;
 pub mod match_factors;
 pub mod measured_scans;
 pub mod message_size;
+mod period_join;
 pub mod profile;
 pub mod reduction;
 pub mod scan_profile;

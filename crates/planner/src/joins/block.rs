@@ -198,9 +198,17 @@ impl<'a> Block<'a> {
             return self.compute_in_atom(atom, expr).to_expr();
         }
         let Expr::Call { function, arguments, data_type } = expr else { return expr };
-        let arguments =
-            arguments.into_iter().map(|argument| self.localize_expr(argument)).collect();
-        Expr::call(function, arguments, data_type)
+        // A join can search `end IS NULL OR time < end` only while both terms name the same column.
+        let is_compared = |value: &Expr| {
+            arguments.iter().any(|other| matches!(other.as_call(), Some((test, operands)) if test.is_comparison() && operands.contains(value)))
+        };
+        let localized = arguments.iter().map(|argument| match argument.as_call() {
+            Some((Function::IsNull, [value])) if is_compared(value) => {
+                Expr::predicate(Function::IsNull, vec![self.localize_expr(value.clone())])
+            }
+            _ => self.localize_expr(argument.clone()),
+        });
+        Expr::call(function, localized.collect(), data_type)
     }
 
     pub fn list_atoms(&self, fields: &[Field]) -> AtomSet {

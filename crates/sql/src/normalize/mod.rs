@@ -13,6 +13,7 @@ mod constraints;
 mod differences;
 mod disjunctive_joins;
 mod exact_product;
+mod existential_ranges;
 mod inline_projections;
 mod node_lists;
 mod prune_columns;
@@ -53,6 +54,7 @@ pub fn normalize_plan(
             plan = disjunctive_joins::expand_disjunctive_joins(factory, plan)?;
             plan = bounds::derive_bounds(plan)
                 .rewrite_bottom_up(&mut calendar_joins::derive_calendar_key);
+            plan = existential_ranges::reduce_existential_ranges(factory, plan);
         }
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);
     }
