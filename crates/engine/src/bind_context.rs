@@ -11,7 +11,9 @@ use cutwise_sql::{
     BindContext, CatalogFunction, CatalogObject, CatalogRelation, Description, ObjectKind,
     OutputColumn, ParsedStatement, Privilege,
 };
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone};
+use cutwise_types::{
+    Batch, Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema, TimeZone,
+};
 use parking_lot::Mutex;
 
 use crate::Node;
@@ -146,8 +148,8 @@ impl BindContext for SessionContext {
         Err(Error::new(SqlState::UNAVAILABLE, message))
     }
 
-    fn record_pruned_homes(&self, homes: &NodeSet) {
-        self.node_selection.record_pruned_homes(homes);
+    fn record_pruned_homes(&self, table: TableId, homes: &NodeSet) {
+        self.node_selection.record_pruned_homes(table, homes);
     }
 
     fn evaluate_constant_plan(&self, plan: &Plan) -> Result<Batch> {

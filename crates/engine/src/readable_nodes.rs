@@ -4,13 +4,15 @@
 //! answer, the statement is bound again with the new state, as if it had been submitted then.
 //! That includes a reachable node without a current copy, such as one with a write in doubt.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use cutwise_catalog::CatalogSnapshot;
 use cutwise_execution::{QueryRequest, format_node_names};
 use cutwise_topology::Topology;
 use cutwise_transport::LinkState;
-use cutwise_types::{Error, NodeSet, SqlState};
+use cutwise_types::{Error, NodeSet, SqlState, TableId};
 use parking_lot::Mutex;
 
 use crate::Node;
@@ -23,6 +25,7 @@ const UNAVAILABLE_HOME_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeSelection {
     link_state: OnceLock<Arc<LinkState>>,
     pruned_homes: Mutex<NodeSet>,
+    pruned_tables: Mutex<BTreeSet<TableId>>,
     /// The reachable homes that earlier runs of the statement could not read.
     excluded_homes: NodeSet,
     /// Set when the statement must start again.
@@ -38,7 +41,8 @@ impl NodeSelection {
         self.link_state.get_or_init(|| node.mesh.get_link_state())
     }
 
-    pub fn record_pruned_homes(&self, homes: &NodeSet) {
+    pub fn record_pruned_homes(&self, table: TableId, homes: &NodeSet) {
+        self.pruned_tables.lock().insert(table);
         self.pruned_homes.lock().extend(homes.iter());
     }
 
@@ -100,6 +104,27 @@ impl NodeSelection {
                 format!("{names} became unreadable during the statement"),
             )
         }
+    }
+
+    /// Fails if fragments were pruned while no node was readable, as just after a blackout.
+    pub fn check_any_node_readable(&self, catalog: &CatalogSnapshot) -> Result<(), Error> {
+        let (homes, tables) = (self.pruned_homes.lock(), self.pruned_tables.lock());
+        if homes.is_empty()
+            || self
+                .link_state
+                .get()
+                .is_none_or(|state| !self.list_selectable_nodes(state).is_empty())
+        {
+            return Ok(());
+        }
+        let names =
+            tables.iter().filter_map(|&id| Some(catalog.get_table_by_id(id)?.name.as_str()));
+        let message = format!(
+            "no node is readable, so no current copy of the fragments of {} on {} was reachable",
+            Vec::from_iter(names).join(", "),
+            format_node_names(&catalog.topology, &homes)
+        );
+        Err(Error::new(SqlState::UNAVAILABLE, message))
     }
 
     /// Returns the notice that names the unreadable nodes that the statement left out.

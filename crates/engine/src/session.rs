@@ -22,12 +22,14 @@ use crate::result::check_local_times;
 use crate::routing::Binding;
 use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
+    UNAVAILABLE_TIMEOUT,
 };
 use crate::temporary_tables::TemporaryTables;
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
 const MAX_ATTEMPT_COUNT: usize = 5;
+const READABLE_NODE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a statement may start again because a node that it selected became unreadable.
 const MAX_RESTART_COUNT: usize = 32;
 
@@ -236,8 +238,19 @@ impl Session {
     ) -> Result<Outcome> {
         let mut restart_count = 0;
         self.excluded_homes = NodeSet::new();
+        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
         loop {
-            let statement = self.bind_command(command, parameters).await?;
+            let statement = self.bind_command(command, parameters).await;
+            if let Err(error) = self.node_selection.check_any_node_readable(&self.bound_catalog) {
+                self.node_selection = Arc::default();
+                if Instant::now() >= deadline {
+                    return Err(error);
+                }
+                self.excluded_homes = NodeSet::new();
+                tokio::time::sleep(READABLE_NODE_POLL_INTERVAL).await;
+                continue;
+            }
+            let statement = statement?;
             if let Some(description) = &command.description {
                 description.check_result_types(&statement)?;
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_expression::Expr;
 use cutwise_types::{
-    Batch, DataType, Error, NodeId, NodeSet, Result, SqlState, TableSchema, TimeZone, Value,
-    ViewEnvironment,
+    Batch, DataType, Error, NodeId, NodeSet, Result, SqlState, TableId, TableSchema, TimeZone,
+    Value, ViewEnvironment,
 };
 
 use crate::{CatalogFunction, OutputColumn, ParsedStatement, Privilege, Statement};
@@ -40,8 +40,8 @@ pub trait BindContext {
         Ok(())
     }
 
-    /// Reports `homes`, whose fragments of some table a predicate on `cutwise_node` excludes.
-    fn record_pruned_homes(&self, _homes: &NodeSet) {}
+    /// Reports `homes`, whose fragments of `table` a predicate on `cutwise_node` excludes.
+    fn record_pruned_homes(&self, _table: TableId, _homes: &NodeSet) {}
 
     /// Returns the rows of `plan`, which reads no fragment.
     fn evaluate_constant_plan(&self, _plan: &Plan) -> Result<Batch> {

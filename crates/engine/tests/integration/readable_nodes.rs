@@ -135,3 +135,15 @@ async fn reachable_home_with_a_write_in_doubt_is_left_out() {
         "SELECT sum(kw) FROM readings JOIN cutwise.nodes ON node = cutwise_node WHERE is_reachable";
     assert!(run_statement(&mut session, text).await.starts_with("57P03"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn statement_waits_while_no_node_is_readable() {
+    let topology = Topology::from_pairs(2, &[(0, 1)]).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    (0..2).for_each(|index| cluster.crash_node(NodeId(index)));
+    cluster.start_node(NodeId(0)).await.unwrap();
+    let text = "0: SELECT count(*) FROM readings WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)";
+    check_script(&cluster, &format!("{text} => 57P03 fragments of readings on s000, s001")).await;
+    cluster.start_node(NodeId(1)).await.unwrap();
+    check_script(&cluster, &format!("{text} => [0]")).await;
+}

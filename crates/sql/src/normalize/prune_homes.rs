@@ -34,7 +34,7 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
         else {
             return true;
         };
-        context.record_pruned_homes(&scan.homes.difference(&homes));
+        context.record_pruned_homes(scan.table, &scan.homes.difference(&homes));
         scan.homes = homes;
         !is_exact
     });
