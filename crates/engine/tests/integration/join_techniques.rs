@@ -201,3 +201,25 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
         check_equivalent_cost(&cluster, &query, &equivalent).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unmatched_keys_of_a_fragmented_left_input_form_one_group_each() {
+    let cluster = start_loaded_cluster().await;
+    cluster.run_sql(NodeId(0), "CREATE TABLE assets (asset BIGINT, cost BIGINT)").await.unwrap();
+    for node in 0..NODE_COUNT {
+        let sql = format!(
+            "INSERT INTO assets SELECT {node} * 1000000000::bigint + i * i, i * i * i % 999983
+            FROM generate_series(0::bigint, 19999) i"
+        );
+        cluster.run_sql(NodeId(node), &sql).await.unwrap();
+    }
+    cluster.run_sql(NodeId(0), "ANALYZE").await.unwrap();
+    // The key is computed, and is NULL in one row of each node.
+    let query = "SELECT count(*), sum(median) FROM (
+        SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY cost) AS median
+        FROM (SELECT CASE WHEN cost > 0 THEN asset + cost % 1000 END AS asset, cost FROM assets) t
+        WHERE NOT EXISTS (SELECT FROM assets a WHERE a.asset = t.asset AND a.cost < 50000)
+        GROUP BY asset) medians";
+    let fetch_rows = async |sql| cluster.run_sql(NodeId(0), sql).await.unwrap().format_rows();
+    assert_eq!(fetch_rows(query).await, fetch_rows("SELECT 119947, 59713771056").await);
+}

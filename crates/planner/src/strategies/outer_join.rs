@@ -51,7 +51,7 @@ pub fn join_at_right(
 }
 
 /// Moves each row of `left` to one node on which `right` has its key. The other rows stay, so the
-/// result is partitioned by `key.left`. Returns `None` unless only `right` has that key in place.
+/// result is partitioned by `key.left` only if `left` is on one node. Otherwise returns `None`.
 pub fn relocate_rows(
     planner: &Planner,
     left: &Rc<Candidate>,
@@ -60,11 +60,8 @@ pub fn relocate_rows(
 ) -> Option<Rc<Candidate>> {
     let (left_column, column) = (key.left.as_column()?, key.right.as_column()?);
     let origin = right.profile.get_origin(&key.right);
-    let is_in_place = left.nodes.len() > 1
-        && (left.profile.get_origin(&key.left) != Origin::Unknown
-            || left.profile.partitioner.is_some());
     if key.nulls_equal
-        || is_in_place
+        || left.nodes.len() > 1
         || !matches!(origin, Origin::Stored { .. })
         || !should_keep_in_place(planner, right)
     {
