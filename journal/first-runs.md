@@ -25,6 +25,14 @@ the rewrites that landed beside this work, so these are not the gains of this wo
 The 16-node runs are `run.py --nodes 16 --rows 2000000 --max-reference 1`, two at a time on 8 cores, before the directory below
 existed. Background work ended 16 s and 34 s after the start, against 9 s.
 
+`benchmarks/reference.sh 32 500000 --scenario shapes,peak`, one run of each build, all three at once on 8 cores:
+
+| Build | Slowest first run | Peak p50 and p99 | Load class at peak | Write p99 | CPU time |
+| --- | --- | --- | --- | --- | --- |
+| d0c88f3 | 0.69 s | 0.16 s, 0.54 s | 0.26 s | 128 ms | 49.0 s |
+| Domains, the setup rule and the guess | 1.18 s | 0.15 s, 0.36 s | 0.18 s | 140 ms | 52.5 s |
+| Also the directory and the corrected price of a lookup | 0.55 s | 0.14 s, 0.34 s | 0.16 s | 139 ms | 51.0 s |
+
 ## Finding domains
 
 [holder-index.md](holder-index.md) rejected one index for all joined columns, because a registry makes every key shared.
@@ -86,3 +94,4 @@ not validated by content.
 - A column joined a domain while few nodes had its values, and then gained the same values on every node. Each of those nodes counted
   the keys as widespread in all columns of the domain, so the planner gave up the index, and joins saturated the links. The history
   test found it. A node now counts only the columns in which it holds a key, and such a column leaves the domain.
+  Under the churn schedule on 24 nodes, the share of required queries that succeed went from 68% to 100%.
