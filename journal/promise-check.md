@@ -225,3 +225,61 @@ A model that wrote none of these changes reviewed them.
 | The overload test turns the content cache off | Yes. Its repeated query would otherwise load no link. The burst in `lifecycle` runs with the cache |
 | A silent crash may cost 1.4 s instead of 2.3 s | Stricter |
 | Three upsert tests name their fragment; 8 voters; the word "administrator"; the storage harness answers quorum reads | Yes. They follow documented changes, and other expected values are the same |
+
+## Routed writes, readable nodes and forced recovery
+
+These features had no fault test from the client's side, and three 8-core machines were available instead of 65.
+
+| Option | Assessment |
+| --- | --- |
+| Route a share of the existing writes | A write across a partition waits 10 s, and would starve the local writes that `partition` and `handover` measure. Not built |
+| Give routed writes their own table and client | Chosen. The earlier writes and their seeds are unchanged, and each kind of operation has its own 99% |
+| Only `run-local` | No partition or full disk, and 4 to 13 faults a run |
+| A network namespace for each node | Chosen. One machine runs the full schedules on 24 nodes, but loses no unsynced write |
+
+The schedules keep outages three hops apart, so a routed write rarely loses its connected node and its home together.
+`--overlapping-faults` drops that rule. Five such runs on commit 2495cea, on grids, a mesh, a ring and a tree of 6 to 12 nodes,
+had 311 faults. They cut the delay between routed writes to 20 ms, and four had neither `REFERENCES` nor `ANALYZE`. None of 28,738
+acknowledged routed writes was lost or applied twice, 170 had an unknown outcome, and all 4,212 answers were exact.
+
+### What it found
+
+No run had a wrong answer or a lost write. Commit 2495cea violated these claims:
+
+| Claim | Evidence | Cause |
+| --- | --- | --- |
+| `availability` | `churn` on 24 nodes: 977 of 1,259 required queries succeeded. The median join went from 0.2 s to its timeout, while aggregates stayed below 1 s | The routed table has the same 10,000 keys on every node, and joined the key domain. Its widespread keys were counted for the other columns too, so the planner gathered both tables on one node |
+| `availability` | `partition` on 16 nodes: 8 of 159 queries of the readable nodes were refused, with the advice to query the readable nodes | `is_readable` included a home with a write in doubt |
+| `procedure`, `blackout` | 16 nodes, seeds 1 and 2: the refusal named only some of the lost nodes, and queries stayed refused after its command | It named only those next to the fragments that it had failed on |
+| `diagnostics` | Just after a restart of all nodes, a query of the readable nodes was refused because a node "is unknown" | The list was empty |
+
+The first guess about the joins was that restarts make the holder index stale. It was wrong: the earlier load passed
+the same schedule with 1,389 of 1,389 queries. The plan changed at second 44 in two runs, and its predicted
+rounds rose from 32 to 296 while the measured ones stayed below 85.
+
+The test itself had three faults:
+
+- **Its long query was no longer long.** The new limit on a join's pairs refused it within 0.2 s, so `cleanup` checked
+  nothing, and `run-local` still passed. The query now lifts the limit, and such a refusal violates `coverage`.
+- **A routed write of unknown outcome can commit after the client's next write.** If that next write undid an earlier one, the
+  checker decoded an older snapshot and reported `freshness`. It now also considers each prefix without such a write.
+- **One side of a partition can be several components.** `handover` first required routed writes between them. It now covers local
+  writes, as before, and `availability` covers the routed ones.
+
+### Tests that changed since d0c88f3
+
+A model that wrote none of these changes reviewed them.
+
+| Change | As strict as before? |
+| --- | --- |
+| `replica_changes.rs` waits for a neighbour's seal before it stops the home | **Slightly looser.** With the earlier timing, one test now gets `57P03` for that neighbour's fragment. The refusal is documented for the death of a node together with a replica, and the assertions are the same |
+| `healing.rs` needs `FORCE` after the loss of a leaf and its only neighbour | Yes. It follows the documented rule, checks the error, and still requires every row. Its setup no longer guarantees a lagging second copy |
+| `pins.rs` blocks a link to make a candidate lag | Yes. Both tests still assert the lag |
+| `stored_metadata.rs` waits 30 s instead of 20 s, measures a build on another expression, and damages more files | Yes. The test of a declared index is gone; `first_runs.rs` tests an undeclared one |
+| `sessions.rs` names `READONLY`, and gives the administrator a password | Yes |
+| The login limiter refuses after 150 concurrent failures instead of 30, and no longer delays a valid password | **Looser**, as documented. One address can now try 20 passwords a second for a role, instead of one |
+| The simulation excuses the missing writes of a home that an answer warns of | Only after a forced recovery; any other warning is a new failure. A forced blackout does not check afterwards that each write is in some table, as the recovery schedule does |
+| The simulation accepts `54000` if the coordinator was paused 130 s after the query began | Slightly looser, for a documented limit |
+| The simulation maps seeds to schedules differently, and runs 750 | As many general seeds, but about 97 instead of 125 of the earlier outages. The earlier 625 seeds also pass with the earlier mapping |
+| The simulation's blackouts lose any three nodes, and a witness may lag by 5 s instead of 65 s | Stricter |
+| The inference test of a restart corrupts one block instead of removing all values | Slightly looser: it detects only a read of the first column |

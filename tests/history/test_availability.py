@@ -49,3 +49,20 @@ def test_compares_write_latency_during_partition(latency, expected):
         get_violated_claims(Fault("partition", ["c", "d"], 10, 30), writes=writes)
         == expected
     )
+
+
+@pytest.mark.parametrize(
+    ("connected_node", "expected"), [("b", {"availability"}), ("c", set())]
+)
+def test_requires_routed_write_only_within_a_partition(connected_node, expected):
+    write = Write(
+        node="a",
+        connected_node=connected_node,
+        sequence=0,
+        changes=[],
+        start=11,
+        end=12,
+        status="57P03",
+    )
+    fault = Fault("partition", ["c", "d"], 10, 30)
+    assert get_violated_claims(fault, writes=[write]) == expected

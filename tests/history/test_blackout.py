@@ -34,8 +34,12 @@ def history():
     )
 
 
-def get_violated_claims(history):
-    checker = BlackoutChecker(history, FAULTS)
+def get_violated_claims(history, line="abcde"):
+    graph = {
+        node: set(line[max(0, index - 1) : index + 2]) - {node}
+        for index, node in enumerate(line)
+    }
+    checker = BlackoutChecker(history, graph, FAULTS)
     checks = [checker.check_return, checker.check_procedure, checker.check_redundancy]
     return {violation.claim for check in checks for violation in check()}
 
@@ -70,6 +74,24 @@ def test_detects_incomplete_command(history, probe_index):
 def test_detects_failed_command(history):
     history.probes[2].status = "exit_1"
     assert get_violated_claims(history) == {"procedure"}
+
+
+@pytest.mark.parametrize(
+    ("line", "notice", "status", "expected"),
+    [
+        ("abcde", "WARNING: d", "ok", set()),
+        ("dabce", "WARNING: d", "ok", {"procedure"}),
+        ("abcde", "WARNING: d", "exit_1", {"procedure"}),
+        ("abcde", "NOTICE: d", "ok", {"diagnostics"}),
+    ],
+)
+def test_classifies_forced_recovery(history, line, notice, status, expected):
+    command = history.probes[2]
+    command.status, command.message = "exit_1", "node d may lose writes (--force)"
+    history.probes.append(replace(command, sql="--force", status=status))
+    for query in history.queries:
+        query.notices = [notice]
+    assert get_violated_claims(history, line) == expected
 
 
 def test_detects_incomplete_copy(history):

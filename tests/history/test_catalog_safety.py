@@ -1,10 +1,10 @@
 """Plants wrong replies from tables, views and roles, and checks their detection."""
 
 import pytest
-from catalog_safety import CatalogChecker
+from catalog_safety import CatalogChecker, check_default_privileges
 from catalog_workload import STATEMENTS, get_expected_reply
 from faults import Fault
-from history import CatalogChange, CatalogRead, History
+from history import CatalogChange, CatalogRead, History, Probe
 from test_availability import RING
 
 
@@ -199,3 +199,13 @@ def test_requires_each_statement_to_succeed_once():
     assert list(checker.check_coverage()) == []
     changes[-1].status = "57P03"
     assert [violation.claim for violation in checker.check_coverage()] == ["coverage"]
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected"),
+    [(["42501"], []), (["42501", "ok"], ["access"]), (["28P01"], ["coverage"])],
+)
+def test_classifies_queries_of_new_roles(statuses, expected):
+    probes = [Probe(node="a", claim="access", status=status) for status in statuses]
+    violations = check_default_privileges(History(["a"], probes=probes))
+    assert [violation.claim for violation in violations] == expected

@@ -108,3 +108,8 @@ def test_detects_missing_probe(history):
 def test_detects_leaked_resource(history, metric_index):
     history.probes[-1].rows[metric_index][1] = 1
     assert get_violated_claims(history) == {"cleanup"}
+
+
+def test_detects_long_query_that_was_refused_before_its_interruption(history):
+    history.probes.append(Probe(node="a", claim="cancellation", status="54000"))
+    assert get_violated_claims(history) == {"coverage"}

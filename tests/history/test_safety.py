@@ -8,12 +8,14 @@ from math import prod
 import pytest
 from history import History, Query
 from lifecycle_workload import LifecycleWriteGenerator
+from routed_workload import WRITES_PER_COPY, RoutedWriteGenerator
 from safety import SafetyChecker
 from workload import (
     CHAIN_BATCH,
     CHAIN_WEIGHTS,
     GROUP_COUNT,
     JOINS,
+    LOCAL_TABLES,
     PINNED_TABLES,
     TABLES,
 )
@@ -23,11 +25,12 @@ PINNED_HOMES = {"tariffs": ["north"], "orders": ["south"]}
 
 
 def get_rows(writes):
-    batches = {
-        (change.table, write.node, change.batch): change.added
-        for write in writes
-        for change in write.changes
-    }
+    batches = defaultdict(list)
+    for write in writes:
+        for change in write.changes:
+            rows = batches[change.table, write.node, change.batch]
+            removed = set(change.removed)
+            rows[:] = [row for row in rows if row not in removed] + change.added
     return [(*batch, *row) for batch, rows in batches.items() for row in rows]
 
 
@@ -88,6 +91,11 @@ class HistoryBuilder:
                 self.add_write(write)
             for _ in range(mutation_count):
                 generator.record_outcome(self.add_write(generator.generate_mutation()))
+        self.routed_generators = [
+            RoutedWriteGenerator(NODES, index, 1) for index in range(2)
+        ]
+        for generator in self.routed_generators:
+            self.add_write(*generator.generate_initial_writes())
 
     def assign_times(self, operation):
         operation.start, operation.end = self.time, self.time + 1
@@ -104,8 +112,12 @@ class HistoryBuilder:
         write.status = status
         return write
 
-    def add_query(self, kind="aggregate", omitted=None):
-        rows = get_rows(write for write in self.applied if write is not omitted)
+    def add_query(self, kind="aggregate", omitted=None, homes=NODES):
+        rows = get_rows(
+            write
+            for write in self.applied
+            if write is not omitted and write.node in homes
+        )
         query = Query(
             node="north",
             kind=kind,
@@ -149,7 +161,7 @@ def builder():
 
 def test_accepts_correct_history(builder):
     for kind in ("aggregate", *JOINS, "distinct", "marginals"):
-        builder.add_insertion(tables=TABLES)
+        builder.add_insertion(tables=LOCAL_TABLES)
         builder.add_insertion(status="40003")
         builder.applied.remove(builder.add_insertion(status="connection_lost"))
         builder.applied.remove(builder.add_insertion(status="57P03"))
@@ -196,6 +208,76 @@ def test_detects_wrong_multiplicity_of_partial(builder, sign):
     row[2] += sign * row_count
     row[3] += sign * amount
     assert builder.get_violated_claims() == {"exactness"}
+
+
+def test_accepts_routed_writes_with_scattered_changes(builder):
+    generator = builder.routed_generators[0]
+    for _ in range(2 * WRITES_PER_COPY):
+        generator.record_outcome(builder.add_write(generator.generate_write()))
+    builder.add_query()
+    removed = max((write.changes[0].removed for write in builder.applied), key=len)
+    keys = {key for key, _ in removed}
+    assert sum(key - 1 not in keys for key in keys) > 2048
+    assert builder.get_violated_claims() == set()
+
+
+@pytest.mark.parametrize(
+    ("status", "application_count", "expected"),
+    [
+        ("ok", 0, {"durability"}),
+        ("ok", 2, {"durability"}),
+        ("40003", 0, set()),
+        ("40003", 1, set()),
+        ("40003", 2, {"durability"}),
+        ("57P03", 1, {"refusal"}),
+    ],
+)
+def test_classifies_routed_insertion(builder, status, application_count, expected):
+    write = builder.add_write(builder.routed_generators[0].generate_routed_insertion())
+    write.status, write.connected_node = status, "south"
+    change = replace(write.changes[0], added=application_count * write.changes[0].added)
+    builder.applied[-1] = replace(write, changes=[change])
+    assert builder.get_violated_claims() == expected
+
+
+@pytest.mark.parametrize(
+    ("listed_homes", "read_homes", "notice", "expected"),
+    [
+        (["north"], ["north"], "left out south", set()),
+        (["north"], ["north"], "", {"completeness"}),
+        (NODES, ["north"], "left out south", {"completeness"}),
+        (["north"], NODES, "left out south", {"completeness"}),
+    ],
+)
+def test_classifies_query_of_readable_nodes(
+    builder, listed_homes, read_homes, notice, expected
+):
+    builder.add_query("join")
+    query = builder.add_query("join", homes=read_homes)
+    query.is_readable_only, query.tables, query.notices = True, TABLES, [notice]
+    query.rows = [row for row in query.rows if row[0] not in PINNED_TABLES]
+    query.rows += [["readable", home, 0, 0, 0] for home in listed_homes]
+    assert builder.get_violated_claims() == expected
+
+
+@pytest.mark.parametrize(
+    ("was_read", "expected"), [(False, set()), (True, {"monotonicity"})]
+)
+def test_classifies_routed_write_that_commits_after_a_later_one(
+    builder, was_read, expected
+):
+    generator = builder.routed_generators[0]
+    insertion = builder.add_write(generator.generate_routed_insertion())
+    delayed = builder.add_write(generator.generate_routed_insertion())
+    delayed.status, delayed.connected_node = "connection_lost", "south"
+    if was_read:
+        builder.add_query()
+    (change,) = insertion.changes
+    builder.add_write(
+        generator.create_write("", [replace(change, removed=change.added, added=[])])
+    )
+    builder.add_query(omitted=delayed)
+    assert builder.get_violated_claims() == expected
 
 
 def test_detects_dropped_fragment(builder):

@@ -30,12 +30,16 @@ def is_success_required(
             full_disks.update(fault.nodes)
     if operation.node in excluded:
         return False
-    if not isinstance(operation, Query):
-        return operation.node not in full_disks and bool(
-            graph[operation.node] - excluded - full_disks
-        )
-    # Any neighbour may be a replica candidate, and a read without the home needs all candidates.
     reachable = set(find_reachable_nodes(graph, operation.node, excluded))
+    if not isinstance(operation, Query):
+        return (
+            operation.get_connected_node() in reachable
+            and operation.node not in full_disks
+            and bool(graph[operation.node] - excluded - full_disks)
+        )
+    if operation.is_readable_only:
+        return True
+    # Any neighbour may be a replica candidate, and a read without the home needs all candidates.
     return all(
         home in reachable or graph[home] <= reachable for home in operation.homes
     )
@@ -65,18 +69,22 @@ def format_summary(name: str, operations: Sequence[Operation]) -> str:
 class AvailabilityChecker:
     def __init__(self, history: History, graph: Graph, faults: list[Fault]) -> None:
         self.faults = faults
-        self.writes = [
+        writes = [
             write
             for write in history.writes
             if write.scheduled >= 0
             and not write.interruption
             and is_success_required(write, graph, faults)
         ]
-        self.queries = [
+        queries = [
             query
             for query in history.queries
             if not query.is_burst and is_success_required(query, graph, faults)
         ]
+        self.writes = [write for write in writes if not write.connected_node]
+        self.routed_writes = [write for write in writes if write.connected_node]
+        self.queries = [query for query in queries if not query.is_readable_only]
+        self.readable_queries = [query for query in queries if query.is_readable_only]
         self.summaries: list[str] = []
 
     def check_success_rate(
@@ -146,6 +154,12 @@ class AvailabilityChecker:
         )
         yield from self.check_success_rate(
             "Queries with readable fragments", self.queries
+        )
+        yield from self.check_success_rate(
+            "Routed writes to a reachable home", self.routed_writes
+        )
+        yield from self.check_success_rate(
+            "Queries of the readable nodes", self.readable_queries
         )
         for fault in self.faults:
             if fault.kind == "silent_crash":

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 from availability import format_summary
-from faults import RECOVERY_SECONDS, Fault, find_lost_nodes
+from faults import RECOVERY_SECONDS, Fault, Graph, find_lost_nodes
 from history import SUCCESS, History, Operation, Probe, Violation
 
 RETURN_SECONDS = 60
@@ -31,14 +31,27 @@ def parse_recovery_nodes(message: str) -> set[str]:
     return set(match[1].split(",")) if match else set()
 
 
+def is_force_required(command: Probe) -> bool:
+    return (
+        command.status != SUCCESS
+        and "(--force)" in command.message
+        and "--force" not in command.sql
+    )
+
+
 class BlackoutChecker:
-    def __init__(self, history: History, faults: list[Fault]) -> None:
+    def __init__(self, history: History, graph: Graph, faults: list[Fault]) -> None:
         self.history = history
+        self.graph = graph
         self.lost_nodes = find_lost_nodes(faults)
         self.return_time = find_return_time(faults)
         self.operations = {
             "Grid-wide queries": self.filter_operations(
-                [query for query in history.queries if query.homes == history.nodes]
+                [
+                    query
+                    for query in history.queries
+                    if query.homes == history.nodes and not query.is_readable_only
+                ]
             ),
             "Writes": self.filter_operations(history.writes),
         }
@@ -48,7 +61,9 @@ class BlackoutChecker:
         return [
             operation
             for operation in operations
-            if operation.node not in self.lost_nodes
+            if self.lost_nodes.isdisjoint(
+                [operation.node, operation.get_connected_node()]
+            )
             and operation.start >= self.return_time
         ]
 
@@ -76,13 +91,38 @@ class BlackoutChecker:
             if probe.claim != "recover":
                 named_nodes[probe.claim] = parse_recovery_nodes(probe.message)
                 continue
-            if probe.status != SUCCESS:
+            if is_force_required(probe):
+                yield from self.check_forced_recovery(probe)
+            elif probe.status != SUCCESS:
                 yield Violation("procedure", f"{probe}: {probe.message}")
             if named_nodes != dict.fromkeys(("refusal", "status"), self.lost_nodes):
                 yield Violation(
                     "procedure",
                     f"before {probe}: expected {sorted(self.lost_nodes)}, found {named_nodes}",
                 )
+
+    def check_forced_recovery(self, refusal: Probe) -> Iterator[Violation]:
+        """Checks that `refusal` names only lost nodes with a lost neighbour, and that answers warn of each."""
+        homes = set(re.findall(r"\bnode (\w+)", refusal.message)) & self.graph.keys()
+        endangered = {
+            node for node in self.lost_nodes if self.graph[node] & self.lost_nodes
+        }
+        if not homes or not homes <= endangered:
+            yield Violation(
+                "procedure", f"{refusal} needs no --force: {refusal.message}"
+            )
+        if not any("--force" in probe.sql for probe in self.get_probes("recover")):
+            yield Violation("procedure", f"no command with --force follows {refusal}")
+        for query in self.history.queries:
+            if query.status == SUCCESS and query.start > self.return_time:
+                warnings = [
+                    notice for notice in query.notices if notice.startswith("WARNING")
+                ]
+                for home in sorted(homes.intersection(query.list_read_homes())):
+                    if not any(home in warning for warning in warnings):
+                        yield Violation(
+                            "diagnostics", f"{query} has no warning about {home}"
+                        )
 
     def check_redundancy(self) -> Iterator[Violation]:
         """Checks that enough surviving nodes store as many rows of each fragment as the audit read."""

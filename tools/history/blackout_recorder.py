@@ -14,6 +14,7 @@ from blackout import (
     FRAGMENTS_QUERY,
     RETURN_SECONDS,
     find_return_time,
+    is_force_required,
     parse_recovery_nodes,
 )
 from endpoints import Endpoints
@@ -90,6 +91,10 @@ class BlackoutRecorder(Recorder):
                 ):
                     names = ",".join(sorted(named_nodes))
                     command = self.record_command(node, "recover", "--lost", names)
+                    if is_force_required(command):
+                        command = self.record_command(
+                            node, "recover", "--lost", names, "--force"
+                        )
                     if command.status == SUCCESS:
                         return
             time.sleep(0.5)

@@ -18,10 +18,11 @@ from catalog_workload import (
 from client import Client
 from endpoints import Endpoints
 from faults import OUTAGE_KINDS, RECOVERY_SECONDS, Fault
-from history import NOT_CONNECTED, SUCCESS, CatalogChange, CatalogRead
+from history import NOT_CONNECTED, SUCCESS, CatalogChange, CatalogRead, Probe
 from recorder import Recorder, run_concurrently
 
 CHANGE_INTERVAL_SECONDS = 1.5
+NEW_ROLE_INTERVAL_SECONDS = 7
 
 
 class CatalogRecorder:
@@ -157,8 +158,23 @@ class CatalogRecorder:
         ):
             time.sleep(0.02)
 
+    def query_as_new_role(self, second: int) -> None:
+        """Creates a role without an access option, and queries a table as that role on another node."""
+        role = f"unprivileged_{second}"
+        creating_node, node = Random(role).sample(self.recorder.nodes, 2)
+        sql = f"CREATE ROLE {role} PASSWORD 'first'"
+        self.recorder.record_query(
+            Probe(node=creating_node, sql=sql, claim="setup"), second
+        )
+        probe = Probe(node=node, sql="SELECT count(*) FROM meters", claim="access")
+        with self.open_session(node, role, "first") as client:
+            self.recorder.record_operation(client, probe, self.recorder.get_time())
+
     def plan_tasks(self, duration: int) -> list[Callable[[], None]]:
-        tasks: list[Callable[[], None]] = []
+        tasks: list[Callable[[], None]] = [
+            partial(self.query_as_new_role, second)
+            for second in range(0, duration, NEW_ROLE_INTERVAL_SECONDS)
+        ]
         for kind in STATEMENTS:
             tasks.append(partial(self.run_changes, kind, duration))
             tasks += [

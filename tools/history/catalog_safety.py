@@ -57,6 +57,16 @@ def find_matching_versions(read: CatalogRead, versions: range) -> set[int]:
     return matches
 
 
+def check_default_privileges(history: History) -> Iterator[Violation]:
+    """Checks that no role that was created without an access option read a table."""
+    probes = [probe for probe in history.probes if probe.claim == "access"]
+    for probe in probes:
+        if probe.status == SUCCESS:
+            yield Violation("access", f"a role without privileges ran {probe}")
+    if not any(probe.status == "42501" for probe in probes):
+        yield Violation("coverage", "no role without privileges was denied a query")
+
+
 class CatalogChecker:
     def __init__(self, history: History, graph: Graph, faults: list[Fault]) -> None:
         self.history = history

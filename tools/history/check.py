@@ -11,7 +11,7 @@ from pathlib import Path
 
 from availability import AvailabilityChecker, format_summary
 from blackout import BlackoutChecker, extend_outages
-from catalog_safety import CatalogChecker
+from catalog_safety import CatalogChecker, check_default_privileges
 from diagnostics import check_diagnostics
 from faults import SCENARIOS, read_faults, read_graph
 from handover import check_handovers
@@ -38,6 +38,8 @@ def main() -> None:
     history = read_history(arguments.history, list(graph))
     print(f"Faults ({len(faults)}):", dict(Counter(fault.kind for fault in faults)))
     print("Writes:", dict(Counter(write.status for write in history.writes)))
+    routed = [write for write in history.writes if write.connected_node]
+    print("Routed writes:", dict(Counter(write.status for write in routed)))
     print("Queries:", dict(Counter(query.status for query in history.queries)))
     answered = [query for query in history.queries if query.status == SUCCESS]
     print("Answers:", dict(Counter(query.kind for query in answered)))
@@ -64,13 +66,14 @@ def main() -> None:
             *safety.sensitivity.check_coverage(),
             *catalog.check_coverage(),
             *catalog.check_history(),
+            *check_default_privileges(history),
             *check_diagnostics(history, faults),
             *liveness.check_final_state(),
         ]
         timing_violations += liveness.check_replies()
         print(*catalog.format_summaries(), *liveness.format_summaries(), sep="\n")
     elif arguments.scenario == "blackout":
-        blackout = BlackoutChecker(history, faults)
+        blackout = BlackoutChecker(history, graph, faults)
         violations += [*check_diagnostics(history, faults), *blackout.check_procedure()]
         timing_violations += [*blackout.check_return(), *blackout.check_redundancy()]
         print(*blackout.format_summaries(), sep="\n")

@@ -36,10 +36,12 @@ def cancel_statement(connection: Connection) -> None:
 
 def copy_rows(connection: Connection, write: Write) -> None:
     change = write.changes[0]
+    home_field = f"\t{write.node}" if write.connected_node else ""
     with connection.cursor().copy(write.sql) as copy:
         copy.write(
             "".join(
-                f"{change.batch}\t{key}\t{amount}\n" for key, amount in change.added
+                f"{change.batch}\t{key}\t{amount}{home_field}\n"
+                for key, amount in change.added
             )
         )
         if write.interruption == "malformed_row":
@@ -64,7 +66,9 @@ class Client:
         if self.connection is None:
             self.connection = psycopg.connect(self.dsn, autocommit=True)
             self.connection.add_notice_handler(
-                lambda notice: self.notices.append(notice.message_primary or "")
+                lambda notice: self.notices.append(
+                    f"{notice.severity}: {notice.message_primary}"
+                )
             )
             self.connection.execute("SET statement_timeout = '60s'")
         return self.connection

@@ -21,6 +21,7 @@ def check_handovers(history: History, faults: list[Fault]) -> Iterator[Violation
         for write in history.writes:
             if (
                 write.node in quorum_nodes
+                and not write.connected_node
                 and write.status != SUCCESS
                 and fault.start + HANDOVER_SECONDS < write.end
                 and write.start < fault.end

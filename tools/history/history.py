@@ -52,6 +52,9 @@ class Operation:
     interruption: str = ""
     interruption_delay: float = 0.0
 
+    def get_connected_node(self) -> str:
+        return self.node
+
     def is_refused(self) -> bool:
         return self.status not in (SUCCESS, *UNKNOWN_OUTCOMES)
 
@@ -61,14 +64,20 @@ class Operation:
 
 @dataclass(kw_only=True)
 class Write(Operation):
-    """One transaction. A node's writes are sent one at a time, in `sequence` order."""
+    """One transaction on the home `node`. A fragment's writes are sent one at a time, in `sequence` order."""
 
     sequence: int
     changes: list[Change]
     attempt_count: int = 1
+    # For a routed write, the node that the client sends it to.
+    connected_node: str = ""
+
+    def get_connected_node(self) -> str:
+        return self.connected_node or self.node
 
     def __str__(self) -> str:
-        return f"write {self.sequence} {self.format_interval()}"
+        route = f" through {self.connected_node}" if self.connected_node else ""
+        return f"write {self.sequence}{route} {self.format_interval()}"
 
 
 @dataclass(kw_only=True)
@@ -81,6 +90,13 @@ class Query(Operation):
     # The homes of each pinned table. Other tables have a fragment on each of `homes`.
     pinned_homes: dict[str, list[str]] = field(default_factory=dict)
     is_burst: bool = False
+    # Whether the query reads only those of `homes` that `cutwise.nodes` lists as readable.
+    is_readable_only: bool = False
+
+    def list_read_homes(self) -> list[str]:
+        if self.is_readable_only:
+            return [row[1] for row in self.rows if row[0] == "readable"]
+        return self.homes
 
     def __str__(self) -> str:
         return f"{self.kind} query {self.format_interval()}"

@@ -300,6 +300,7 @@ class LifecycleRecorder(Recorder):
             node: LifecycleWriteGenerator(self.nodes, index, seed, self.pinned_homes)
             for index, node in enumerate(self.nodes)
         }
+        common_tasks = self.prepare_common_tasks(seed, duration)
         self.prepare_load(random, list(generators.values()))
         plans = self.plan_writes(random, generators, duration)
         catalog = CatalogRecorder(self, self.endpoints, self.faults, seed)
@@ -309,6 +310,7 @@ class LifecycleRecorder(Recorder):
                     partial(self.run_planned_writes, generators[node], plan)
                     for node, plan in plans.items()
                 ),
+                *common_tasks,
                 *self.plan_overloads(random),
                 *self.plan_cancellations(random, duration),
                 *catalog.plan_tasks(duration),

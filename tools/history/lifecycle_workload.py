@@ -3,10 +3,11 @@
 from history import Change, Write
 from workload import (
     KEY_RANGE,
+    LOCAL_TABLES,
     MAX_AMOUNT,
     NODE_KEY_STRIDE,
     PINNED_TABLES,
-    TABLES,
+    ROUTED_TABLE,
     WriteGenerator,
 )
 
@@ -17,8 +18,8 @@ SMALL_COPY_ROW_COUNT = 5_000
 # With 47 random bits a row, no encoding fits the 128 KiB that the log replicates.
 LARGE_COPY_ROW_COUNT = 24_000
 
-# Evaluates its condition over a billion times on every node.
-LONG_RUNNING_QUERY = "SELECT count(*) FROM readings, generate_series(1, 200000) value WHERE amount % value = -1"
+# Evaluates its condition over a billion times on every node, which the default limit refuses at once.
+LONG_RUNNING_QUERY = "SET cutwise.max_query_time = 0; SELECT count(*) FROM readings, generate_series(1, 200000) value WHERE amount % value = -1"
 # Each needs about 4 GB on the connected node. Only the second can spill to disk.
 MEMORY_OVERLOAD_QUERY = "SELECT cardinality(array_agg(repeat('x', 2000) || value::text)) FROM generate_series(1, 2000000) value"
 SPILLING_QUERY = "SELECT count(DISTINCT repeat('x', 2000) || value::text) FROM generate_series(1, 2000000) value"
@@ -33,6 +34,7 @@ def format_schema(pinned_homes: dict[str, list[str]]) -> list[str]:
         f"meters ({columns.format('')})",
         f"readings ({columns.format(' REFERENCES meters (meter_id)')})",
         "factors (factor_id BIGINT, variables TEXT[], states INTEGER[], weight DOUBLE PRECISION)",
+        f"{ROUTED_TABLE} ({columns.format('')})",
         "probes (value BIGINT)",
         *(
             f"{table} ({columns.format('')}) WITH (nodes = '{','.join(homes)}')"
@@ -68,7 +70,7 @@ class LifecycleWriteGenerator(WriteGenerator):
         self.pinned_tables = [
             table for table, homes in pinned_homes.items() if nodes[index] in homes
         ]
-        self.mutation_weights = dict.fromkeys(TABLES, 1) | dict.fromkeys(
+        self.mutation_weights = dict.fromkeys(LOCAL_TABLES, 1) | dict.fromkeys(
             self.pinned_tables, 12
         )
 

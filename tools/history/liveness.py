@@ -87,6 +87,11 @@ class LivenessChecker:
                 yield Violation("permanent_loss", f"{query}: {query.message}")
 
     def check_final_state(self) -> Iterator[Violation]:
+        for probe in self.history.probes:
+            if probe.claim == "cancellation" and probe.status == "54000":
+                yield Violation(
+                    "coverage", f"{probe} was refused before its interruption"
+                )
         for claim in ("progress", "cleanup"):
             probes = [probe for probe in self.history.probes if probe.claim == claim]
             if missing := self.surviving_nodes - {probe.node for probe in probes}:

@@ -5,7 +5,7 @@ from math import prod
 from typing import Any
 
 from history import Change, Query
-from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, JOINS
+from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, JOINS, ROUTED_TABLE
 
 
 class JoinAggregate:
@@ -46,7 +46,7 @@ class Oracle:
 
     def apply_change(self, change: Change, sign: int) -> None:
         """Applies `change` if `sign` is 1, and reverts it if `sign` is -1."""
-        if change.batch != CHAIN_BATCH:
+        if change.batch != CHAIN_BATCH and change.table != ROUTED_TABLE:
             for rows, multiplicity in ((change.added, sign), (change.removed, -sign)):
                 for key, amount in rows:
                     self.add_row(change.table, key, amount, multiplicity)

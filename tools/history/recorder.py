@@ -11,10 +11,19 @@ from typing import ClassVar, TextIO
 
 from client import Client
 from history import SUCCESS, Operation, Query, format_operation
-from workload import JOINS, TABLES, WriteGenerator, create_audit_query, generate_query
+from routed_workload import RoutedWriteGenerator
+from workload import (
+    JOINS,
+    TABLES,
+    WriteGenerator,
+    create_audit_query,
+    generate_query,
+    generate_readable_query,
+)
 
 QUERIES_PER_SECOND = 5
 MUTATION_PROBABILITY = 0.4
+MEAN_ROUTED_WRITE_DELAY_SECONDS = 0.4
 
 
 def run_concurrently(tasks: Sequence[Callable[[], object]]) -> None:
@@ -61,7 +70,7 @@ class Recorder:
             self.output.write(format_operation(operation))
 
     def record_query(self, query: Operation, scheduled: float) -> None:
-        with self.open_client(query.node) as client:
+        with self.open_client(query.get_connected_node()) as client:
             self.record_operation(client, query, scheduled)
 
     def retry_statement(self, node: str, sql: str) -> Operation:
@@ -99,6 +108,41 @@ class Recorder:
                     continue
                 self.record_operation(client, write, phase + tick / 2)
                 generator.record_outcome(write)
+
+    def run_routed_writer(self, generator: RoutedWriteGenerator, duration: int) -> None:
+        """Sends each write a random delay after the reply to the previous one."""
+        while (now := max(0, self.get_time())) < duration - 1:
+            delay = generator.random.uniform(0, 2 * MEAN_ROUTED_WRITE_DELAY_SECONDS)
+            write = generator.generate_write()
+            self.record_query(write, now + delay)
+            generator.record_outcome(write)
+
+    def prepare_common_tasks(
+        self, seed: int, duration: int
+    ) -> list[Callable[[], None]]:
+        """Loads the table of the routed writes. Returns their tasks, and the queries of the readable nodes."""
+        generators = [
+            RoutedWriteGenerator(self.nodes, index, seed)
+            for index in range(len(self.nodes))
+        ]
+        run_concurrently(
+            [partial(self.load_initial_rows, generator) for generator in generators]
+        )
+        random = Random(f"{seed}/readable")
+        return [
+            *(
+                partial(self.run_routed_writer, generator, duration)
+                for generator in generators
+            ),
+            *(
+                partial(
+                    self.record_query,
+                    generate_readable_query(random, self.nodes),
+                    second + random.random(),
+                )
+                for second in range(duration - 1)
+            ),
+        ]
 
     def generate_query(self, random: Random, kind: str) -> Query:
         return generate_query(random, self.nodes, kind)
@@ -163,10 +207,12 @@ class Recorder:
         generators = [
             WriteGenerator(self.nodes, index, seed) for index in range(len(self.nodes))
         ]
+        common_tasks = self.prepare_common_tasks(seed, duration)
         self.prepare_load(random, generators)
         run_concurrently(
             [partial(self.run_writer, generator, duration) for generator in generators]
             + [partial(self.run_queries, random, duration)]
+            + common_tasks
             + self.plan_tasks(seed, duration)
         )
         self.record_audit(random)

@@ -48,6 +48,16 @@ def check_statuses(history: History) -> Iterator[Violation]:
         yield from check_status(query, COMMON_STATUSES)
 
 
+def check_omitted_homes(query: Query) -> Iterator[Violation]:
+    """Checks that a notice names each node that `query` left out as unreadable."""
+    for home in sorted(set(query.homes) - set(query.list_read_homes())):
+        if not any(home in notice for notice in query.notices):
+            yield Violation(
+                "completeness",
+                f"{query} omits {home}, with the notices {query.notices}",
+            )
+
+
 def check_visibility(query: Query, snapshots: Snapshots) -> Iterator[Violation]:
     """Checks the writes that `query` includes against their outcomes and their real-time order."""
     included = [
@@ -144,11 +154,11 @@ class SafetyChecker:
 
     def find_snapshots(self, query: Query) -> Snapshots | Violation | None:
         """Returns None if `query` read a fragment whose applied writes are undecided."""
-        rows = [row for row in query.rows if row[0] != "answer"]
+        rows = [row for row in query.rows if row[0] not in ("answer", "readable")]
         expected = Counter(
             (table, home)
             for table in query.tables
-            for home in query.pinned_homes.get(table, query.homes)
+            for home in query.pinned_homes.get(table, query.list_read_homes())
         )
         actual = Counter((row[0], row[1]) for row in rows)
         if actual != expected:
@@ -171,6 +181,12 @@ class SafetyChecker:
         return snapshots
 
     def check_answer(self, query: Query, snapshots: Snapshots) -> Iterator[Violation]:
+        if query.is_readable_only:
+            snapshots = {
+                self.fragments[table, home]: Snapshot(0, 0)
+                for table in query.tables
+                for home in query.homes
+            } | snapshots
         for fragment, snapshot in snapshots.items():
             for write in fragment.get_writes(
                 snapshot.certain ^ self.oracle_writes[fragment]
@@ -200,7 +216,9 @@ class SafetyChecker:
         for fragment in self.fragments.values():
             fragment.index_prefixes()
         reads = []
-        for query in answered:
+        # In this order, the oracle removes and restores whole fragments least often.
+        for query in sorted(answered, key=lambda query: query.is_readable_only):
+            yield from check_omitted_homes(query)
             snapshots = self.find_snapshots(query)
             if snapshots is None:
                 self.undecided_query_count += 1
@@ -212,7 +230,8 @@ class SafetyChecker:
             yield from check_visibility(query, snapshots)
             yield from check_transactions(query, snapshots)
             yield from self.check_answer(query, snapshots)
-            self.sensitivity.add_answer(query, snapshots, self.oracle)
+            if not query.is_readable_only:
+                self.sensitivity.add_answer(query, snapshots, self.oracle)
         yield from check_monotonicity(reads)
 
     def list_undecided_checks(self) -> list[str]:

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Prints a seeded fault schedule as JSON Lines.
 
-Concurrent outages are at least three hops apart, so that no two affect copies of the same
-fragment. They leave the other nodes connected, so that the queries of those must succeed.
+Without --overlapping-faults, concurrent outages are at least three hops apart, so that no two affect
+copies of the same fragment. They leave the other nodes connected, so that the queries of those must succeed.
 """
 
 import argparse
@@ -104,6 +104,24 @@ class Schedule:
             Fault("power_loss", list(self.graph), duration - 25, duration - 19)
         )
 
+    def add_overlapping_faults(self, duration: int) -> None:
+        """Adds short outages that may affect all copies of a fragment at once. No disk loses data."""
+        random, start, partition_end = self.random, 5.0, 0.0
+        end_times = dict.fromkeys(self.graph, 0.0)
+        while start < duration - 20:
+            kind = random.choice(["kill", "kill", "pause", "partition"])
+            end = start + random.choice([0.1, 0.25, 0.5, 1, 2, 3, 6])
+            node = random.choice(list(self.graph))
+            if kind == "partition" and start > partition_end + 0.3:
+                nodes = find_reachable_nodes(self.graph, node, set())
+                node_count = random.randint(1, len(nodes) // 2)
+                self.faults.append(Fault(kind, nodes[:node_count], start, end))
+                partition_end = end
+            elif kind != "partition" and start > end_times[node] + 0.5:
+                self.faults.append(Fault(kind, [node], start, end))
+                end_times[node] = end
+            start += random.expovariate(1 / 1.7)
+
     def add_open_segment_corruption(self, start: int) -> None:
         """Corrupts the segments of a running node, and restarts it 3 s later.
 
@@ -190,6 +208,11 @@ def main() -> None:
         action="store_true",
         help="add faults of machines and of the network",
     )
+    parser.add_argument(
+        "--overlapping-faults",
+        action="store_true",
+        help="for churn: only kills, pauses and partitions, also of neighbours at once",
+    )
     parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
     schedule = Schedule(read_graph(arguments.topology), arguments.seed)
@@ -202,6 +225,12 @@ def main() -> None:
         ("blackout", True): partial(schedule.add_blackout_faults, "power_loss"),
         ("partition", True): schedule.add_long_partitions,
     }
+    if arguments.overlapping_faults:
+        if arguments.scenario != "churn":
+            parser.error("--overlapping-faults requires --scenario churn")
+        generators["churn", arguments.dedicated_machines] = (
+            schedule.add_overlapping_faults
+        )
     if (arguments.scenario, arguments.dedicated_machines) not in generators:
         parser.error(f"--scenario {arguments.scenario} requires --dedicated-machines")
     generators[arguments.scenario, arguments.dedicated_machines](arguments.duration)

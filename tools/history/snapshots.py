@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from functools import reduce
 from operator import and_, or_
 
-from history import SUCCESS, Change, Violation, Write
+from history import SUCCESS, UNKNOWN_OUTCOMES, Change, Violation, Write
 
 Checksum = tuple[int, int]
 """A row count and a sum of amounts."""
@@ -91,10 +91,19 @@ class Fragment:
     def index_prefixes(self) -> None:
         checksum, bits = (0, 0), 0
         self.prefixes = {checksum: [bits]}
+        # A routed write of unknown outcome may commit after later writes.
+        delayed_sequences: list[int] = []
         for write in self.get_writes(self.applied):
             checksum = add_checksums(checksum, self.changes[write.sequence].get_delta())
             bits |= 1 << write.sequence
             self.prefixes.setdefault(checksum, []).append(bits)
+            for sequence in delayed_sequences:
+                earlier = add_checksums(
+                    checksum, self.changes[sequence].get_delta(), -1
+                )
+                self.prefixes.setdefault(earlier, []).append(bits ^ (1 << sequence))
+            if write.connected_node and write.status in UNKNOWN_OUTCOMES:
+                delayed_sequences.append(write.sequence)
 
     def find_snapshot(self, checksum: Checksum) -> Snapshot | None:
         """Matches `checksum` with a prefix of the applied writes, plus or minus at most one write."""

@@ -12,7 +12,9 @@ from random import Random
 
 from history import SUCCESS, Change, Query, Row, Write
 
-TABLES = ["readings", "meters", "factors"]
+LOCAL_TABLES = ["readings", "meters", "factors"]
+ROUTED_TABLE = "commands"
+TABLES = [*LOCAL_TABLES, ROUTED_TABLE]
 PINNED_TABLES = ["tariffs", "orders"]
 # For each kind of join, the table whose amounts it sums and the table by whose amounts it groups.
 JOINS = {
@@ -174,6 +176,38 @@ def create_pruned_query(node: str, homes: list[str]) -> Query:
     return Query(node=node, sql=sql, kind="pruned", tables=TABLES, homes=homes)
 
 
+def format_join_query(kind: str, condition: str) -> str:
+    summed_table, grouping_table = JOINS[kind]
+    return (
+        f"SELECT 'answer', (m.amount % {GROUP_COUNT})::text, count(*), sum(r.amount)::bigint, 0::float8 "
+        f"FROM {summed_table} r JOIN {grouping_table} m ON r.meter_id = m.meter_id{condition} GROUP BY m.amount % {GROUP_COUNT}"
+    )
+
+
+def generate_readable_query(random: Random, nodes: list[str]) -> Query:
+    """Returns a join or an aggregate of the readable nodes, which also lists those nodes."""
+    query = Query(
+        node=random.choice(nodes),
+        kind=random.choice(["join", "aggregate"]),
+        tables=TABLES,
+        homes=nodes,
+        is_readable_only=True,
+    )
+    source = "FROM cutwise.nodes WHERE is_readable"
+    predicate = f"cutwise_node IN (SELECT node {source})"
+    branches = [f"SELECT 'readable', node, 0::bigint, 0::bigint, 0::float8 {source}"]
+    if query.kind in JOINS:
+        query.tables = list(JOINS[query.kind])
+        branches.append(
+            format_join_query(query.kind, f" WHERE r.{predicate} AND m.{predicate}")
+        )
+    branches += [
+        format_checksum_query(table, f" WHERE {predicate}") for table in query.tables
+    ]
+    query.sql = " UNION ALL ".join(branches)
+    return query
+
+
 def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
     """Returns a query whose columns are a tag, a label, two integers and a probability."""
     query = Query(node=random.choice(nodes), kind=kind, tables=TABLES, homes=nodes)
@@ -184,10 +218,7 @@ def generate_query(random: Random, nodes: list[str], kind: str) -> Query:
     branches = []
     if kind in JOINS:
         query.tables = list(JOINS[kind])
-        branches.append(
-            f"SELECT 'answer', (m.amount % {GROUP_COUNT})::text, count(*), sum(r.amount)::bigint, 0::float8 "
-            f"FROM {query.tables[0]} r JOIN {query.tables[1]} m ON r.meter_id = m.meter_id GROUP BY m.amount % {GROUP_COUNT}"
-        )
+        branches.append(format_join_query(kind, ""))
     elif kind == "distinct":
         query.tables = ["readings"]
         branches.append(
