@@ -196,3 +196,63 @@ the first seeds 81700000 (and `--force-spilling`), 81800000, 81900000 and 820000
 | Queries that PostgreSQL answered | 105,759 |
 | Differences | 0 |
 | Refused, all for a subquery across a `FULL JOIN` | 52 (0.05%) |
+
+## Scans from 6 to 600 million rows
+
+Three runs of `benchmarks/scan/compare_duckdb.py` on `002254a`, on a 32-core AMD EPYC. They add `--keys dense --measures decimal --shapes "by region" --row-count N`, except the 60-million row,
+which is from its default six-column table. Times are median CPU milliseconds.
+
+| Rows | DuckDB | First time | New literals | Peak memory |
+| --- | --- | --- | --- | --- |
+| 6 million | 55 | 21 | 6 | 53 MiB |
+| 20 million, loaded in random order (`--unsorted`) | 272 | 59 | 8 | 103 MiB |
+| 60 million | 526 | 151 | 10 | 1,004 MiB |
+| 600 million | 9,079 | 1,622 | 21 | 1,980 MiB |
+
+The last row also has `--restart-count 1 --duckdb-parquet`. DuckDB reads Parquet files there, which is slower than
+its in-memory tables. With only three samples a run, its medians with new literals ranged from 14 to 66 ms.
+
+## Under a memory limit
+
+Single runs just before `93f81da`, on an 8-core AMD EPYC with a load average of 30 to 50. Sixteen nodes share the machine, on links of 2 Mbit/s and 5 ms. One holds 60 million rows of four integer
+and date columns. Each cell has the busiest node's CPU seconds and the highest anonymous memory of any node.
+
+| Query | `--memory-limit-mib 2048` | `--memory-limit-mib 512` |
+| --- | --- | --- |
+| Join with 750 of 15 million keys | 0.28 s, 19 MiB | 0.30 s, 21 MiB |
+| Star join with 300,000 and 1,000 keys | 0.61 s, 38 MiB | 0.85 s, 48 MiB |
+| Duplicates of a nearly unique pair | 4.5 s, 331 MiB | 5.6 s, 226 MiB |
+| The latest row of each of 300,000 keys | 2.5 s, 536 MiB | 2.6 s, 308 MiB |
+| `lag` within each key | 3.7 s, 930 MiB | 5.1 s, 308 MiB |
+| The median of each key | 5.6 s, 930 MiB | 6.9 s, 253 MiB |
+
+On an idle 8-core machine, with commit `4d4be88`, the default limit and the large nodes bound to one core, the same six
+queries took 0.44, 1.05, 2.25, 0.37, 2.64 and 4.48 s from submission to the last row (one run).
+
+## Percentiles across nodes
+
+A ring of four nodes on the same machine has 2 million distinct doubles each, and links of 2 Mbit/s and 5 ms.
+Rounds and bytes are from `EXPLAIN ANALYZE`.
+
+| `percentile_disc` | First run | Rounds | Bytes on all links |
+| --- | --- | --- | --- |
+| One fraction | 1.3 s | 23 | 20 kB |
+| Three fractions | 1.2 s | 24 | 29 kB |
+| One fraction in each of 8 groups | 1.9 s | 31 | 84 kB |
+
+## Operators against plain loops
+
+```sh
+cargo run --release -p cutwise-operators --example operator_roofline 16000000
+```
+
+The loops read uncompressed 32-bit arrays. The operators verify and decode segments. Each range covers two
+runs of a build from just before `c20b2bd`, in which segments did not yet share text dictionaries.
+
+| CPU nanoseconds a row | Loop | Integer key | Text key | Composite key |
+| --- | --- | --- | --- | --- |
+| Selective join | | 2.6-3.6 | 6-10 | 9-16 |
+| Join of every row, and a grouped sum | 1.1-1.6 | 6-11 | 19-28 | |
+| First row of each group | 2.9-3.0 | 19-39 | 15-22 | |
+| Millions of groups; the loop sorts packed keys | 24-30 | 32-46 | 83-96, with an integer | 33-36 |
+| Sort within partitions, or of all rows | 24-30 | 41-59 | | |
