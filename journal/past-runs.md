@@ -256,3 +256,16 @@ runs of a build from just before `c20b2bd`, in which segments did not yet share 
 | First row of each group | 2.9-3.0 | 19-39 | 15-22 | |
 | Millions of groups; the loop sorts packed keys | 24-30 | 32-46 | 83-96, with an integer | 33-36 |
 | Sort within partitions, or of all rows | 24-30 | 41-59 | | |
+
+## Overload, before `d0c88f3`
+
+These figures are for 1,000 queries of the reference mix in 20 s, ten times the peak rate, with peak
+writes and links of 2 Mbit/s and 5 ms (`cutwise bench --scenario peak --query-rate 3000`). The nodes
+shared cores of one AMD EPYC. Every answer was exact. Queries at the peak rate from about 10 s after
+the overload took at most 0.42 s.
+
+| Nodes | Runs | Refused | Slowest refusal | Answers: median, slowest | Write p99 | Largest process |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64 on 8 cores, 12 million rows | 1 | 0 | | 0.24, 0.65 s | 0.25 s | 118 MiB |
+| The same on 3 cores | 3 | 362 to 428 | 2.1 s | 2.3, 6.1 s | 5.0 to 7.5 s | 171 MiB |
+| 16, each bound to one of 3 cores, 94 million rows | 2 | 337, 361 | 1.3 s | 0.8, 18 s | 0.26, 0.34 s | 501 MiB |
