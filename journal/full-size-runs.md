@@ -4,7 +4,7 @@
 
 One machine cannot hold the reference deployment, and its shared cores hide which node sets the
 wait. So the mix ran on one-core virtual machines: 12 as a rehearsal and 640 on `ac4d633`, then 1,000
-on `e80722c`, and later both sizes again. `docs/performance.md` has the set-up and the tables of the
+on `e80722c`, and later both sizes again. `journal/past-runs.md` has the set-up and the tables of the
 later pair. All four runs differ in seed and commit, so their differences suggest the gain of a change
 and do not isolate it.
 
@@ -50,6 +50,40 @@ that of the missing refusal, a size guard that could not fire, and the probable 
 replica without cached partials. In the second pair no node process exited, and none of the 640 and 999
 logs that we collected had a warning.
 
+## First runs on ten machines
+
+Ten 8-core machines with 64 nodes each cost an eighth of 640 machines, and can be seeded again in two minutes. They
+suffice for single queries. They do not for 1,500 queries a minute: `d0c88f3` refused 119 of 500 there.
+
+Each cell is `d0c88f3`, then `167cbc1`, on the same machines. These are single runs, not alternated; the older commit waited
+for 20 s without background work and the newer for 40 s.
+
+| First runs | Seed 805377 | 342550 | 826418 |
+| --- | --- | --- | --- |
+| p50 where the reference time is under 1 s | 0.43, 0.37 s | 0.59, 0.44 s | 1.02, 0.72 s |
+| p90 of the same | 1.85, 0.98 s | 4.45, 1.84 s | 4.05, 3.67 s |
+| Above 3x the reference time, of 50 | 14, 4 | 18, 8 | 29, 21 |
+| Refused or timed out | 2, 1 | 3, 2 | 3, 0 |
+| Wrong | 0, 0 | 0, 0 | 0, 1 |
+
+| Reference mix | `d0c88f3` | `167cbc1` |
+| --- | --- | --- |
+| First runs: p50, second slowest, slowest | 0.48, 2.18, 3.76 s | 0.29, 1.19, 4.03 s |
+| 30 at once | 2.01 s | 2.27 s |
+| Peak: p50, p99 | 0.36, 1.51 s | 0.34, 1.45 s |
+| `load_per_region` at peak | 0.69 s | 0.47 s |
+| Writes at peak: p99 | 263 ms | 382 ms |
+| Ten times the peak on 64 nodes of one machine: refused, p50 | 0, 0.37 s | 41, 0.77 s |
+
+- **The last two rows are regressions, and their cause is not known.** Both set-ups are short of CPU time.
+- **The wrong answer** came from a union below an anti join, grouped by a nullable key. Only the `UNION ALL` form of
+  the query had it, and a six-node reproduction needed 120,000 rows before the planner chose the faulty strategy.
+- **A cold lookup was overpriced twice.** `load_per_meter_model` took 12 s on two intermediate commits, by a shuffle of the
+  whole registry, until its keys were priced by their size in the holder index.
+- **The bottleneck has moved from waiting to rounds.** A first run now costs about as much as a later one, and both take 1.5
+  times the reference time or more. On seed 9313 and an intermediate commit, the bytes of `ToHolders` were overestimated
+  up to 200 times, and the slow plans gathered 20,000 to 80,000 rows on one node instead. We suspect that the first causes the second.
+
 ## Mistakes in the measurement
 
 - The `rounds` scenario first ran `EXPLAIN ANALYZE` right after the same query. The repeat found its
@@ -63,7 +97,7 @@ logs that we collected had a warning.
   without checking the copy. The summary lines that it had printed are the only source of its
   latencies. Check the copy first.
 
-## Open
+## Open after the second pair
 
 - The steady median on 1,000 nodes is 0.526 s, against 0.5 s. The cause was not diagnosed. On 640 nodes
   most latencies are either 0.2 to 0.35 s or, for joins on `meter_id` while writes add meters, 0.5 s

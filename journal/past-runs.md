@@ -269,3 +269,85 @@ the overload took at most 0.42 s.
 | 64 on 8 cores, 12 million rows | 1 | 0 | | 0.24, 0.65 s | 0.25 s | 118 MiB |
 | The same on 3 cores | 3 | 362 to 428 | 2.1 s | 2.3, 6.1 s | 5.0 to 7.5 s | 171 MiB |
 | 16, each bound to one of 3 cores, 94 million rows | 2 | 337, 361 | 1.3 s | 0.8, 18 s | 0.26, 0.34 s | 501 MiB |
+
+## Version 0.1.0 on 640 and 1,000 machines
+
+These figures are for the [reference mix](../docs/benchmark.md) at full size, on separate machines. Every
+answer was checked against the oracle, and no latency is that of an exact repeat of an earlier query.
+
+| Set-up | 640 nodes | 1,000 nodes |
+| --- | --- | --- |
+| Links, with diameter 15 | 1,100 | 1,719 |
+| Readings, 2 to about 60 million a node | about 1.8 billion | about 2.6 billion |
+| Seed of the topology and data, drawn for the run | 20603 | 21986 |
+| Commit | `c852bea` | `002254a` |
+
+Each node is a virtual machine with one core and 4 GiB; processors differ in speed by up to a factor
+of two. The nodes shape their links to 2 Mbit/s and 5 ms, on top of a network that adds about 1 ms a
+hop. The driver ran on an 8-core machine, which also held one of the 1,000 nodes. The procedure is
+that of [deployment.md](../docs/deployment.md#run-the-reference-benchmark), without `ANALYZE`. Each scenario
+ran once, except `rounds` (twice) and `burst` (three times).
+
+For the crash rows, three nodes got `SIGSTOP` about 10, 40 and 70 s into 88 s of peak load. Each
+stayed stopped for 17 s, so one node was down at a time.
+
+### Targets
+
+A figure in bold misses its target. No answer was wrong, and no query failed or timed out. Only the
+driver's summary lines were kept from the 1,000-node run, so figures that need its records of single
+queries are marked "not recorded".
+
+| Scenario | Target | 640 nodes | 1,000 nodes |
+| --- | --- | --- | --- |
+| 30 queries a minute, 1,000 written rows a second (45 queries) | p50 0.5 s, p99 2 s | p50 0.34 s, maximum 1.10 s | **p50 0.53 s**, maximum 1.60 s |
+| 30 queries at once, three times | all within 5 s | 1.58, 1.18, 1.19 s | 1.87, 1.24, 1.61 s |
+| Peak: 300 queries a minute (1,000 queries) | p99 5 s | p50 0.32 s, p99 1.11 s | p50 0.33 s, p99 1.51 s |
+| Peak: writes, 32,000 and 47,000 rows a second | p99 250 ms | p50 25 ms, p99 216 ms | p50 26 ms, p99 220 ms |
+| Three silent crashes at peak (440 queries) | all within 5 s | 2.33 s | 2.49 s |
+| Queries in flight or in the next 10 s, when a hub stops | all within 5 s | 1.63 s | at most 2.49 s |
+| The same for the largest fragment's home | all within 5 s | 1.89 s | at most 2.49 s |
+| The same for the registry's home, a bridge's endpoint | all within 5 s | 2.33 s | at most 2.49 s |
+| The first query of each shape on a new cluster | 30 s | 3.76 s | 5.42 s |
+| An unaffordable query at peak | refused within 2 s | refused in 0.37 s | refused; time not recorded |
+| Other work beside it (100 queries) | as at peak | p99 1.08 s; writes p99 220 ms | p99 1.57 s; writes p99 222 ms |
+| Rounds over the bound (39 shapes), median of each run | 3 | 1.18, 1.19 | 1.30, 1.30 |
+| The same, maximum of each run | 6 | 3.16, 3.06 | 4.94, 4.91 |
+| The same, maximum where bytes dominate | 1.5 | **2.48**, **1.83** | not recorded |
+
+Bytes set the bound of four shapes on 640 nodes. The two runs differ in literals and clients.
+
+| Shape | First run: rounds / bound | Second run |
+| --- | --- | --- |
+| `debt_per_meter_model` | 172.6 / 144.7 = 1.19 | 198.1 / 162.3 = 1.22 |
+| `orders_of_debtors` | 108.8 / 82.3 = 1.32 | 88.8 / 61.7 = 1.44 |
+| `load_per_meter_of_district` | hops set the bound: 66.7 / 26 = 2.57 | 93.1 / 67.9 = 1.37 |
+| `repair_cost_per_region` | 71.6 / 28.9 = **2.48** | 70.9 / 38.7 = **1.83** |
+
+No write failed. Over the runs with three crashes, the p99 of writes was 1.09 s on 640 nodes and
+1.39 s on 1,000, and the maximum 22 and 24 s. Those figures include the writes sent to a stopped node,
+which waited until it resumed.
+
+### Peak, by class
+
+| Class, 640 nodes | Queries | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| path | 150 | 0.23 s | 0.28 s | 0.33 s |
+| load | 301 | 0.62 s | 0.98 s | 1.14 s |
+| marginal | 150 | 0.28 s | 0.34 s | 0.37 s |
+| monitoring | 200 | 0.22 s | 0.61 s | 0.66 s |
+| pinned | 199 | 0.32 s | 1.17 s | 1.19 s |
+
+| Resource | 640 nodes | 1,000 nodes |
+| --- | --- | --- |
+| Link utilization at peak: mean, busiest direction | 2.4%, 13% | 3.0%, 19% |
+| A one-core node's highest resident memory over all scenarios: median, maximum | 131 MiB, 804 MiB | 122 MiB, 746 MiB |
+
+### Distance to the rooflines
+
+| Work | Floor | Median at peak, 640 nodes | Ratio |
+| --- | --- | --- | --- |
+| One round trip to every node (`voltage_sags_per_quality`) | 25 hops: 0.125 s | 0.20 s | 1.6 |
+| A join on `meter_id` while writes add meters (`load_per_region`) | 25 hops: 0.125 s | 0.61 s | 4.8 |
+| That join with a row for each substation and day (`daily_load_per_substation`) | 25 hops: 0.125 s | 0.69 s | 5.5 |
+| 184 kB over a bridge (`debt_per_meter_model`) | 0.74 s | 1.10 s | 1.5 |
+| A write: one round trip to a replica | 10 ms | 25 ms | 2.5 |
