@@ -351,3 +351,14 @@ which waited until it resumed.
 | That join with a row for each substation and day (`daily_load_per_substation`) | 25 hops: 0.125 s | 0.69 s | 5.5 |
 | 184 kB over a bridge (`debt_per_meter_model`) | 0.74 s | 1.10 s | 1.5 |
 | A write: one round trip to a replica | 10 ms | 25 ms | 2.5 |
+
+## TPC-H at scale factor 1, before `d0c88f3`
+
+The 640
+node processes share one idle 32-core AMD EPYC machine, with links shaped to 2 Mbit/s and 5 ms. Each query
+runs once, after an `EXPLAIN` that builds its indexes in at most 2.2 s. All rows equal DuckDB's.
+
+| Run, on a new cluster | Exact | Median | Slowest |
+| --- | --- | --- | --- |
+| 1 | 22 | 0.45 s | 1.69 s (Q9) |
+| 2 | 22 | 0.41 s | 1.64 s (Q9) |
