@@ -257,6 +257,8 @@ The first guess about the joins was that restarts make the holder index stale. I
 the same schedule with 1,389 of 1,389 queries. The plan changed at second 44 in two runs, and its predicted
 rounds rose from 32 to 296 while the measured ones stayed below 85.
 
+All four were fixed by commit cc3f481, on which `churn`, `partition`, `blackout` and the local `lifecycle` pass with the same seeds.
+
 The test itself had three faults:
 
 - **Its long query was no longer long.** The new limit on a join's pairs refused it within 0.2 s, so `cleanup` checked
