@@ -16,12 +16,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from cluster import Cluster, start_cluster
 
-Integers = npt.NDArray[np.int64]
 CLASS_COUNT = 8
 AGGREGATES = {"count": "count(*)", "sum": "sum(t1.weight)", "max": "max(t1.weight)"}
 
 
-def draw_table(arguments: argparse.Namespace, index: int) -> list[Integers]:
+def draw_table(
+    arguments: argparse.Namespace, index: int
+) -> list[npt.NDArray[np.int64]]:
     """Returns the indexes of the keys `source` and `target`, and `weight`."""
     rng = np.random.default_rng([arguments.seed, index])
     bounds = [arguments.keys, arguments.keys, 1000]

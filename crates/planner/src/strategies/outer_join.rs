@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use cutwise_algebra::{Join, JoinKey, JoinKind, build_representation_key};
-use cutwise_expression::{Expr, Field};
+use cutwise_algebra::{Join, JoinKey, JoinKind, has_distinguishable_equal_values};
+use cutwise_expression::Expr;
 
 use crate::candidate::{Candidate, Candidates};
 use crate::estimation::profile::{Origin, Profile};
@@ -45,7 +45,8 @@ pub fn join_at_right(
     // Without a residual, a key filter on the right input has the same effect for an existence test.
     if join.kind == JoinKind::Left || !join.kind.outputs_right_columns() && join.residual.is_some()
     {
-        candidates.push(join_with_copies(planner, join, left, right));
+        let keys = list_condition_keys(join, &left.profile);
+        candidates.extend(keys.map(|keys| join_with_copies(planner, join, keys, left, right)));
     }
     candidates
 }
@@ -86,13 +87,13 @@ pub fn relocate_rows(
 fn join_with_copies(
     planner: &Planner,
     join: &Join,
+    keys: Vec<JoinKey>,
     left: &Rc<Candidate>,
     right: &Rc<Candidate>,
 ) -> Rc<Candidate> {
     let left = &planner.share_rows(left);
     let inner_join = Join { kind: JoinKind::Inner, ..swap_sides(join) };
     let matches = join_cheapest(planner, &inner_join, right, left);
-    let keys = list_condition_keys(join, &left.profile);
     let mut profile = left.profile.join(&right.profile, join);
     let lineage = left.lineage.wrapping_add(right.lineage);
     if join.kind != JoinKind::Left {
@@ -144,22 +145,25 @@ fn join_cheapest(
 }
 
 /// Returns keys that equate two rows of `left` only if the condition of `join` cannot tell them apart.
-fn list_condition_keys(join: &Join, left: &Profile) -> Vec<JoinKey> {
+/// Returns `None` if it may tell equal values apart: an exchange that merges the copies of `left` keeps
+/// only one of those values, so the rows with the other would seem unmatched.
+fn list_condition_keys(join: &Join, left: &Profile) -> Option<Vec<JoinKey>> {
     let columns: BTreeSet<_> = join.residual.iter().flat_map(Expr::get_columns).collect();
-    let fields = left.list_fields().into_iter().filter(|field| columns.contains(&field.id));
-    let list_values = |field: Field| {
-        [field.to_expr()].into_iter().chain(build_representation_key(&field.to_expr()))
-    };
+    let mut fields = left.list_fields();
+    fields.retain(|field| columns.contains(&field.id));
+    if fields.iter().any(|field| has_distinguishable_equal_values(&field.data_type)) {
+        return None;
+    }
     let mut keys: Vec<_> =
         join.keys.iter().map(|key| (key.left.clone(), key.nulls_equal)).collect();
-    keys.extend(fields.flat_map(list_values).map(|value| (value, true)));
+    keys.extend(fields.iter().map(|field| (field.to_expr(), true)));
     if keys.is_empty() {
         // An aggregate without keys would have a row for no matches.
         keys.push((Expr::boolean(true), false));
     }
     let create_key =
         |(left, nulls_equal): (Expr, _)| JoinKey { right: left.clone(), left, nulls_equal };
-    keys.into_iter().map(create_key).collect()
+    Some(keys.into_iter().map(create_key).collect())
 }
 
 /// Joins `rows` with the distinct `keys` of `matches`, by a semi, anti or mark join.
