@@ -87,3 +87,13 @@ Runs of about 20,000 queries had missed the second of these. A new rewrite needs
 `infinity` is the greatest integer of its type, so comparisons, keys and zone maps are unchanged. One
 test of each batch sends it to the scalar code if it has such a value, instead of a branch in every
 kernel. `extract(year ...)` of it fails, because `NUMERIC` has no infinity here.
+
+## Two wrong answers from the outer-join strategies
+
+Both were found by fresh seeds after the strategies had landed, and both are fixed by narrowing a strategy.
+
+- Relocating the left rows to their matches claimed a partitioning by the key. Unmatched and NULL keys stay on their
+  nodes, so that holds only for a left input on one node. On 640 nodes, the NULL group came back 640 times.
+- Copying the left rows finds the unmatched ones by their exact values. A merging exchange kept only one of `'1 month'` and
+  `'30 days'`, so the other row seemed unmatched. That cause is from reading the code; the reproduction passes without the
+  strategy. It no longer applies if the condition reads a left column with such values.
