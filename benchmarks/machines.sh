@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the reference workload on separate machines. docs/deployment.md has the procedure.
+# Runs the reference workload on separate machines. docs/benchmarks.md has the procedure.
 #
 # Usage:
 #   machines.sh configure CONFIG_DIR ADDRESS_FILE READING_COUNT SEED   once; then copy CONFIG_DIR

@@ -272,7 +272,7 @@ the overload took at most 0.42 s.
 
 ## Version 0.1.0 on 640 and 1,000 machines
 
-These figures are for the [reference mix](../docs/benchmark.md) at full size, on separate machines. Every
+These figures are for the [reference mix](../docs/benchmarks.md#the-reference-mix) at full size, on separate machines. Every
 answer was checked against the oracle, and no latency is that of an exact repeat of an earlier query.
 
 | Set-up | 640 nodes | 1,000 nodes |
@@ -285,7 +285,7 @@ answer was checked against the oracle, and no latency is that of an exact repeat
 Each node is a virtual machine with one core and 4 GiB; processors differ in speed by up to a factor
 of two. The nodes shape their links to 2 Mbit/s and 5 ms, on top of a network that adds about 1 ms a
 hop. The driver ran on an 8-core machine, which also held one of the 1,000 nodes. The procedure is
-that of [deployment.md](../docs/deployment.md#run-the-reference-benchmark), without `ANALYZE`. Each scenario
+that of [deployment.md](../docs/benchmarks.md#on-separate-machines), without `ANALYZE`. Each scenario
 ran once, except `rounds` (twice) and `burst` (three times).
 
 For the crash rows, three nodes got `SIGSTOP` about 10, 40 and 70 s into 88 s of peak load. Each
@@ -362,3 +362,193 @@ runs once, after an `EXPLAIN` that builds its indexes in at most 2.2 s. All rows
 | --- | --- | --- | --- |
 | 1 | 22 | 0.45 s | 1.69 s (Q9) |
 | 2 | 22 | 0.41 s | 1.64 s (Q9) |
+
+## Single features at `5ea1b92`
+
+These are the latest runs of each benchmark as of that commit. Each was taken when its feature was built.
+
+### Large writes
+
+`benchmarks/links/large_writes.py` changes a table of 60 million rows, beside ten inserts and ten queries a second on another table.
+These figures are the worse of two runs (`--seed` 1 and 77) on a ring of four nodes, which share a machine and have one core each, with links of 2 Mbit/s and 5 ms.
+No statement failed.
+
+| Event | Duration | Slowest insert | Slowest query |
+| --- | ---: | ---: | ---: |
+| None | | 0.07 s | 0.21 s |
+| `DELETE` of a random 10% | 18 s | 0.59 s | 0.39 s |
+| A replica returns after 18 s | | 0.18 s | 0.21 s |
+| `UPDATE` of a random 10%, with a conflict each second | 114 s | 0.83 s | 0.34 s |
+| The first 40 s of a replica with an empty disk | | 0.35 s | 0.33 s |
+
+### Control-room statements
+
+One run of `benchmarks/control_room.py`: 64 nodes on one idle 8-core AMD EPYC machine, with links of 2 Mbit/s and 5 ms. The
+farthest home is 10 hops away. A range covers three executions, including the first. Every answer was checked.
+
+| Seconds | 1,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| `INSERT` on the connected node; on the farthest home | 0.03; 0.27 | 6.2; 8.0 |
+| Single-row `UPDATE`, likewise | 0.02; 0.26 | 0.02; 0.27 |
+| `cutwise load`, split among all homes | 1.2 | 3.2 |
+| `CREATE TABLE AS` | 0.33 | 6.4 |
+| `ADD PRIMARY KEY`, with that many rows on each of two homes | 0.55 | 0.63 |
+| 100 single-row inserts into a temporary table with a key | 0.04 | 0.67 |
+| `marginals` with constant evidence | 0.14 to 0.71 | 0.14 to 1.6 |
+| Then with evidence from a subquery; also over a view that changes weights | 0.26 to 0.44; 0.26 to 0.27 | 0.27 to 0.45; 0.27 to 0.28 |
+| `most_probable_states` of all variables | 0.26 | 2.5 to 3.1 |
+
+`cutwise.cluster_queries` and `pg_stat_activity` take 0.13 s. Ten queries over [views of the readable nodes](../docs/sql.md#query-the-reachable-nodes),
+with one row on each node, ran every 5 s while four groups of nodes were cut off and returned. The slowest took 1.5 to 2.1 s directly after
+each outage began, and at most 0.37 s otherwise.
+
+### Loading and exporting
+
+`scripts/measure_transfer.py cutwise cluster.json 1000 1000000` loads rows of a `BIGINT`, a
+`TIMESTAMP` and a random `DECIMAL`, reads them back with psql and compares them. This is one run on
+two nodes of one idle 8-core machine, with a link of 2 Mbit/s and 5 ms.
+
+| Operation | 1,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| `cutwise load` of a CSV file | 0.09 s | 15.5 s |
+| `COPY TO` on the home | 0.23 s | 0.65 s |
+| `SELECT *` on the home | 0.09 s | 0.77 s |
+| `SELECT *` on the neighbour | 0.14 s | 9.5 s |
+
+The large load sent 3.5 MB, which is 91% of the link's capacity over the whole command, parsing included.
+
+### Scalar functions
+
+`python3 benchmarks/scan/compare_functions.py --row-count 2000000` times 46 whole statements on one core
+of a node, and on DuckDB 2.0.1 with one thread. No row crosses a link. The table has CPU time over DuckDB's:
+each family's median, and its worst statement in parentheses. It is one run on two cores of an 8-core AMD EPYC.
+
+| Family | Few values | Many values |
+| --- | --- | --- |
+| Arithmetic | 0.74 (1.05) | 0.93 (1.07) |
+| Numeric division | 3.15 (4.04) | 5.17 (7.43) |
+| Rounding | 0.55 (1.09) | 1.12 (5.02) |
+| Mathematics | 1.06 (1.08) | 1.06 (1.29) |
+| Conditionals | 0.75 (5.75) | 0.64 (4.96) |
+| Dates | 0.32 (0.68) | 0.24 (1.41) |
+| Time zones | 0.01 (0.01) | 0.03 (0.04) |
+| Formatting | 0.13 (0.35) | 1.06 (1.40) |
+| Text | 0.31 (0.45) | 1.89 (4.29) |
+| Text comparison | 0.64 (19.54) | 2.20 (136.60) |
+| Patterns | 0.07 (0.08) | 1.86 (3.80) |
+| Results | 0.61 (0.61) | 1.11 (1.11) |
+
+Few values are at most 20,000 in a column; many are nearly one for each row.
+
+### Marginals
+
+`benchmarks/generated/marginals.py` puts a binary model of 60 million rows on one node, which has one core, and queries it
+over a link of 2 Mbit/s and 5 ms. The ranges cover three seeds, on an idle AMD EPYC machine that
+both nodes shared. Every answer was checked.
+
+| Seconds | Pinned table | Table on all nodes (`--fragmented`) |
+| --- | --- | --- |
+| First query, which builds the sections: chain | 34 to 41 | 36 to 38 |
+| The same, ladder | 39 to 43 | 40 to 44 |
+| The same, random tree | 48 to 52 | 48 to 53 |
+| Building the holder index before that | | 5 to 7 |
+| After a write, at most | 0.15 | 0.30 |
+| After a restart, at most | 0.21 | 0.26 |
+
+On the pinned table, new evidence takes at most 0.03 s, and 0.19 s after a large unrelated query.
+
+The UAI models (`Promedus_24`, `_26`, `_30`, `_33` and `Grids_12`) match their published marginals
+within 5.0e-7. To check them on in-memory ranks, put each model's `.uai`, `.uai.evid` and `.uai.MAR`
+files from `mroavi/uai-2014-inference-competition` in a directory:
+
+```sh
+CUTWISE_UAI_DIRECTORY=DIR cargo test -p cutwise-inference -- --ignored uai --nocapture
+```
+
+On twelve BIF networks that pgmpy 0.1.26 ships (`asia` to `pigs`, 5 to 441 variables), with and without evidence, `most_probable_states`
+has the same weight as the optimum of pytoulbar2 1.4.0.3, and the same states on one node as on three.
+
+A model of width 20 takes from under a second (a clique of 21 variables) to about 20 s (a 20 by 20 grid); the ignored
+`measure` tests of `cutwise-inference` time these.
+
+### The holder index
+
+Unclustered keys cost about six bits each on the links of a build, and their whole size once to the replica. With 2 million on each of 16
+nodes and links of 2 Mbit/s, that background work ended within 3 minutes of the load; over 20 such nodes exceed the limit. The first join then
+took 0.82 s, the second 0.83 s, and one after a restart of all nodes 0.93 s. On clustered keys they took 0.57, 0.52 and 0.69 s
+(`benchmarks/generated/first_join.py --set 'cutwise.content_cache = off'`; one run, nodes on one 8-core machine).
+
+`benchmarks/generated/key_churn.py --minutes 4` adds 20,000 sequential keys a second and deletes as many, on 16 nodes with 100,000 keys
+each. In one run on an 8-core machine, the busiest node used 5 to 6% of a core for the writes and the upkeep together, and 45 to 50 MB
+for the index (20 MB without writes). A join took 0.17 s instead of 0.08 s.
+
+### Links and idle nodes
+
+On a link with half of its configured 2 Mbit/s and 1% loss, the median insert beside a bulk load takes 121 to 123 ms
+(`benchmarks/links/slow_link.py target/debug/cutwise`; three runs, two nodes on one machine).
+
+On 16 local nodes, the kernel's socket counters (`ss -ti`) were within 1% of the bytes that the shaper charges
+for small aggregates, and 5% above them for the reference mix at peak. The TLS handshake is not charged.
+
+An idle node of a local 64-node cluster with 12 million rows used about 0.2% of a core and 4 to 5 MiB of private memory.
+
+## ClickHouse and PostgreSQL, before 0.1.0
+
+These were repeated shapes, and the mix's marginals and large pinned tables had no rewrite.
+
+The mesh has 110 links without delay, and 3.7 million readings. All nodes shared one 8-core AMD EPYC
+machine with unrelated work. The load average was 97 while cutwise and ClickHouse ran alternately, and 44
+while PostgreSQL ran. Times with few bytes are therefore mostly waiting for a core. Byte counts do not
+depend on that.
+
+Each cell has the median (and worst) seconds of three queries with new literals, and the median kilobytes
+on the busiest link. Every answer matched the bundle's.
+
+| Shape | cutwise 0.1.0 | ClickHouse 18.16.1 | PostgreSQL 18.6 |
+| --- | --- | --- | --- |
+| **All 27 queries** | **0.16 (0.32), 1.0** | **0.88 (1.44), 73** | **1.05 (3.30), 237** |
+| `load_per_region` | 0.31 (0.32), 1.6 | 1.28 (1.44), 121 | 2.91 (3.30), 469 |
+| `load_per_substation` | 0.23 (0.24), 1.2 | 1.22 (1.35), 119 | 2.78 (2.87), 464 |
+| `revenue_per_customer_class` | 0.19 (0.19), 1.0 | 0.88 (0.89), 102 | 2.68 (2.90), 465 |
+| `voltage_per_district` | 0.24 (0.28), 1.4 | 1.17 (1.17), 117 | 2.98 (3.30), 514 |
+| `top_meters` | 0.16 (0.16), 1.1 | 0.45 (0.48), 58 | 1.05 (1.18), 237 |
+| `fault_pairs_per_cause` | 0.17 (0.19), 1.2 | 1.02 (1.15), 65 | 0.30 (0.36), 64 |
+| `voltage_sags_per_quality` | 0.09 (0.10), 0.6 | 0.35 (0.37), 27 | 0.17 (0.18), 25 |
+| `faults_per_cause` | 0.09 (0.12), 0.7 | 0.36 (0.37), 30 | 0.12 (0.13), 23 |
+| `latest_faults` | 0.14 (0.14), 0.8 | 0.43 (0.46), 30 | 0.09 (0.12), 21 |
+| The first query of each shape, not counted above | 0.22 (1.09), 1.7 | 0.75 (1.34), 65 | 1.00 (2.97), 235 |
+
+PostgreSQL was faster than cutwise on `latest_faults`. Taking the better peer for each shape, the median over
+the shapes is 0.45 s, against 0.17 s for cutwise.
+
+## Fault tests on 64 machines
+
+These are further figures of the runs of `86c08e1` and `4d4be88` in [testing.md](../docs/testing.md#on-64-machines). Power losses and partitions took effect
+up to 4.5 s late.
+
+| Measure | `churn` | `lifecycle` | `blackout` | `partition` |
+| --- | --- | --- | --- | --- |
+| Answers that read a replica | 971 | 806 | 346 | 59 |
+| Median and p99 of the required writes | 0.08 s, 1.6 s | 0.05 s, 5.0 s | 0.03 s, 0.19 s | 0.04 s, 8.5 s |
+
+| Scenario | Measure | Result |
+| --- | --- | --- |
+| `churn` | Queries during a silent crash | 146 of 146, within 1.9 s |
+| `lifecycle` | Queries after the permanent loss | 221 of 221, within 2.8 s |
+| | Wrong replies from tables, views and roles | 0 of 1,834, after 527 changes; 11 used an old version on a cut-off node |
+| | Cancelled queries | 13 of 13, within 0.53 s of their start |
+| | Burst of 300 queries | 135 answered and 165 refused, within 2.7 s |
+| | Queries that need 4 GB | `count(DISTINCT)` was exact after 21 s; `array_agg` was refused after 51 s |
+| | Answers that the last insert, update or delete changed | 90% to 100% of joins, 87% to 90% of marginals |
+| `blackout` | From the return of power to the first grid-wide answer | 13.2 s: 11.4 s until the refusal, and 1.5 s for `cutwise recover`. No two lost nodes were neighbours |
+| | Grid-wide queries at surviving nodes after that | 304 of 304, within 3.0 s |
+| `partition` | Median write on each side | 35 to 36 ms; 35 to 38 ms before |
+| | A handover, from the first failed write to the next acknowledged one | 23 s |
+
+- **An even split can leave neither side with a quorum.** DDL failed on both halves in `partition`. One home had all its
+  replicas on the other half. They answered until their read leases expired, and then refused 12 queries. Replicas
+  that reach [fewer than half of the voters](../docs/guarantees.md#availability) still do that, and `availability` makes no exception for it.
+- **A partition can stop writes at its edge.** A node with both replica candidates on the other side cannot write until
+  its handover, or for the whole partition if its side has no quorum.
+- **A cut-off node accepts old credentials**, as [security.md](../docs/security.md#limits) states. Nodes that had been
+  paused accepted an old password within 0.2 s of resuming.

@@ -4,7 +4,7 @@
 
 The simulation runs the real protocols, but on in-memory links and disks, and with a model written
 beside the engine. The promises also needed a check from the client's side, written from the
-documents. [docs/fault-testing.md](../docs/fault-testing.md) has its claims and method.
+documents. [Its page](../tools/history/README.md) has its claims and method.
 
 ## How to find a query's snapshot
 

@@ -6,7 +6,7 @@
     seed         on each machine: writes the data directories of its nodes that have none
     serve        does the same, and then runs the nodes until SIGTERM
 
-docs/generated-workloads.md has the procedure.
+docs/benchmarks.md has the procedure.
 """
 
 import argparse

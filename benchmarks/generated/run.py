@@ -2,7 +2,7 @@
 """Draws a workload from a seed, runs it, checks every answer and lists the worst queries.
 
 The exit status is 1 after a wrong answer, a refusal, any other error or a failed write.
-docs/generated-workloads.md describes the workload and the reference time.
+benchmarks/generated/README.md describes the workload and the reference time.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Follows "Return from a blackout" and "Recover with --force" in docs/operations.md."""
+"""Follows "Return from a blackout" and "Recover with --force" in docs/recovery.md."""
 
 import os
 import re

@@ -1,4 +1,4 @@
-"""Follows the procedures of docs/operations.md on real processes."""
+"""Follows the procedures of docs/operations.md and docs/recovery.md on real processes."""
 
 import base64
 import itertools

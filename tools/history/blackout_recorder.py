@@ -1,4 +1,4 @@
-"""Runs the load of the blackout scenario, and follows "Return from a blackout" in docs/operations.md."""
+"""Runs the load of the blackout scenario, and follows "Return from a blackout" in docs/recovery.md."""
 
 import os
 import subprocess

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a recorded history against the claims in docs/fault-testing.md.
+"""Checks a recorded history against the claims in tools/history/README.md.
 
 Exits with 1 on a violation, and otherwise with 3 if a check is undecided.
 """
