@@ -2,7 +2,7 @@
 //!
 //! A link carries 250 bytes a millisecond, so these encodings spend CPU time to save bits.
 //! Decoders return an error for malformed input, and their memory is linear in its length.
-//! docs/storage-format.md describes the format.
+//! crates/encoding/README.md describes the format.
 
 mod bits;
 mod column;

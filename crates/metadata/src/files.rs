@@ -2,7 +2,7 @@
 //!
 //! A subject has one manifest. Large layers of known keys and large holder maps have files of their
 //! own, named by their hash, so a new epoch rewrites only what changed. A file that is missing, damaged
-//! or from another version of the program is discarded. docs/holder-index.md describes the format.
+//! or from another version of the program is discarded. crates/metadata/README.md has the format.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

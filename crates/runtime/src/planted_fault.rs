@@ -1,7 +1,7 @@
 //! Deliberate protocol bugs, which prove that the simulation and the history checker detect them.
 //!
 //! Without the `planted-faults` feature, [`is_fault_planted`] is the constant `false`. Turn the
-//! feature on only to test a checker; docs/simulation.md has the commands.
+//! feature on only to test a checker; crates/simulation/README.md has the commands.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedFault {

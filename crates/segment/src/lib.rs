@@ -1,6 +1,6 @@
 //! Immutable column segments, and the snapshots of a fragment that are made of them.
 //!
-//! This crate performs no I/O. docs/storage-format.md describes the bytes.
+//! This crate performs no I/O. crates/segment/README.md describes the bytes.
 
 mod builder;
 mod column_reader;

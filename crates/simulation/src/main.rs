@@ -1,7 +1,7 @@
 //! A deterministic simulation of whole clusters under faults.
 //!
 //! The nodes are the product's own, on in-memory links and disks and under a paused clock. A seed
-//! selects the topology, the statements and the faults. docs/simulation.md describes the method.
+//! selects the topology, the statements and the faults. crates/simulation/README.md has the method.
 
 mod advice;
 mod audit;

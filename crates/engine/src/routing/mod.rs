@@ -1,7 +1,7 @@
 //! Writes to the fragment of another node.
 //!
 //! The connected node binds and authorizes each statement. The home runs it in a *remote session*,
-//! through the same code as a local write. docs/replication.md describes the protocol.
+//! through the same code as a local write. crates/storage/README.md describes the protocol.
 
 mod channel;
 mod forwarding;

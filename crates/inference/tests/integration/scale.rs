@@ -1,4 +1,4 @@
-//! Wide models and large fragments. The ignored tests print the timings in `docs/marginals.md`.
+//! Wide models and large fragments. The ignored tests print the timings in `journal/past-runs.md`.
 
 use std::time::Instant;
 

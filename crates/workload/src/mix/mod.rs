@@ -1,7 +1,7 @@
 //! The reference mix: query shapes, their shares, their literals and their clients.
 //!
 //! A shape is a function that draws literals and returns the SQL text together with the oracle's
-//! evaluation of it. `docs/benchmark.md` lists the shapes.
+//! evaluation of it. `crates/workload/README.md` lists the shapes.
 
 /// Builds a result row from values of different types.
 macro_rules! row {
