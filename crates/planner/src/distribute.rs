@@ -133,6 +133,17 @@ impl Planner<'_> {
         self.names.bind_relations([(id, value.clone())], || self.distribute_plan(plan))
     }
 
+    /// Plans the result of `build_body`, which may read `rows` several times. They are evaluated once.
+    pub fn distribute_over_rows(
+        &self,
+        rows: &Rc<Candidate>,
+        build_body: impl FnOnce(Plan) -> Plan,
+    ) -> Result<Candidates> {
+        let id = RelationId(self.names.allocate_index());
+        let body = build_body(Plan::Reference { id, fields: rows.profile.list_fields() });
+        self.distribute_with_relation(&body, id, &self.create_shared_value(rows))
+    }
+
     fn plan_reference(&self, id: RelationId, fields: &[Field]) -> Result<Rc<Candidate>> {
         let Some(value) = &self.names.find_relation(id) else {
             return Err(Error::internal(format!(

@@ -321,13 +321,13 @@ impl<'a> BlockSearch<'a> {
         for candidate in &mut rows {
             Rc::make_mut(candidate).profile.reductions = Reductions::for_atom(index);
         }
-        if self.tries_filter_passes() {
-            // The keys that filter other atoms must come from the rows that are joined.
-            rows.truncate(if has_limit(plan) { 1 } else { rows.len() });
-            // Until it is shared, a key set can be filtered below its aggregate.
-            if !is_key_set || has_limit(plan) {
-                rows[0] = planner.share_rows(&rows[0]);
-            }
+        if has_limit(plan) && planner.has_search_budget() {
+            // The keys that filter or relocate other atoms must come from the rows that are joined.
+            return Ok(vec![planner.share_rows(&rows[0])]);
+        }
+        // Until it is shared, a key set can be filtered below its aggregate.
+        if self.tries_filter_passes() && !is_key_set {
+            rows[0] = planner.share_rows(&rows[0]);
         }
         Ok(rows)
     }

@@ -3,8 +3,7 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, RelationId,
-    pass_fields,
+    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
@@ -12,6 +11,7 @@ use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
+use crate::joins::filter_passes::has_limit;
 use crate::joins::measure::coalesce_count;
 use crate::planner::Planner;
 use crate::strategies::duplicates::aggregate_weighted_rows;
@@ -87,6 +87,12 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
     if let Ok(value) = values.iter().all_equal_value() {
         return plan_holistic_calls(planner, aggregate, value, holistic, mergeable);
     }
+    if has_limit(&aggregate.input) {
+        let rows = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
+        return planner.distribute_over_rows(&rows, |input| {
+            input.aggregate(aggregate.group_by.clone(), aggregate.calls.clone())
+        });
+    }
     let mut candidates = Vec::new();
     if planner.has_search_budget()
         && holistic.iter().all(|(_, call)| call.is_distinct)
@@ -131,11 +137,8 @@ fn plan_joint_histogram(
         true => partials[0].candidate.clone(),
         false => planner.prune_candidates(merge_groups(planner, &partials[0])).swap_remove(0),
     };
-    let id = RelationId(planner.names.allocate_index());
-    let reference = Plan::Reference { id, fields: value.profile.list_fields() };
-    let body = reference.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results);
-    planner.names.bind_relations([(id, planner.create_shared_value(&value))], || {
-        planner.distribute_plan(&body)
+    planner.distribute_over_rows(&value, |input| {
+        input.aggregate(stages.outer_keys, stages.outer_calls).project(stages.results)
     })
 }
 

@@ -18,7 +18,7 @@ use crate::parser::{create_limit_error, fold_identifier};
 use crate::predicate::{
     ColumnSet, build_coalesce, build_is_null, references_any, replace_subexpressions,
 };
-use crate::properties::{get_column_set, operator_references};
+use crate::properties::{depends_on_row_order, get_column_set, operator_references};
 
 /// PostgreSQL's limit.
 const MAX_GROUPING_SETS: usize = 4096;
@@ -306,7 +306,7 @@ impl Binder<'_> {
             .iter()
             .map(|(_, call)| call.function == AggregateFunction::Count)
             .collect();
-        let shared = self.share_finest_groups(&mut aggregate)?;
+        let shared = self.share_input(&mut aggregate)?;
         let mut fields = Plan::Aggregate(Box::new(aggregate.clone())).get_fields();
         let mut inputs = Vec::new();
         for set in &grouping.sets {
@@ -335,13 +335,17 @@ impl Binder<'_> {
     }
 
     /// If its calls can be merged, makes `aggregate` merge the groups of the returned relation,
-    /// which groups by all keys, so that the input is read once for all sets.
-    fn share_finest_groups(
+    /// which groups by all keys, so that the input is read once for all sets. Otherwise the relation
+    /// is the input itself, if its copies could have different rows.
+    fn share_input(
         &mut self,
         aggregate: &mut Aggregate,
     ) -> Result<Option<(cutwise_algebra::RelationId, Plan)>> {
         if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
-            return Ok(None);
+            let may_vary = depends_on_row_order(&aggregate.input);
+            return may_vary
+                .then(|| self.factory.extract_relation(&mut aggregate.input))
+                .transpose();
         }
         let value = self.factory.copy_plan(&Plan::Aggregate(Box::new(aggregate.clone())))?;
         let (id, fields) =

@@ -1,6 +1,6 @@
 //! Subqueries in expressions. Each becomes a join that adds columns to the enclosing query's rows.
 
-use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan};
+use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan, SortKey};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
@@ -13,7 +13,8 @@ use crate::predicate::{
     references_any, simplify_predicate,
 };
 use crate::properties::{
-    find_non_null_columns, is_correlated, is_never_null, list_outer_columns, plan_references,
+    find_non_null_columns, get_column_set, is_correlated, is_never_null, list_outer_columns,
+    plan_references,
 };
 use crate::row_order::{OrderDemand, join_in_order};
 
@@ -214,6 +215,9 @@ impl Binder<'_> {
             let value = self.copy_operand(value)?;
             return self.resolver.resolve_quantified(operator, is_all, value, names.into());
         }
+        let may_have_nulls = find_non_null_columns(&plan, &self.not_null) != get_column_set(&plan);
+        // Both facts must be about the same rows.
+        let plan = if may_have_nulls || left.len() > 1 { order_limits(plan) } else { plan };
         let copy = self.factory.copy_plan(&plan)?;
         let test = self.build_row_test(&left, operator, is_all, &plan)?;
         let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;
@@ -278,6 +282,19 @@ impl Binder<'_> {
         let has_null_row = is_nullable.then(|| has_more_rows(value_count));
         Expr::join_disjuncts([has_null_value].into_iter().chain(has_null_row))
     }
+}
+
+/// Orders the input of each unordered limit, whose rows would otherwise depend on their arrival.
+fn order_limits(plan: Plan) -> Plan {
+    plan.rewrite_bottom_up(&mut |mut operator| {
+        if let Plan::Sort { input, keys, offset, limit } = &mut operator
+            && keys.is_empty()
+            && (*offset > 0 || limit.is_some())
+        {
+            keys.extend(input.get_fields().iter().map(Field::to_expr).map(SortKey::ascending));
+        }
+        operator
+    })
 }
 
 /// Matches a comparison that only tells whether a count is positive. Returns the count's column, and
