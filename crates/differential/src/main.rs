@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use clap::{Args, Parser, Subcommand};
 use cutwise_differential::{
-    Postgres, Scenario, Tally, complete_logic_test, format_logic_test, run_cases, run_logic_test,
-    run_scenario, shrink_difference,
+    Difference, Postgres, Scenario, Tally, complete_logic_test, format_logic_test, run_cases,
+    run_logic_test, run_scenario, shrink_difference,
 };
 use cutwise_types::SqlState;
 
@@ -106,8 +106,11 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
         let mut scenario = Scenario::generate(seed);
         scenario.shape.forces_spilling |= run.options.force_spilling;
         let (tally, differences) = run_scenario(&scenario, &mut oracle);
+        let is_unsupported =
+            |difference: &Difference| difference.get_error_state() == Some(SqlState::UNSUPPORTED);
         anyhow::ensure!(
-            tally.query_count > 0,
+            tally.query_count > 0
+                || tally.write_count > 1 && differences.iter().all(is_unsupported),
             "seed {seed} failed before its first query: {differences:?}"
         );
         lock_tally().merge(tally);
@@ -117,7 +120,7 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
                 Ok(_) => println!("{name}: wrong answer"),
                 Err(error) => println!("{name}: {:?} {error}", error.state),
             }
-            if difference.get_error_state() != Some(SqlState::UNSUPPORTED)
+            if !is_unsupported(&difference)
                 && run.file_count.fetch_add(1, Ordering::Relaxed) < run.options.max_files
             {
                 let (scenario, difference) = shrink_difference(&scenario, difference, &mut oracle);

@@ -185,7 +185,7 @@ impl QueryGenerator<'_> {
     }
 
     /// Returns a join or correlation condition, which is usually an equality.
-    fn generate_link(&mut self, left_columns: &[Column], right_columns: &[Column]) -> String {
+    pub fn generate_link(&mut self, left_columns: &[Column], right_columns: &[Column]) -> String {
         let Some((left, right)) = self.draw_column_pair(left_columns, right_columns) else {
             return "true".into();
         };

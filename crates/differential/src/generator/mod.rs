@@ -4,6 +4,7 @@
 mod choices;
 mod expression;
 mod from;
+mod idioms;
 mod query;
 mod row_order;
 mod schema;

@@ -55,6 +55,9 @@ impl<'a> QueryGenerator<'a> {
         if self.choices.draw_boolean(20) {
             return self.generate_order_statement();
         }
+        if self.choices.draw_boolean(25) {
+            return (self.generate_idiom(), false);
+        }
         let with = self.generate_optional(12, Self::generate_cte);
         let families = self.draw_families();
         let (body, column_count) =
