@@ -7,7 +7,6 @@ import json
 import multiprocessing
 import os
 import shutil
-import subprocess
 import sys
 import tempfile
 from collections import deque
@@ -18,7 +17,7 @@ from pathlib import Path
 from random import Random
 
 import duckdb
-from mesh import Mesh
+from mesh import Mesh, generate_mesh
 from oracle import Oracle
 from reference import QueryGenerator, Record
 from rows import write_table
@@ -138,25 +137,8 @@ def write_definitions(
     options: BundleOptions, binary: Path, bundle: Path
 ) -> tuple[Mesh, Schema]:
     """Writes topology.json and schema.sql."""
-    bundle.mkdir(parents=True, exist_ok=True)
     kind = Random(f"topology {options.seed}").choice(["mesh", "mesh", "two-meshes"])
-    arguments = [
-        f"--kind={kind}",
-        f"--nodes={options.node_count}",
-        f"--seed={options.seed}",
-    ]
-    subprocess.run(
-        [
-            binary,
-            "generate",
-            "topology",
-            *arguments,
-            "--output",
-            bundle / "topology.json",
-        ],
-        check=True,
-    )
-    mesh = Mesh(bundle / "topology.json")
+    mesh = generate_mesh(binary, bundle, kind, options.node_count, options.seed)
     schema = SchemaGenerator(
         options.seed, mesh, options.max_rows, options.fragmented_rows
     ).draw_schema()

@@ -1,6 +1,7 @@
 """Distances and cuts of a topology.json."""
 
 import json
+import subprocess
 from pathlib import Path
 from typing import TypeAlias
 
@@ -62,3 +63,16 @@ class Mesh:
                 min(sweep, key=lambda cut: cut[1] / cut[0].sum() / (~cut[0]).sum())
             )
         return cuts
+
+
+def generate_mesh(
+    binary: Path, bundle: Path, kind: str, node_count: int, seed: int
+) -> Mesh:
+    """Writes the topology.json of `bundle`."""
+    bundle.mkdir(parents=True, exist_ok=True)
+    path = bundle / "topology.json"
+    arguments = [f"--kind={kind}", f"--nodes={node_count}", f"--seed={seed}"]
+    subprocess.run(
+        [binary, "generate", "topology", *arguments, "--output", path], check=True
+    )
+    return Mesh(path)
