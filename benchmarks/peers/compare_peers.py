@@ -1,53 +1,70 @@
-"""Time grid-wide queries on cutwise, ClickHouse and PostgreSQL over the same kernel-shaped links.
+"""Time first runs on cutwise, ClickHouse and PostgreSQL over the same kernel-shaped links.
 
-Needs root, and a bundle from `cutwise generate bundle`. The systems answer each query in turn, and
-every answer is checked against the bundle. docs/performance-peers.md has the method and results.
+Needs root, and a bundle from `cutwise generate bundle`. One system runs at a time, and every answer
+is checked against the bundle. docs/benchmarks.md has the method.
 """
 
 import argparse
 import contextlib
 import json
 import math
-import os
 import signal
-import statistics
 import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from network import LinkBytes, Network
-from rewrites import SHAPES, Rewriter
-from systems import Deployment, Rows, System, run_clickhouse, run_cutwise, run_postgres
-
-LAUNCHERS = {
-    "cutwise": run_cutwise,
-    "clickhouse": run_clickhouse,
-    "postgres": run_postgres,
-}
-COORDINATOR_COUNT = 3
-# For the mesh, SQL and HTTP, at the distances that `cutwise node` uses by default.
-FIRST_PORTS = (16000, 17000, 18000)
+from report import Sample, print_report, write_samples
+from rewrites import Client, Dialect, Gather, Rewriter, Rows, Statement, list_rewrites
+from systems import Deployment, System, run_clickhouse, run_cutwise, run_postgres
+from tables import (
+    LARGE_PINNED_TABLES,
+    REPLICATED_TABLES,
+    TABLES,
+    count_rows,
+    find_sort_column,
+    list_homes,
+)
 
 Query = dict[str, Any]
-
-
-class Sample(NamedTuple):
-    seconds: float
-    busiest_link_bytes: int
+Launcher = Callable[[Deployment], contextlib.AbstractContextManager[System]]
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bundle", type=Path, required=True)
-    for name in LAUNCHERS:
+    parser.add_argument(
+        "--output",
+        type=Path,
+        required=True,
+        help="the directory of each system's result file; the report includes earlier ones",
+    )
+    for name in ["cutwise", "clickhouse", "postgres"]:
         parser.add_argument(
             f"--{name}", type=Path, help="the server's executable; omit to skip it"
         )
+    parser.add_argument("--only", metavar="CLASS", help="run one query class")
     parser.add_argument(
-        "--query-count", type=int, default=3, help="timed queries of each shape"
+        "--run-count",
+        type=int,
+        default=3,
+        help="each run has one query of every shape, and another client node",
+    )
+    parser.add_argument(
+        "--idle-seconds",
+        type=float,
+        default=60,
+        help="the time between the start of a cutwise cluster and its first query",
+    )
+    parser.add_argument(
+        "--emulate-latency",
+        action="store_true",
+        help="delay the links of cutwise, but not those of the peers",
     )
     parser.add_argument(
         "--check-shaper",
@@ -67,7 +84,7 @@ def normalize_value(value: Any) -> tuple[str, float]:
         return f"text {value}", 0
 
 
-def check_answer(rows: Rows, query: Query, system: System) -> None:
+def check_answer(rows: Rows, query: Query) -> None:
     def flatten_rows(rows: Rows) -> list[tuple[str, float]]:
         normalized = [[normalize_value(value) for value in row] for row in rows]
         return [
@@ -81,80 +98,82 @@ def check_answer(rows: Rows, query: Query, system: System) -> None:
         left[0] == right[0] and math.isclose(left[1], right[1], rel_tol=1e-12)
         for left, right in zip(actual, expected, strict=True)
     ):
-        raise AssertionError(
-            f"{system.version}, {query['id']}: {rows}, expected {query['expected']}"
-        )
+        raise AssertionError(f"{query['id']}: {rows}, expected {query['expected']}")
 
 
 def subtract_counts(after: LinkBytes, before: LinkBytes) -> LinkBytes:
     return {link: count - before[link] for link, count in after.items()}
 
 
-def time_query(network: Network, system: System, node: str, query: Query) -> Sample:
-    sql = query["sql"]
-    if system.dialect is not None:
-        sql = SHAPES[query["shape"]](Rewriter(sql, system.dialect))
-    bytes_before = network.read_sent_bytes()
-    start_time = time.perf_counter()
-    rows = system.run_query(node, sql)
-    seconds = time.perf_counter() - start_time
-    check_answer(rows, query, system)
-    return Sample(
-        seconds, max(subtract_counts(network.read_sent_bytes(), bytes_before).values())
-    )
+def select_runs(
+    queries: list[Query], query_class: str | None, run_count: int
+) -> dict[str, list[Query]]:
+    """Return one query of each shape that has a rewrite, for each of the busiest client nodes."""
+    shape_queries = defaultdict(list)
+    for query in queries:
+        is_selected = query_class in (None, query["class"])
+        if is_selected and list_rewrites(query["class"], query["shape"]):
+            shape_queries[query["shape"]].append(query)
+    if min(map(len, shape_queries.values()), default=0) < run_count:
+        raise ValueError(f"the bundle needs {run_count} queries of each selected shape")
+    client_counts = Counter(query["node"] for query in queries).most_common(run_count)
+    return {
+        node: [instances[index] for instances in shape_queries.values()]
+        for index, (node, _) in enumerate(client_counts)
+    }
 
 
-def format_samples(samples: list[Sample]) -> str:
-    seconds = [sample.seconds for sample in samples]
-    link_bytes = statistics.median(sample.busiest_link_bytes for sample in samples)
-    return f"{statistics.median(seconds):.3f} ({max(seconds):.3f}) s, {link_bytes / 1e3:.1f} kB"
+def warm_up_peer(deployment: Deployment, dialect: Dialect, client: Client) -> None:
+    """Open the connections between the peer's servers, and let each load its table definitions."""
+    for home_table in [None, *LARGE_PINNED_TABLES]:
+        for table in deployment.homes:
+            column = find_sort_column(table)
+            gather = Gather(table, column, order_and_limit=f"ORDER BY {column} LIMIT 1")
+            client(Statement(dialect.format_gather(gather), home_table))
 
 
-def compare_systems(
-    network: Network,
-    systems: list[System],
-    coordinators: list[str],
-    queries: dict[str, list[Query]],
-) -> None:
-    """The first query of each shape builds indexes, and is reported separately."""
-    samples: dict[str, list[list[Sample]]] = defaultdict(list)
-    # Open the peers' connections from every coordinator.
-    for system in systems:
-        for node in coordinators:
-            time_query(network, system, node, queries["faults_per_cause"][0])
-    for shape, shape_queries in queries.items():
-        for index, query in enumerate(shape_queries):
-            node = coordinators[index % len(coordinators)]
-            results = [time_query(network, system, node, query) for system in systems]
-            print(
-                shape,
-                node,
-                *(f"{result.seconds:.3f}" for result in results),
-                file=sys.stderr,
+def time_query(
+    deployment: Deployment, dialect: Dialect | None, client: Client, query: Query
+) -> Sample:
+    """A peer runs every rewrite of `query`, and the fastest counts."""
+
+    def time_statement(build_statement: Callable[[], Statement]) -> Sample:
+        bytes_before = deployment.network.read_sent_bytes()
+        start_time = time.perf_counter()
+        rows = client(build_statement())
+        seconds = time.perf_counter() - start_time
+        link_bytes = subtract_counts(deployment.network.read_sent_bytes(), bytes_before)
+        if dialect and query["class"] == "marginal":
+            check_answer(
+                [[len(rows)]],
+                query
+                | {"expected": [[count_rows(deployment.bundle, "failure_model")]]},
             )
-            rows = [
-                f"`{shape}`",
-                "All shapes",
-                f"All shapes at {node}, link count {len(network.rates_bps[node])}",
-            ]
-            for row in rows if index > 0 else ["First query of each shape"]:
-                samples[row].append(results)
-    print(f"{len(network.nodes)} nodes, load {os.getloadavg()[0]:.0f}")
-    print("Median (worst) latency, and the median bytes on the busiest link")
-    print(f"| Queries | {' | '.join(system.version for system in systems)} |")
-    print("| --- " * (len(systems) + 1) + "|")
-    for row, row_samples in sorted(samples.items()):
-        cells = [
-            format_samples(list(column)) for column in zip(*row_samples, strict=True)
-        ]
-        print(f"| {row} | {' | '.join(cells)} |")
+        else:
+            check_answer(rows, query)
+        return Sample(
+            query["id"],
+            query["class"],
+            query["shape"],
+            seconds,
+            max(link_bytes.values()),
+        )
+
+    if dialect is None:
+        return time_statement(partial(Statement, query["sql"]))
+    rewriter = Rewriter(query["sql"], dialect, client)
+    samples = [
+        time_statement(partial(rewrite, rewriter))
+        for rewrite in list_rewrites(query["class"], query["shape"])
+    ]
+    return min(samples, key=lambda sample: sample.seconds)
 
 
-def compare_shapers(network: Network, system: System, node: str, sql: str) -> None:
+def compare_shapers(network: Network, system: System, client: Client, sql: str) -> None:
     """Compare the bytes that cutwise charges for one query with the kernel's counts."""
     charged_before, sent_before = system.read_charged_bytes(), network.read_sent_bytes()
     start_time = time.perf_counter()
-    system.run_query(node, sql)
+    client(Statement(sql))
     seconds = time.perf_counter() - start_time
     sent = subtract_counts(network.read_sent_bytes(), sent_before)
     charged = subtract_counts(system.read_charged_bytes(), charged_before)
@@ -167,6 +186,30 @@ def compare_shapers(network: Network, system: System, node: str, sql: str) -> No
     )
 
 
+def measure_system(
+    deployment: Deployment,
+    system: System,
+    runs: dict[str, list[Query]],
+    checks_shaper: bool,
+) -> list[Sample]:
+    samples = []
+    for client_node, queries in runs.items():
+        with system.open_client(client_node) as client:
+            if system.dialect:
+                warm_up_peer(deployment, system.dialect, client)
+            for query in queries:
+                samples.append(time_query(deployment, system.dialect, client, query))
+                print(system.version, client_node, *samples[-1], file=sys.stderr)
+            if checks_shaper and system.dialect is None:
+                homes = ", ".join(f"'{home}'" for home in deployment.network.nodes[:4])
+                for sql in [
+                    f"SELECT * FROM readings WHERE cutwise_node IN ({homes})",
+                    queries[0]["sql"],
+                ]:
+                    compare_shapers(deployment.network, system, client, sql)
+    return samples
+
+
 def main() -> None:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -175,43 +218,41 @@ def main() -> None:
     queries = [
         json.loads(line) for line in (bundle / "queries.jsonl").read_text().splitlines()
     ]
-    client_counts = Counter(query["node"] for query in queries)
-    coordinators = [node for node, _ in client_counts.most_common(COORDINATOR_COUNT)]
-    selected_queries = {
-        shape: [query for query in queries if query["shape"] == shape][
-            : arguments.query_count + 1
-        ]
-        for shape in SHAPES
+    runs = select_runs(queries, arguments.only, arguments.run_count)
+    homes = {
+        table: list_homes(bundle, table)
+        for table in TABLES
+        if table not in REPLICATED_TABLES
     }
-    with contextlib.ExitStack() as cleanup:
-        directory = Path(
-            cleanup.enter_context(tempfile.TemporaryDirectory(prefix="cutwise-peers-"))
-        )
-        directory.chmod(0o711)
-        cleanup.enter_context(network.create_namespaces())
-        systems = []
-        for index, (name, launch) in enumerate(LAUNCHERS.items()):
-            if program := getattr(arguments, name):
-                print(f"Starting {name}", file=sys.stderr)
-                (directory / name).mkdir()
-                ports = [port + index for port in FIRST_PORTS]
-                deployment = Deployment(
-                    network,
-                    bundle,
-                    coordinators,
-                    program.absolute(),
-                    directory / name,
-                    *ports,
+    launchers: dict[str, Launcher] = {
+        "cutwise": partial(
+            run_cutwise,
+            idle_seconds=arguments.idle_seconds,
+            emulates_latency=arguments.emulate_latency,
+        ),
+        "clickhouse": run_clickhouse,
+        "postgres": run_postgres,
+    }
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    for name, launch in launchers.items():
+        program = getattr(arguments, name)
+        if program is None:
+            continue
+        with (
+            tempfile.TemporaryDirectory(prefix="cutwise-peers-") as directory,
+            network.create_namespaces(),
+        ):
+            deployment = Deployment(
+                network, bundle, homes, list(runs), program.absolute(), Path(directory)
+            )
+            with launch(deployment) as system:
+                samples = measure_system(
+                    deployment, system, runs, arguments.check_shaper
                 )
-                systems.append(cleanup.enter_context(launch(deployment)))
-        compare_systems(network, systems, coordinators, selected_queries)
-        if arguments.check_shaper:
-            homes = ", ".join(f"'{home}'" for home in network.nodes[:4])
-            for sql in [
-                f"SELECT * FROM readings WHERE cutwise_node IN ({homes})",
-                selected_queries["load_per_region"][0]["sql"],
-            ]:
-                compare_shapers(network, systems[0], coordinators[0], sql)
+                write_samples(
+                    arguments.output / f"{name}.json", system.version, samples
+                )
+    print_report(arguments.output)
 
 
 if __name__ == "__main__":

@@ -30,7 +30,7 @@ class Network:
     def __init__(self, topology: dict[str, Any]) -> None:
         self.nodes: list[str] = [node["id"] for node in topology["nodes"]]
         self.addresses = {
-            node: f"10.77.{index // 250}.{index % 250 + 1}"
+            node: f"10.200.{index // 250}.{index % 250 + 1}"
             for index, node in enumerate(self.nodes)
         }
         self.namespaces = {node: f"cutwise-{os.getpid()}-{node}" for node in self.nodes}
@@ -63,8 +63,10 @@ class Network:
         with self.enter_node(node):
             for name, value in [("ip_forward", 1), ("tcp_slow_start_after_idle", 0)]:
                 Path("/proc/sys/net/ipv4", name).write_text(str(value))
-            for path in Path("/proc/sys/net/ipv4/conf").glob("*/rp_filter"):
-                path.write_text("0")
+            # A new namespace inherits these from the host. Its address is on the loopback device.
+            for name in ["arp_announce", "arp_ignore", "rp_filter"]:
+                for path in Path("/proc/sys/net/ipv4/conf").glob(f"*/{name}"):
+                    path.write_text("0")
         commands = [f"address add {self.addresses[node]}/32 dev lo"]
         commands += [
             f"link set dev {device} up" for device in ["lo", *self.rates_bps[node]]

@@ -1,65 +1,24 @@
-"""The tables and queries of a generated bundle, rewritten in the peers' favour.
+"""The queries of a generated bundle, rewritten in the peers' favour.
 
-Every filter, projection, partial aggregate and limit runs on the node that has the rows. The small
-pinned tables are copied to every node beforehand, and decimals are stored as scaled integers.
-A meter's readings and its row in `meters` can be on different nodes, so joins cannot be local.
+Every filter, projection, partial aggregate and limit runs on the node that has the rows. A meter's
+readings and its row in `meters` can be on different nodes, so joins cannot be local. A join with a
+large pinned table runs on that table's home, or fetches the selected keys first.
 """
 
 import re
-from collections.abc import Callable
-from pathlib import Path
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
-import duckdb
-
-# The columns that the queries read, with their PostgreSQL types. "?" marks a nullable column.
-TABLES = {
-    "readings": {
-        "meter_id": "bigint",
-        "read_at": "timestamp",
-        "energy_wh": "integer?",
-        "voltage": "float8",
-        "quality": "smallint",
-    },
-    "meters": {"meter_id": "bigint", "feeder_id": "integer", "tariff_code": "text"},
-    "feeders": {"feeder_id": "integer", "substation_id": "integer"},
-    "faults": {
-        "fault_id": "bigint",
-        "section_id": "bigint",
-        "occurred_at": "timestamp",
-        "severity": "smallint",
-        "cause": "text?",
-        "repair_minutes": "integer?",
-    },
-    "section_links": {"from_section": "bigint", "to_section": "bigint"},
-    "substations": {
-        "substation_id": "integer",
-        "name": "text",
-        "district_id": "integer",
-        "region_id": "integer",
-    },
-    "regions": {"region_id": "integer", "name": "text"},
-    "tariffs": {"tariff_code": "text", "customer_class": "text", "price": "integer"},
-}
-REPLICATED_TABLES = {"substations", "regions", "tariffs"}
-# A NULL join key matches nothing, and neither do these substitutes.
-DERIVED_COLUMNS = {
-    "energy_wh": "(energy_kwh * 1000)::INTEGER",
-    "price": "(price_per_kwh * 10000)::INTEGER",
-    "feeder_id": "coalesce(feeder_id, -1)",
-    "tariff_code": "coalesce(tariff_code, '-')",
-}
+Rows = Sequence[Sequence[Any]]
 
 
-def export_fragment(bundle: Path, node: str, table: str, scratch_path: Path) -> bytes:
-    """Return the rows that `node` stores as tab-separated text, which both peers can load."""
-    pattern = f"data/{'*' if table in REPLICATED_TABLES else node}/{table}.parquet"
-    if not any(bundle.glob(pattern)):
-        return b""
-    columns = ", ".join(DERIVED_COLUMNS.get(name, name) for name in TABLES[table])
-    rows = duckdb.read_parquet(str(bundle / pattern)).project(columns)
-    rows.write_csv(str(scratch_path), sep="\t", na_rep="\\N", header=False)
-    return scratch_path.read_bytes()
+class Statement(NamedTuple):
+    sql: str
+    # The client sends the statement to the home of this table, or else to its own node.
+    home_table: str | None = None
+
+
+Client = Callable[[Statement], Rows]
 
 
 class Gather(NamedTuple):
@@ -84,11 +43,16 @@ class Dialect(NamedTuple):
 
 
 class Rewriter:
-    """Each `rewrite_<shape>` method returns a peer's SQL for one query of that shape."""
+    """Each `rewrite_<shape>` method returns the statement that answers one query of that shape.
 
-    def __init__(self, sql: str, dialect: Dialect) -> None:
-        self.sql = re.sub(r"\b[a-z]\d?\.|TIMESTAMP ", "", sql)
+    It may first run other statements through `client`. A shape with several plausible plans has a
+    method `rewrite_<shape>_via_<plan>` for each.
+    """
+
+    def __init__(self, sql: str, dialect: Dialect, client: Client) -> None:
+        self.sql = re.sub(r"\b[a-z]\d?\.|TIMESTAMP |DATE ", "", sql)
         self.dialect = dialect
+        self.client = client
 
     def find_clause(self, pattern: str) -> str:
         match = re.search(pattern, self.sql)
@@ -136,18 +100,68 @@ class Rewriter:
             f"{column}, {measures}", feeders, substations, "substation_id"
         )
 
-    def rewrite_load_per_region(self) -> str:
+    def find_days(self, column: str) -> str:
+        return self.find_clause(rf"{column} BETWEEN '[^']+' AND '[^']+'")
+
+    def find_cents(self, column: str) -> str:
+        """Return the lower bound on the decimal `column`, as a condition on its integer form."""
+        condition = self.find_clause(rf"{column} > \d+\.\d\d")
+        return condition.replace(column, f"{column}_cents").replace(".", "")
+
+    def fetch_keys(self, table: str, key: str, condition: str) -> str:
+        """Return a condition that `key` has one of the values that `condition` selects in `table`."""
+        rows = self.client(
+            Statement(f"SELECT DISTINCT {key} FROM {table} WHERE {condition}", table)
+        )
+        return (
+            f"{key} IN ({','.join(str(row[0]) for row in rows)})" if rows else "1 = 0"
+        )
+
+    def select_debts(self) -> Gather:
+        condition = f"is_paid = 0 AND {self.find_days('billed_on')}"
+        return Gather(
+            "invoices", "customer_id", condition, (("total", "sum(amount_cents)"),)
+        )
+
+    def select_orders(self, keys: str) -> Gather:
+        return Gather("work_orders", keys, self.find_days("opened_on"))
+
+    def join_registry(
+        self, totals: str, key: str, scale: str, condition: str = "1 = 1"
+    ) -> Statement:
+        registry = f"SELECT {key}, model FROM meter_registry WHERE {condition}"
+        joined = self.join_queries("model, total", registry, totals, key)
+        return Statement(
+            f"SELECT model, sum(total) / {scale} FROM ({joined}) AS j GROUP BY model",
+            "meter_registry",
+        )
+
+    def join_registry_by_keys(self, condition: str) -> Statement:
+        meters = self.fetch_keys("meter_registry", "meter_id", condition)
+        totals = self.gather_rows(
+            "readings",
+            "meter_id",
+            f"{meters} AND {self.find_window()}",
+            total="sum(energy_wh)",
+        )
+        return self.join_registry(totals, "meter_id", "1e3", condition)
+
+    def rewrite_load_per_region(self) -> Statement:
         substations = self.join_substations("region_id", self.gather_energy())
         joined = self.join_queries(
             "name, total", substations, "SELECT * FROM regions", "region_id"
         )
-        return f"SELECT name, sum(total) / 1e3 FROM ({joined}) AS j GROUP BY name ORDER BY name"
+        return Statement(
+            f"SELECT name, sum(total) / 1e3 FROM ({joined}) AS j GROUP BY name ORDER BY name"
+        )
 
-    def rewrite_load_per_substation(self) -> str:
+    def rewrite_load_per_substation(self) -> Statement:
         joined = self.join_substations("name", self.gather_energy())
-        return f"SELECT name, sum(total) / 1e3 FROM ({joined}) AS j GROUP BY name"
+        return Statement(
+            f"SELECT name, sum(total) / 1e3 FROM ({joined}) AS j GROUP BY name"
+        )
 
-    def rewrite_revenue_per_customer_class(self) -> str:
+    def rewrite_revenue_per_customer_class(self) -> Statement:
         meters = self.gather_rows("meters", "meter_id, tariff_code")
         totals = self.join_queries(
             "tariff_code, total", self.gather_energy(), meters, "meter_id"
@@ -158,9 +172,11 @@ class Rewriter:
             "SELECT * FROM tariffs",
             "tariff_code",
         )
-        return f"SELECT customer_class, sum(total * price) / 1e7 FROM ({joined}) AS j GROUP BY customer_class"
+        return Statement(
+            f"SELECT customer_class, sum(total * price) / 1e7 FROM ({joined}) AS j GROUP BY customer_class"
+        )
 
-    def rewrite_voltage_per_district(self) -> str:
+    def rewrite_voltage_per_district(self) -> Statement:
         condition = f"quality = 0 AND {self.find_window()}"
         totals = self.gather_rows(
             "readings",
@@ -171,20 +187,24 @@ class Rewriter:
         )
         joined = self.join_substations("district_id", totals, "total, row_count")
         mean = "sum(total) / sum(row_count)"
-        return f"SELECT district_id, {mean} FROM ({joined}) AS j GROUP BY district_id"
+        return Statement(
+            f"SELECT district_id, {mean} FROM ({joined}) AS j GROUP BY district_id"
+        )
 
-    def rewrite_top_meters(self) -> str:
+    def rewrite_top_meters(self) -> Statement:
         limit = self.find_clause(r"LIMIT \d+")
-        return (
+        return Statement(
             f"SELECT meter_id, total / 1e3 FROM ({self.gather_energy()}) AS t"
             f" ORDER BY total DESC NULLS LAST, meter_id {limit}"
         )
 
-    def rewrite_voltage_sags_per_quality(self) -> str:
+    def rewrite_voltage_sags_per_quality(self) -> Statement:
         condition = self.find_clause(r"voltage < [\d.]+ AND ") + self.find_window()
-        return self.gather_rows("readings", "quality", condition, row_count="count(*)")
+        return Statement(
+            self.gather_rows("readings", "quality", condition, row_count="count(*)")
+        )
 
-    def rewrite_faults_per_cause(self) -> str:
+    def rewrite_faults_per_cause(self) -> Statement:
         groups = self.gather_rows(
             "faults",
             "cause",
@@ -192,17 +212,19 @@ class Rewriter:
             row_count="count(*)",
             total="sum(repair_minutes)",
         )
-        return f"{groups} ORDER BY cause NULLS LAST"
+        return Statement(f"{groups} ORDER BY cause NULLS LAST")
 
-    def rewrite_latest_faults(self) -> str:
+    def rewrite_latest_faults(self) -> Statement:
         gather = Gather(
             "faults", "fault_id, occurred_at, severity, cause", self.find_window()
         )
-        return self.dialect.format_gather(
-            gather._replace(order_and_limit=self.find_clause("ORDER BY .*"))
+        return Statement(
+            self.dialect.format_gather(
+                gather._replace(order_and_limit=self.find_clause("ORDER BY .*"))
+            )
         )
 
-    def rewrite_fault_pairs_per_cause(self) -> str:
+    def rewrite_fault_pairs_per_cause(self) -> Statement:
         first = self.gather_rows("faults", "section_id, cause", self.find_window())
         second = self.gather_rows("faults", "section_id", self.find_window())
         links = self.gather_rows("section_links", "from_section, to_section")
@@ -210,11 +232,133 @@ class Rewriter:
         second = f"SELECT section_id AS to_section FROM ({second}) AS f"
         linked = self.join_queries("to_section, cause", links, first, "section_id")
         pairs = self.join_queries("cause", linked, second, "to_section")
-        return f"SELECT cause, count(*) FROM ({pairs}) AS j GROUP BY cause"
+        return Statement(f"SELECT cause, count(*) FROM ({pairs}) AS j GROUP BY cause")
+
+    def rewrite_readings_of_meter(self) -> Statement:
+        condition = self.find_clause(r"meter_id = \d+ AND ") + self.find_window()
+        rows = self.gather_rows("readings", "read_at, energy_wh, voltage", condition)
+        return Statement(
+            f"SELECT read_at, energy_wh / 1e3, voltage FROM ({rows}) AS r ORDER BY read_at"
+        )
+
+    def rewrite_suspect_meter_count(self) -> Statement:
+        condition = self.find_clause(r"quality >= \d+ AND ") + self.find_window()
+        meters = self.gather_rows(
+            "readings", "meter_id", condition, row_count="count(*)"
+        )
+        return Statement(f"SELECT count(*) FROM ({meters}) AS m")
+
+    def rewrite_marginal(self) -> Statement:
+        """Neither peer has inference, so it only fetches the model. That is a lower bound."""
+        return Statement(
+            self.gather_rows("failure_model", "factor_id, variables, states, weight")
+        )
+
+    def rewrite_load_per_meter_model(self) -> Statement:
+        return self.join_registry(self.gather_energy(), "meter_id", "1e3")
+
+    def rewrite_load_of_customer(self) -> Statement:
+        return self.join_registry_by_keys(self.find_clause(r"customer_id = \d+"))
+
+    def rewrite_load_of_postcode_via_keys(self) -> Statement:
+        return self.join_registry_by_keys(self.find_clause(r"postcode = \d+"))
+
+    def rewrite_load_of_postcode_via_totals(self) -> Statement:
+        return self.join_registry(
+            self.gather_energy(), "meter_id", "1e3", self.find_clause(r"postcode = \d+")
+        )
+
+    def rewrite_debt_per_meter_model(self) -> Statement:
+        return self.join_registry(
+            self.dialect.format_gather(self.select_debts()), "customer_id", "1e2"
+        )
+
+    def rewrite_repair_cost_per_region(self) -> Statement:
+        costs = self.gather_rows(
+            "work_orders",
+            "section_id",
+            self.find_days("opened_on"),
+            total="sum(cost_cents)",
+        )
+        for column, right, key in [
+            (
+                "feeder_id",
+                self.gather_rows("line_sections", "section_id, feeder_id"),
+                "section_id",
+            ),
+            (
+                "substation_id",
+                self.gather_rows("feeders", "feeder_id, substation_id"),
+                "feeder_id",
+            ),
+            (
+                "region_id",
+                "SELECT substation_id, region_id FROM substations",
+                "substation_id",
+            ),
+            ("name", "SELECT * FROM regions", "region_id"),
+        ]:
+            costs = self.join_queries(f"{column}, total", costs, right, key)
+        return Statement(
+            f"SELECT name, sum(total) / 1e2 FROM ({costs}) AS j GROUP BY name",
+            "work_orders",
+        )
+
+    def rewrite_billing_per_day(self) -> Statement:
+        return Statement(
+            f"SELECT billed_on, sum(amount_cents) / 1e2 FROM invoices WHERE {self.find_days('billed_on')}"
+            " GROUP BY billed_on ORDER BY billed_on",
+            "invoices",
+        )
+
+    def rewrite_orders_on_faulted_sections(self) -> Statement:
+        orders = self.select_orders("section_id, trade").format_select("work_orders")
+        faults = self.gather_rows("faults", "section_id", self.find_window())
+        joined = self.join_queries("trade", orders, faults, "section_id")
+        return Statement(
+            f"SELECT trade, count(*) FROM ({joined}) AS j GROUP BY trade", "work_orders"
+        )
+
+    def rewrite_orders_of_debtors_via_orders(self) -> Statement:
+        orders = self.dialect.format_gather(self.select_orders("customer_id"))
+        joined = self.join_queries(
+            "customer_id",
+            orders,
+            self.select_debts().format_select("invoices"),
+            "customer_id",
+        )
+        return Statement(f"SELECT count(*) FROM ({joined}) AS j", "invoices")
+
+    def rewrite_orders_of_debtors_via_debtors(self) -> Statement:
+        debtors = self.dialect.format_gather(
+            self.select_debts()._replace(aggregates=())
+        )
+        return Statement(
+            f"SELECT count(*) FROM work_orders WHERE {self.find_days('opened_on')} AND customer_id IN ({debtors})",
+            "work_orders",
+        )
+
+    def rewrite_debtor_with_costly_order(self) -> Statement:
+        residents = self.fetch_keys(
+            "meter_registry", "customer_id", self.find_clause(r"postcode = \d+")
+        )
+        debtors = self.fetch_keys(
+            "invoices",
+            "customer_id",
+            f"{residents} AND is_paid = 0 AND {self.find_cents('amount')}",
+        )
+        orders = f"SELECT customer_id FROM work_orders WHERE {debtors} AND {self.find_cents('cost')} LIMIT 1"
+        return Statement(f"SELECT count(*) > 0 FROM ({orders}) AS w", "work_orders")
 
 
-SHAPES: dict[str, Callable[[Rewriter], str]] = {
-    name.removeprefix("rewrite_"): method
-    for name, method in vars(Rewriter).items()
-    if name.startswith("rewrite_")
-}
+Rewrite = Callable[[Rewriter], Statement]
+
+
+def list_rewrites(query_class: str, shape: str) -> list[Rewrite]:
+    """Return each plan for a query. The list is empty if `shape` has no rewrite."""
+    prefix = f"rewrite_{query_class if query_class == 'marginal' else shape}"
+    return [
+        method
+        for name, method in vars(Rewriter).items()
+        if name.partition("_via_")[0] == prefix
+    ]

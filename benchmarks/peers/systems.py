@@ -6,15 +6,20 @@ import json
 import re
 import shutil
 import subprocess
-from collections.abc import Callable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import psycopg
 from network import LinkBytes, Network
-from rewrites import REPLICATED_TABLES, TABLES, Dialect, Gather, export_fragment
+from rewrites import Client, Dialect, Gather, Rows, Statement
+from tables import LARGE_PINNED_TABLES, TABLES, export_fragment, find_sort_column
 
+# At the distances that `cutwise node` uses by default.
+MESH_PORT, SQL_PORT, HTTP_PORT = 16000, 17000, 18000
 POSTGRES_USER = "nobody"
 CLICKHOUSE_TYPES = {
     "bigint": "Int64",
@@ -22,6 +27,7 @@ CLICKHOUSE_TYPES = {
     "smallint": "Int16",
     "float8": "Float64",
     "text": "String",
+    "date": "Date",
     "timestamp": "DateTime",
 }
 CLICKHOUSE_CONFIG = """<yandex>
@@ -32,7 +38,7 @@ CLICKHOUSE_CONFIG = """<yandex>
   <path>{data_directory}/</path>
   <timezone>UTC</timezone>
   <mark_cache_size>5368709120</mark_cache_size>
-  <remote_servers><grid>{shards}</grid></remote_servers>
+  <remote_servers>{clusters}</remote_servers>
   <profiles><default>
     <max_threads>1</max_threads>
     <background_pool_size>1</background_pool_size>
@@ -47,56 +53,75 @@ CLICKHOUSE_CONFIG = """<yandex>
 </yandex>
 """
 
-Rows = Sequence[Sequence[Any]]
-
 
 class Deployment(NamedTuple):
     network: Network
     bundle: Path
-    # The nodes that receive queries.
-    coordinators: list[str]
+    # The nodes that have rows, for each table that is not replicated.
+    homes: dict[str, list[str]]
+    client_nodes: list[str]
     # The server's executable, and an empty directory for its files.
     program: Path
     directory: Path
-    mesh_port: int
-    sql_port: int
-    http_port: int
 
-    def export_rows(self, node: str, table: str) -> bytes:
-        return export_fragment(self.bundle, node, table, self.directory / "rows.tsv")
+    def map_servers(self, client_node: str) -> dict[str | None, str]:
+        """Return the node that receives a statement, for each `Statement.home_table`."""
+        return {
+            None: client_node,
+            **{table: self.homes[table][0] for table in LARGE_PINNED_TABLES},
+        }
 
-    def connect_sql(self, node: str, options: str) -> psycopg.Connection[Any]:
+    def is_coordinator(self, node: str) -> bool:
+        return any(
+            node in self.map_servers(client_node).values()
+            for client_node in self.client_nodes
+        )
+
+    def run_for_each_node(self, action: Callable[[str], object]) -> None:
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(action, self.network.nodes))
+
+    def connect_sql(
+        self, client_node: str, server_node: str, options: str
+    ) -> psycopg.Connection[Any]:
         connect = partial(
             psycopg.connect,
-            f"host=127.0.0.1 port={self.sql_port} {options}",
+            f"host={self.network.addresses[server_node]} port={SQL_PORT} {options}",
             autocommit=True,
         )
-        return self.network.retry_on_node(node, connect, psycopg.OperationalError)
+        return self.network.retry_on_node(
+            client_node, connect, psycopg.OperationalError
+        )
 
-    def request_http(self, node: str, path: str, body: bytes | None = None) -> str:
+    def request_http(
+        self, node: str, path: str, body: bytes | None = None, host: str = "127.0.0.1"
+    ) -> str:
         with contextlib.closing(
-            http.client.HTTPConnection("127.0.0.1", self.http_port)
+            http.client.HTTPConnection(host, HTTP_PORT)
         ) as connection:
             self.network.retry_on_node(node, connection.connect, ConnectionError)
             connection.request("GET" if body is None else "POST", path, body)
             response = connection.getresponse()
             text = response.read().decode()
         if response.status != http.HTTPStatus.OK:
-            raise RuntimeError(f"{node} answered with status {response.status}: {text}")
+            raise RuntimeError(f"{node} received status {response.status}: {text}")
         return text
 
 
 class System(NamedTuple):
     version: str
-    # Takes a coordinator and the SQL text.
-    run_query: Callable[[str, str], Rows]
+    # Takes the client's node. Each shape's first query through the client is a first run.
+    open_client: Callable[[str], contextlib.AbstractContextManager[Client]]
     # None if the system runs the bundle's SQL unchanged.
     dialect: Dialect | None = None
     read_charged_bytes: Callable[[], LinkBytes] = dict
 
 
 @contextlib.contextmanager
-def run_cutwise(deployment: Deployment) -> Iterator[System]:
+def run_cutwise(
+    deployment: Deployment, idle_seconds: float, emulates_latency: bool
+) -> Iterator[System]:
+    """Each client gets a new cluster, which has had `idle_seconds` for its background work."""
     network, program, directory = (
         deployment.network,
         deployment.program,
@@ -104,20 +129,44 @@ def run_cutwise(deployment: Deployment) -> Iterator[System]:
     )
     topology = json.loads((deployment.bundle / "topology.json").read_text())
     for entry in topology["nodes"]:
-        entry["address"] = f"{network.addresses[entry['id']]}:{deployment.mesh_port}"
-    for link in topology["links"]:
-        link["latency_ms"] = 0
+        entry["address"] = f"{network.addresses[entry['id']]}:{MESH_PORT}"
+    if not emulates_latency:
+        for link in topology["links"]:
+            link["latency_ms"] = 0
     topology_path = directory / "topology.json"
     topology_path.write_text(json.dumps(topology))
     for name in ["schema.sql", "data"]:
         (directory / name).symlink_to(deployment.bundle / name)
     run_command = partial(subprocess.check_output, text=True)
     run_command([program, "credentials", "--topology", topology_path])
-    commands: dict[str, list[str | Path]] = {}
-    for node in network.nodes:
-        options = ["--id", node, "--data-dir", str(directory / node)]
-        run_command([program, "seed", "--bundle", directory, *options])
-        commands[node] = [program, "node", "--topology", topology_path, *options]
+    password = (directory / "credentials" / "operator.password").read_text().strip()
+    login = f"user=operator password={password} dbname=cutwise"
+    node_command: list[str | Path] = [program, "node", "--topology", topology_path]
+    if emulates_latency:
+        node_command.append("--emulate-latency")
+
+    def list_options(node: str) -> list[str | Path]:
+        return ["--id", node, "--data-dir", directory / "nodes" / node]
+
+    @contextlib.contextmanager
+    def open_client(client_node: str) -> Iterator[Client]:
+        deployment.run_for_each_node(
+            lambda node: run_command(
+                [program, "seed", "--bundle", directory, *list_options(node)]
+            )
+        )
+        commands = {node: node_command + list_options(node) for node in network.nodes}
+        with network.run_servers(commands, directory):
+            for node in network.nodes:
+                network.retry_on_node(
+                    node,
+                    partial(deployment.request_http, node, "/health/ready"),
+                    RuntimeError,
+                )
+            time.sleep(idle_seconds)
+            with deployment.connect_sql(client_node, client_node, login) as connection:
+                yield lambda statement: connection.execute(statement.sql).fetchall()
+        shutil.rmtree(directory / "nodes")
 
     def read_charged_bytes() -> LinkBytes:
         pattern = r'cutwise_link_sent_bytes_total\{peer="([^"]+)"\} (\d+)'
@@ -129,23 +178,24 @@ def run_cutwise(deployment: Deployment) -> Iterator[System]:
             )
         }
 
-    password = (directory / "credentials" / "operator.password").read_text().strip()
-    login = f"user=operator password={password} dbname=cutwise"
-    with network.run_servers(commands, directory), contextlib.ExitStack() as cleanup:
-        connections = {
-            node: cleanup.enter_context(deployment.connect_sql(node, login))
-            for node in network.nodes
-        }
-        yield System(
-            run_command([program, "--version"]).strip(),
-            lambda node, sql: connections[node].execute(sql).fetchall(),
-            read_charged_bytes=read_charged_bytes,
+    version = run_command([program, "--version"]).strip()
+    yield System(version, open_client, read_charged_bytes=read_charged_bytes)
+
+
+def find_clickhouse_cluster(table: str) -> str:
+    """All fragmented tables share one cluster, and so its connections."""
+    return table if table in LARGE_PINNED_TABLES else "grid"
+
+
+def format_clickhouse_clusters(deployment: Deployment) -> str:
+    clusters = {
+        find_clickhouse_cluster(table): "".join(
+            f"<shard><replica><host>{deployment.network.addresses[home]}</host><port>{SQL_PORT}</port></replica></shard>"
+            for home in homes
         )
-
-
-def find_sort_column(table: str) -> str:
-    """Return the time column of `table`, or else its first column."""
-    return min(TABLES[table], key=lambda name: TABLES[table][name] != "timestamp")
+        for table, homes in deployment.homes.items()
+    }
+    return "".join(f"<{name}>{shards}</{name}>" for name, shards in clusters.items())
 
 
 def load_clickhouse_table(deployment: Deployment, node: str, table: str) -> None:
@@ -156,12 +206,16 @@ def load_clickhouse_table(deployment: Deployment, node: str, table: str) -> None
     columns = ", ".join(
         f"{name} {format_type(kind)}" for name, kind in TABLES[table].items()
     )
-    for statement in [
-        f"CREATE TABLE {table} ({columns}) ENGINE = MergeTree ORDER BY {find_sort_column(table)}",
-        f"CREATE TABLE all_{table} AS {table} ENGINE = Distributed(grid, default, {table})",
-    ]:
+    statements = [
+        f"CREATE TABLE {table} ({columns}) ENGINE = MergeTree ORDER BY {find_sort_column(table)}"
+    ]
+    if table in deployment.homes and deployment.is_coordinator(node):
+        statements.append(
+            f"CREATE TABLE all_{table} AS {table} ENGINE = Distributed({find_clickhouse_cluster(table)}, default, {table})"
+        )
+    for statement in statements:
         deployment.request_http(node, "/", statement.encode())
-    if rows := deployment.export_rows(node, table):
+    if rows := export_fragment(deployment.bundle, node, table):
         deployment.request_http(
             node, "/", f"INSERT INTO {table} FORMAT TSV\n".encode() + rows
         )
@@ -170,49 +224,56 @@ def load_clickhouse_table(deployment: Deployment, node: str, table: str) -> None
 @contextlib.contextmanager
 def run_clickhouse(deployment: Deployment) -> Iterator[System]:
     network, directory = deployment.network, deployment.directory
-    shards = "".join(
-        f"<shard><replica><host>{address}</host><port>{deployment.sql_port}</port></replica></shard>"
-        for address in network.addresses.values()
-    )
+    clusters = format_clickhouse_clusters(deployment)
     commands: dict[str, list[str | Path]] = {}
     for node in network.nodes:
         config_path = directory / f"{node}.xml"
         config_path.write_text(
             CLICKHOUSE_CONFIG.format(
-                sql_port=deployment.sql_port,
-                http_port=deployment.http_port,
+                sql_port=SQL_PORT,
+                http_port=HTTP_PORT,
                 data_directory=directory / node,
-                shards=shards,
+                clusters=clusters if deployment.is_coordinator(node) else "",
             )
         )
         commands[node] = [deployment.program, f"--config-file={config_path}"]
 
-    def run_query(node: str, sql: str) -> Rows:
-        response = deployment.request_http(
-            node, "/", f"{sql} FORMAT JSONCompact".encode()
+    def run_statement(client_node: str, statement: Statement) -> Rows:
+        host = network.addresses[
+            deployment.map_servers(client_node)[statement.home_table]
+        ]
+        body = f"{statement.sql} FORMAT JSONCompact".encode()
+        return list(
+            json.loads(deployment.request_http(client_node, "/", body, host))["data"]
         )
-        return list(json.loads(response)["data"])
 
     with network.run_servers(commands, directory):
-        for node in network.nodes:
-            for table in TABLES:
-                load_clickhouse_table(deployment, node, table)
-        dialect = Dialect(
-            lambda gather: gather.format_select(f"all_{gather.table}"), "ALL INNER JOIN"
+        for table in TABLES:
+            deployment.run_for_each_node(
+                partial(load_clickhouse_table, deployment, table=table)
+            )
+        version = run_statement(network.nodes[0], Statement("SELECT version()"))[0][0]
+        yield System(
+            f"ClickHouse {version}",
+            lambda client_node: contextlib.nullcontext(
+                partial(run_statement, client_node)
+            ),
+            Dialect(
+                lambda gather: gather.format_select(f"all_{gather.table}"),
+                "ALL INNER JOIN",
+            ),
         )
-        version = run_query(network.nodes[0], "SELECT version()")[0][0]
-        yield System(f"ClickHouse {version}", run_query, dialect)
 
 
 def load_postgres_node(
     deployment: Deployment, node: str, connection: psycopg.Connection[Any]
 ) -> None:
-    homes = deployment.network.addresses if node in deployment.coordinators else {}
+    servers = deployment.network.addresses if deployment.is_coordinator(node) else {}
     connection.execute("CREATE EXTENSION postgres_fdw")
-    for home, address in homes.items():
+    for home, address in servers.items():
         connection.execute(
             f"CREATE SERVER {home} FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '{address}',"
-            f" port '{deployment.sql_port}', dbname 'postgres', async_capable 'true', parallel_commit 'true',"
+            f" port '{SQL_PORT}', dbname 'postgres', async_capable 'true', parallel_commit 'true',"
             f" fetch_size '1000000'); CREATE USER MAPPING FOR PUBLIC SERVER {home}"
         )
     for table, types in TABLES.items():
@@ -221,9 +282,11 @@ def load_postgres_node(
         )
         connection.execute(f"CREATE UNLOGGED TABLE {table} ({columns})")
         with connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
-            copy.write(deployment.export_rows(node, table))
-        connection.execute(f"CREATE INDEX ON {table} ({find_sort_column(table)})")
-        for home in [] if table in REPLICATED_TABLES else homes:
+            copy.write(export_fragment(deployment.bundle, node, table))
+        for name, kind in types.items():
+            if name == find_sort_column(table) or kind == "bigint":
+                connection.execute(f"CREATE INDEX ON {table} ({name})")
+        for home in deployment.homes.get(table, []) if servers else []:
             connection.execute(
                 f"CREATE FOREIGN TABLE {home}_{table} ({columns})"
                 f" SERVER {home} OPTIONS (table_name '{table}')"
@@ -231,9 +294,12 @@ def load_postgres_node(
     connection.execute("VACUUM ANALYZE")
 
 
-def format_postgres_gather(nodes: list[str], gather: Gather) -> str:
+def format_postgres_gather(homes: dict[str, list[str]], gather: Gather) -> str:
     """postgres_fdw pushes down no partial aggregate, so each node gets a complete query."""
-    branches = [f"({gather.format_select(f'{node}_{gather.table}')})" for node in nodes]
+    branches = [
+        f"({gather.format_select(f'{node}_{gather.table}')})"
+        for node in homes[gather.table]
+    ]
     merges = tuple((name, f"sum({name})") for name, _ in gather.aggregates)
     merge = gather._replace(condition="true", aggregates=merges)
     return merge.format_select(f"({' UNION ALL '.join(branches)} OFFSET 0) AS u")
@@ -254,34 +320,67 @@ def run_postgres(deployment: Deployment) -> Iterator[System]:
             "--encoding=UTF8",
             "--auth=trust",
             "--wal-segsize=1",
+            "--set=min_wal_size=2MB",
+            "--set=max_wal_size=2MB",
             "template",
         ]
+    )
+    # The template databases are two thirds of an empty data directory, which every node copies.
+    run_command(
+        [
+            deployment.program,
+            "--single",
+            "-D",
+            "template",
+            "--log_checkpoints=off",
+            "postgres",
+        ],
+        input="UPDATE pg_database SET datistemplate = false\nDROP DATABASE template0\nDROP DATABASE template1\n",
     )
     (directory / "template" / "pg_hba.conf").write_text("host all all all trust\n")
     settings = [
         "--listen_addresses=0.0.0.0",
-        f"--port={deployment.sql_port}",
+        f"--port={SQL_PORT}",
         "--unix_socket_directories=",
     ]
-    settings += ["--shared_buffers=32MB", "--work_mem=64MB", "--fsync=off", "--jit=off"]
+    settings += ["--max_connections=20", "--work_mem=64MB", "--fsync=off", "--jit=off"]
     commands: dict[str, list[str | Path]] = {}
     for node in network.nodes:
         run_command(["cp", "--archive", "template", node])
-        commands[node] = [deployment.program, "-D", node, *settings]
+        buffer_size = "256MB" if deployment.is_coordinator(node) else "8MB"
+        commands[node] = [
+            deployment.program,
+            "-D",
+            node,
+            f"--shared_buffers={buffer_size}",
+            *settings,
+        ]
 
     login = f"user={POSTGRES_USER} dbname=postgres"
-    with (
-        network.run_servers(commands, directory, POSTGRES_USER),
-        contextlib.ExitStack() as cleanup,
-    ):
-        connections = {
-            node: cleanup.enter_context(deployment.connect_sql(node, login))
-            for node in network.nodes
-        }
-        for node, connection in connections.items():
+
+    def load_node(node: str) -> None:
+        with deployment.connect_sql(node, node, login) as connection:
             load_postgres_node(deployment, node, connection)
+
+    @contextlib.contextmanager
+    def open_client(client_node: str) -> Iterator[Client]:
+        with contextlib.ExitStack() as cleanup:
+            connections = {
+                table: cleanup.enter_context(
+                    deployment.connect_sql(client_node, node, login)
+                )
+                for table, node in deployment.map_servers(client_node).items()
+            }
+            yield (
+                lambda statement: (
+                    connections[statement.home_table].execute(statement.sql).fetchall()
+                )
+            )
+
+    with network.run_servers(commands, directory, POSTGRES_USER):
+        deployment.run_for_each_node(load_node)
         yield System(
             f"PostgreSQL {run_command([deployment.program, '--version']).split()[2]}",
-            lambda node, sql: connections[node].execute(sql).fetchall(),
-            Dialect(partial(format_postgres_gather, network.nodes), "JOIN"),
+            open_client,
+            Dialect(partial(format_postgres_gather, deployment.homes), "JOIN"),
         )
