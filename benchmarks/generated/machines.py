@@ -11,6 +11,7 @@ docs/benchmarks.md has the procedure.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -111,7 +112,12 @@ def seed_nodes(
 
 @contextlib.contextmanager
 def start_nodes(
-    binary: Path, bundle: Path, config: Path, host: str, data_directory: Path
+    binary: Path,
+    bundle: Path,
+    config: Path,
+    host: str,
+    data_directory: Path,
+    binds_all_nodes: bool = False,
 ) -> Iterator[Path]:
     """Yields the path of a cluster.json with the nodes of `host` and their process ids."""
     (data_directory / "cluster-logs").mkdir(parents=True, exist_ok=True)
@@ -119,8 +125,9 @@ def start_nodes(
     interface = LOOPBACK if host == LOOPBACK else "0.0.0.0"
     processes = []
     try:
-        for node in nodes:
+        for node, core in zip(nodes, itertools.cycle(sorted(os.sched_getaffinity(0)))):
             node["command"] = [
+                *(["taskset", "--cpu-list", str(core)] if binds_all_nodes else []),
                 str(binary.resolve()),
                 "node",
                 f"--id={node['id']}",
@@ -179,8 +186,12 @@ def parse_arguments() -> argparse.Namespace:
     configure.add_argument("--base-port", type=int, default=10000)
     for command in (seed, serve):
         command.add_argument("--data-dir", type=Path, required=True)
-    serve.add_argument(
+    binding = serve.add_mutually_exclusive_group()
+    binding.add_argument(
         "--no-bind", action="store_true", help="let large nodes use every core"
+    )
+    binding.add_argument(
+        "--bind-all", action="store_true", help="start every node on one core"
     )
     return parser.parse_args()
 
@@ -205,10 +216,15 @@ def main() -> None:
         with (
             contextlib.suppress(KeyboardInterrupt),
             start_nodes(
-                binary, arguments.bundle, config, arguments.host, arguments.data_dir
+                binary,
+                arguments.bundle,
+                config,
+                arguments.host,
+                arguments.data_dir,
+                arguments.bind_all,
             ) as manifest_path,
         ):
-            if not arguments.no_bind:
+            if not (arguments.no_bind or arguments.bind_all):
                 Cluster(manifest_path, []).bind_large_nodes(arguments.bundle)
             signal.pause()
 
