@@ -81,6 +81,7 @@ fn create_bundle_options() -> BundleOptions {
             min_reading_count: MIN_READING_COUNT,
             max_reading_count: MIN_READING_COUNT * DEFAULT_SKEW,
             interval_count: None,
+            extra_row_count: 0,
         },
         node_names: Vec::new(),
         includes_data: true,

@@ -71,6 +71,10 @@ pub struct BundleArguments {
     /// [default: 1536 at full size, and fewer at a smaller one].
     #[arg(long, value_name = "COUNT")]
     readings_per_meter: Option<NonZeroU16>,
+    /// Give each node this many further rows of faults, which are older than any query's range, and
+    /// of the failure model.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    extra_rows: u32,
     /// Write only this node's fragments and writes. Repeatable.
     #[arg(long, value_name = "ID")]
     node: Vec<String>,
@@ -113,6 +117,7 @@ fn write_bundle(arguments: BundleArguments) -> Result<()> {
                 .max_readings
                 .unwrap_or(arguments.readings.saturating_mul(DEFAULT_SKEW)),
             interval_count: arguments.readings_per_meter,
+            extra_row_count: arguments.extra_rows,
         },
         node_names: arguments.node,
         includes_data: !arguments.no_data,

@@ -19,8 +19,7 @@ const MESH_LOOP_COUNT: usize = 3;
 pub(super) fn generate_factors(layout: &Layout, node: NodeId) -> Vec<Factor> {
     let create_binary = |name: String| Variable { name, state_count: 2 };
     let get_bus = |node: NodeId| create_binary(format!("bus_{}", node.0));
-    let get_feeder =
-        |node, index| create_binary(format!("feeder_{}", layout.get_feeder_id(node, index)));
+    let get_feeder = |node, index| Variable::for_feeder(layout.get_feeder_id(node, index));
     let get_storm = |region: &str| create_binary(format!("storm_{region}"));
     let storm = get_storm(layout.get_region_names()[layout.get_region(node)]);
     let transformer = Variable { name: format!("transformer_{}", node.0), state_count: 3 };

@@ -169,7 +169,7 @@ impl Generator<'_> {
         for _ in 0..layout.section_count * FAULTS_PER_SECTION {
             let dangling_offset = i64::from(rng.random_bool(0.01));
             let section_id = layout.draw_section_id(*node, rng) + dangling_offset;
-            let cause = CAUSES.choose(rng).copied().filter(|_| rng.random_bool(0.9));
+            let cause = draw_cause(rng);
             events.push((rng.random_range(0..HISTORY_END), section_id, cause));
         }
         for bits in (0..STORM_COUNT).map(|storm| layout.hash_key(-storm)) {
@@ -182,17 +182,8 @@ impl Generator<'_> {
             }
         }
         events.sort_unstable();
-        for (index, (occurred_at, section_id, cause)) in events.into_iter().enumerate() {
-            let severity = SEVERITIES[rng.random_range(0..SEVERITIES.len())];
-            let fault = Fault {
-                fault_id: i64::from(node.0) * 1_000_000 + index as i64,
-                section_id,
-                substation_id: node.0.into(),
-                occurred_at,
-                severity: if cause == Some("storm") { severity.max(4) } else { severity },
-                cause,
-                repair_minutes: rng.random_bool(0.95).then(|| rng.random_range(5..600)),
-            };
+        for (index, event) in events.into_iter().enumerate() {
+            let fault = draw_fault(*node, i64::from(node.0) * 1_000_000 + index as i64, event, rng);
             let copy_count = 1 + usize::from(rng.random_bool(0.005));
             tables.faults.extend(std::iter::repeat_n(fault, copy_count));
         }
@@ -222,6 +213,28 @@ impl Generator<'_> {
                 is_closed,
             });
         }
+    }
+}
+
+pub(super) fn draw_cause(rng: &mut ChaCha8Rng) -> Option<&'static str> {
+    CAUSES.choose(rng).copied().filter(|_| rng.random_bool(0.9))
+}
+
+pub(super) fn draw_fault(
+    node: NodeId,
+    fault_id: i64,
+    (occurred_at, section_id, cause): (Time, i64, Option<&'static str>),
+    rng: &mut ChaCha8Rng,
+) -> Fault {
+    let severity = SEVERITIES[rng.random_range(0..SEVERITIES.len())];
+    Fault {
+        fault_id,
+        section_id,
+        substation_id: node.0.into(),
+        occurred_at,
+        severity: if cause == Some("storm") { severity.max(4) } else { severity },
+        cause,
+        repair_minutes: rng.random_bool(0.95).then(|| rng.random_range(5..600)),
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Scale {
     pub max_reading_count: u64,
     /// The readings of one meter. `None` derives it from `min_reading_count`.
     pub interval_count: Option<NonZeroU16>,
+    /// The further rows of `faults`, and of `failure_model`, on each node.
+    pub extra_row_count: u32,
 }
 
 /// Names an independent sequence of random numbers.
@@ -46,6 +48,7 @@ pub enum RandomStream {
     WorkOrders,
     Writes,
     Queries,
+    ArchivedFaults,
 }
 
 pub struct Layout {
@@ -57,6 +60,7 @@ pub struct Layout {
     /// The readings of a meter over the whole history.
     pub interval_count: usize,
     pub section_count: usize,
+    pub extra_row_count: usize,
     /// The nodes with most of the clients. The first has the fewest links.
     pub control_centres: Vec<NodeId>,
     /// The home of the small reference tables.
@@ -72,7 +76,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(topology: Topology, scale: Scale, seed: u64) -> Result<Self> {
-        let Scale { min_reading_count, max_reading_count, interval_count } = scale;
+        let Scale { min_reading_count, max_reading_count, interval_count, extra_row_count } = scale;
         ensure!(
             (MIN_READING_COUNT..=max_reading_count).contains(&min_reading_count)
                 && max_reading_count <= MAX_READING_COUNT,
@@ -118,6 +122,7 @@ impl Layout {
             billing_home: get_by_rank(2),
             maintenance_home: get_by_rank((nodes.len() / 10).max(3)),
             section_count: sections_per_feeder * FEEDERS_PER_NODE,
+            extra_row_count: extra_row_count as usize,
             district_count: districts.iter().max().map_or(0, |last| last + 1),
             total_meter_count: meter_counts.iter().sum(),
             topology,

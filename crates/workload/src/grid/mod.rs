@@ -2,6 +2,7 @@
 //! scale, so each machine can generate its own.
 
 pub mod calendar;
+mod extra_rows;
 mod failure_model;
 mod fragments;
 mod layout;
@@ -12,6 +13,7 @@ mod rows;
 mod schema;
 mod writes;
 
+pub use extra_rows::ComponentChain;
 pub use layout::{FEEDERS_PER_NODE, Layout, Scale};
 pub use parquet_files::write_fragments;
 pub use pinned::WORK_ORDER_DAY_COUNT;

@@ -18,9 +18,11 @@ use parquet::basic::Encoding;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 use super::calendar::{Day, Time, convert_to_unix_day, convert_to_unix_microseconds};
-use super::{Factor, Layout, Series, Tables};
+use super::extra_rows::stream_archived_faults;
+use super::{ComponentChain, Factor, Fault, Layout, Series, Tables};
 
 const BATCH_ROW_COUNT: usize = 16_384;
+const BATCH_FACTOR_COUNT: usize = 64;
 
 type NamedColumns = Vec<(&'static str, ArrayRef)>;
 
@@ -38,7 +40,27 @@ pub fn write_fragments(layout: &Layout, node: NodeId, directory: &Path) -> Resul
     for (name, columns) in convert_fragments(&tables).into_iter().chain(convert_pinned(&tables)) {
         row_count += write_table(name, &mut std::iter::once(columns))?;
     }
-    Ok(row_count)
+    let faults = stream_archived_faults(layout, node).chain(tables.faults);
+    row_count +=
+        write_table("faults", &mut stream_batches(faults, BATCH_ROW_COUNT, convert_faults))?;
+    let chains = ComponentChain::list_chains(layout, node);
+    let factors = tables
+        .failure_model
+        .into_iter()
+        .chain(chains.iter().flat_map(ComponentChain::stream_factors));
+    let mut batches = stream_batches((1..).zip(factors), BATCH_FACTOR_COUNT, convert_factors);
+    Ok(row_count + write_table("failure_model", &mut batches)?)
+}
+
+fn stream_batches<T>(
+    items: impl Iterator<Item = T>,
+    batch_length: usize,
+    convert_items: fn(&[T]) -> NamedColumns,
+) -> impl Iterator<Item = NamedColumns> {
+    items.batching(move |items| {
+        let batch = items.take(batch_length).collect_vec();
+        (!batch.is_empty()).then(|| convert_items(&batch))
+    })
 }
 
 fn write_file(path: &Path, batches: impl Iterator<Item = NamedColumns>) -> Result<u64> {
@@ -96,7 +118,7 @@ fn stream_readings(layout: &Layout, all_series: &[Series]) -> impl Iterator<Item
     })
 }
 
-fn convert_fragments(tables: &Tables) -> [(&'static str, NamedColumns); 7] {
+fn convert_fragments(tables: &Tables) -> [(&'static str, NamedColumns); 5] {
     [
         ColumnBuilder::new(&tables.feeders)
             .add::<Int32Array, _>("feeder_id", |row| row.feeder_id)
@@ -117,22 +139,12 @@ fn convert_fragments(tables: &Tables) -> [(&'static str, NamedColumns); 7] {
             .add::<Int64Array, _>("from_section", |row| row.from_section)
             .add::<Int64Array, _>("to_section", |row| row.to_section)
             .build_table("section_links"),
-        ColumnBuilder::new(&tables.faults)
-            .add::<Int64Array, _>("fault_id", |row| row.fault_id)
-            .add::<Int64Array, _>("section_id", |row| row.section_id)
-            .add::<Int32Array, _>("substation_id", |row| row.substation_id)
-            .add_time("occurred_at", |row| row.occurred_at)
-            .add::<Int16Array, _>("severity", |row| row.severity)
-            .add::<StringArray, _>("cause", |row| row.cause)
-            .add::<Int32Array, _>("repair_minutes", |row| row.repair_minutes)
-            .build_table("faults"),
         ColumnBuilder::new(&tables.switch_states)
             .add::<StringArray, _>("switch_name", |row| row.switch_name.as_str())
             .add::<Int64Array, _>("section_id", |row| row.section_id)
             .add_time("changed_at", |row| row.changed_at)
             .add::<BooleanArray, _>("is_closed", |row| row.is_closed)
             .build_table("switch_states"),
-        ("failure_model", convert_factors(&tables.failure_model)),
     ]
 }
 
@@ -175,17 +187,29 @@ fn convert_pinned(tables: &Tables) -> [(&'static str, NamedColumns); 6] {
     ]
 }
 
-fn convert_factors(factors: &[Factor]) -> NamedColumns {
+fn convert_faults(faults: &[Fault]) -> NamedColumns {
+    ColumnBuilder::new(faults)
+        .add::<Int64Array, _>("fault_id", |row| row.fault_id)
+        .add::<Int64Array, _>("section_id", |row| row.section_id)
+        .add::<Int32Array, _>("substation_id", |row| row.substation_id)
+        .add_time("occurred_at", |row| row.occurred_at)
+        .add::<Int16Array, _>("severity", |row| row.severity)
+        .add::<StringArray, _>("cause", |row| row.cause)
+        .add::<Int32Array, _>("repair_minutes", |row| row.repair_minutes)
+        .columns
+}
+
+fn convert_factors(factors: &[(i64, Factor)]) -> NamedColumns {
     let mut variables = ListBuilder::new(StringBuilder::new());
     let (mut factor_ids, mut states, mut weights) = (Vec::new(), Vec::new(), Vec::new());
-    for (factor_id, factor) in (1..).zip(factors) {
+    for (factor_id, factor) in factors {
         let ranges =
             factor.variables.iter().map(|variable| (0..variable.state_count as i32).map(Some));
         for (assignment, &weight) in ranges.multi_cartesian_product().zip(&factor.weights) {
             if weight > 0.0 {
                 variables
                     .append_value(factor.variables.iter().map(|variable| Some(&variable.name)));
-                factor_ids.push(factor_id);
+                factor_ids.push(*factor_id);
                 states.push(Some(assignment));
                 weights.push(weight);
             }

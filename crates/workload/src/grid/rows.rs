@@ -74,7 +74,14 @@ pub struct Variable {
     pub state_count: usize,
 }
 
+impl Variable {
+    pub(super) fn for_feeder(feeder_id: i32) -> Self {
+        Self { name: format!("feeder_{feeder_id}"), state_count: 2 }
+    }
+}
+
 /// A dense table in which the last variable varies fastest. Each nonzero weight is one row.
+#[derive(Clone)]
 pub struct Factor {
     pub variables: Vec<Variable>,
     pub weights: Vec<f64>,

@@ -4,11 +4,12 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::inference::Model;
 use crate::grid::{
-    Fault, Feeder, Invoice, Layout, LineSection, Meter, Registration, SectionLink, Series,
-    Substation, Tables, WorkOrder,
+    ComponentChain, Fault, Feeder, Invoice, Layout, LineSection, Meter, Registration, SectionLink,
+    Series, Substation, Tables, WorkOrder,
 };
 
 /// The rows of a table by a column that need not be unique. NULL matches nothing.
@@ -49,10 +50,13 @@ impl<'a> Dataset<'a> {
         assert!(tables.feeders.iter().zip(0..).all(|(row, index)| row.feeder_id == index));
         assert!(tables.substations.iter().zip(0..).all(|(row, index)| row.substation_id == index));
         assert!(tables.regions.iter().zip(0..).all(|(row, index)| row.region_id == index));
+        let nodes = layout.list_nodes().into_par_iter();
+        let chains = nodes.flat_map_iter(|node| ComponentChain::list_chains(layout, node));
+        let chain_factors: Vec<_> = chains.map(|chain| chain.eliminate_components()).collect();
         Self {
             layout,
             tables,
-            model: Model::new(&tables.failure_model),
+            model: Model::new(&[tables.failure_model.as_slice(), &chain_factors].concat()),
             series_by_meter: Index::new(&tables.reading_series, |row| Some(row.meter_id)),
             meters_by_id: Index::new(&tables.meters, |row| Some(row.meter_id)),
             sections_by_id: Index::new(&tables.line_sections, |row| Some(row.section_id)),

@@ -8,7 +8,12 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use tempfile::TempDir;
 
 fn create_options(query_count: usize) -> BundleOptions {
-    let scale = Scale { min_reading_count: 2000, max_reading_count: 20_000, interval_count: None };
+    let scale = Scale {
+        min_reading_count: 2000,
+        max_reading_count: 20_000,
+        interval_count: None,
+        extra_row_count: 0,
+    };
     BundleOptions {
         seed: 5,
         scale,
@@ -46,6 +51,28 @@ fn one_node_alone_gets_the_same_files_as_in_the_whole_bundle() {
             );
         }
     }
+}
+
+#[test]
+fn extra_rows_enlarge_two_tables_and_change_only_the_answers_of_marginals() {
+    let mut options = create_options(40);
+    let [small, large] = [0, 5000].map(|extra_row_count| {
+        options.scale.extra_row_count = extra_row_count;
+        generate(TopologyKind::Mesh, 6, &options)
+    });
+    for path in ["data/s003/faults.parquet", "data/s003/failure_model.parquet"] {
+        let [small_count, large_count] = [&small, &large].map(|bundle| {
+            let file = File::open(bundle.path().join(path)).unwrap();
+            SerializedFileReader::new(file).unwrap().metadata().file_metadata().num_rows()
+        });
+        assert!((5000..7500).contains(&(large_count - small_count)), "{path}: {large_count}");
+    }
+    let [small_queries, large_queries]: [Vec<Query>; 2] =
+        [small, large].map(|bundle| read_records(&bundle.path().join(QUERIES_FILE)).unwrap());
+    let pairs = small_queries.iter().zip_eq(&large_queries);
+    assert!(pairs.clone().all(|(small, large)| small.sql == large.sql));
+    let changed_pairs = pairs.filter(|(small, large)| small.expected != large.expected);
+    assert_eq!(changed_pairs.map(|(query, _)| &query.class).unique().collect_vec(), ["marginal"]);
 }
 
 #[test]
@@ -94,7 +121,12 @@ fn mix_has_its_shapes_shares_and_both_boolean_answers() {
 
 #[test]
 fn every_topology_kind_has_a_bundle_at_the_smallest_scale() {
-    let scale = Scale { min_reading_count: 100, max_reading_count: 100, interval_count: None };
+    let scale = Scale {
+        min_reading_count: 100,
+        max_reading_count: 100,
+        interval_count: None,
+        extra_row_count: 0,
+    };
     for (kind, node_count) in TopologyKind::ALL.into_iter().cartesian_product([2, 9]) {
         let bundle = generate(kind, node_count, &BundleOptions { scale, ..create_options(70) });
         assert_eq!(read_records::<Query>(&bundle.path().join(QUERIES_FILE)).unwrap().len(), 71);
