@@ -54,8 +54,30 @@ async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
     if stream.local_addr()? == address {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
+    shorten_retransmission_timeout(&stream);
     Ok(stream)
 }
+
+/// Most messages are one segment with none behind it, so only a timeout repairs their loss, and one
+/// query sends thousands. Linux adds at least 200 ms to the round trip, and from version 6.15 lets a
+/// socket lower that. An older kernel refuses the option, which costs time only.
+#[cfg(target_os = "linux")]
+pub(crate) fn shorten_retransmission_timeout(stream: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Exceeds the 40 ms for which Linux delays an acknowledgement.
+    const MIN_TIMEOUT_MICROSECONDS: libc::c_int = 50_000;
+    let value = std::ptr::from_ref(&MIN_TIMEOUT_MICROSECONDS).cast();
+    let length = size_of::<libc::c_int>() as libc::socklen_t;
+    // SAFETY: the descriptor is open, and `value` points to a static of `length` bytes.
+    unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length)
+    };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn shorten_retransmission_timeout(_: &TcpStream) {}
 
 /// Returns an empty queue if the kernel does not report it, which leaves only pacing.
 #[cfg(target_os = "linux")]

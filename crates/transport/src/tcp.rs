@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connector::AcceptQueue;
 use crate::credentials::derive_link_identity;
 use crate::handshake::HANDSHAKE_TIMEOUT;
-use crate::socket::{bind_listener, connect_host, read_send_queue};
+use crate::socket::{bind_listener, connect_host, read_send_queue, shorten_retransmission_timeout};
 use crate::{Connection, Connector, NodeCredentials, SendQueue, Stream};
 
 /// Further connections wait in the listen backlog.
@@ -155,6 +155,7 @@ impl Acceptor {
 
     async fn authenticate_peer(&mut self, socket: TcpStream) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
+        shorten_retransmission_timeout(&socket);
         let stream = self.tls.accept(socket).await?;
         let topology = wait_for_topology(&mut self.topology).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
