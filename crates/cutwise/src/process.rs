@@ -71,6 +71,38 @@ pub fn raise_file_limit() {
     }
 }
 
+/// Asks Linux to run this thread ahead of computations, which every hop would otherwise wait for.
+/// Threads that it starts keep the default. See journal/peak-latency.md.
+#[cfg(target_os = "linux")]
+pub fn prioritize_thread() {
+    const NICE_VALUE: i32 = -10;
+    /// From version 6.12, a waking thread preempts one with a longer slice.
+    const SLICE_NANOSECONDS: u64 = 300_000;
+    let set_nice_value = |sched_nice| {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: SLICE_NANOSECONDS,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: `attributes` is live and states its own size, and the kernel keeps no reference to it.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
+    };
+    // SAFETY: neither call takes a pointer.
+    let has_default_priority = unsafe {
+        libc::sched_getscheduler(0) == libc::SCHED_OTHER
+            && libc::getpriority(libc::PRIO_PROCESS, 0) == 0
+    };
+    // A negative value needs `RLIMIT_NICE` or `CAP_SYS_NICE`.
+    if has_default_priority && !set_nice_value(NICE_VALUE) {
+        set_nice_value(0);
+    }
+}
+
 pub fn send_signal(process_id: u32, signal: libc::c_int) {
     // SAFETY: `kill` takes no pointers.
     unsafe { libc::kill(process_id as libc::pid_t, signal) };

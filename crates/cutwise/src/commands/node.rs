@@ -116,6 +116,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     raise_file_limit();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::pages::configure_pages();
+    #[cfg(target_os = "linux")]
+    crate::process::prioritize_thread();
     run_async(serve_node(arguments))
 }
 
