@@ -117,4 +117,10 @@ impl CatalogSnapshot {
     pub fn get_candidates(&self, home: NodeId) -> &[NodeId] {
         self.candidates.get(home.index()).map_or(&[], Vec::as_slice)
     }
+
+    /// Iterates over the homes whose first candidate is `node`, which reads them after a failover.
+    pub fn iterate_failover_homes(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let neighbours = self.topology.get_neighbours(node).iter().copied();
+        neighbours.filter(move |&home| self.get_candidates(home).first() == Some(&node))
+    }
 }

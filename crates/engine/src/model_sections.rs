@@ -1,4 +1,5 @@
-//! Keeps the sections of this node's factor models current, so that no query waits for them.
+//! Keeps the sections of the factor models on this node current, so that no query waits for them,
+//! even after a failover.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,33 +55,35 @@ async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
     let (mut next_run_times, mut refreshed_versions) = (BTreeMap::new(), BTreeMap::new());
     loop {
         sleep(upkeep.interval).await;
-        let (home, catalog) = (node.get_id(), node.catalog.get_snapshot());
+        let (own_id, catalog) = (node.get_id(), node.catalog.get_snapshot());
         next_run_times.retain(|_, time| *time > Instant::now());
-        refreshed_versions.retain(|&table, _| catalog.get_table_by_id(table).is_some());
-        for schema in catalog.tables.values() {
+        refreshed_versions.retain(|&(_, table), _| catalog.get_table_by_id(table).is_some());
+        let homes = [own_id].into_iter().chain(catalog.iterate_failover_homes(own_id));
+        let list_tables = |home| catalog.tables.values().map(move |schema| (home, schema));
+        for (home, schema) in Vec::from_iter(homes.flat_map(list_tables)) {
             let table = schema.id;
-            if !next_run_times.contains_key(&table)
+            if !next_run_times.contains_key(&(home, table))
                 && let Some(column_indexes) = Marginals::find_model_columns(schema)
                 && let Some(snapshot) = node.store.get_local_snapshot(home, table)
                 && cache.sections.needs_sections(snapshot.count_live_rows())
                 && let version = snapshot.compute_version()
-                && refreshed_versions.get(&table) != Some(&version)
-                && let Ok(pin) = node.store.pin(home, &[table], None).await
+                && refreshed_versions.get(&(home, table)) != Some(&version)
+                && (home != own_id || node.store.pin(home, &[table], None).await.is_ok())
             {
                 let (node, cache, start_time) = (node.clone(), cache.clone(), Instant::now());
                 let refresh_model = move || {
-                    let snapshot = &pin.snapshots[&table];
+                    let snapshot = &snapshot;
                     let fragment = ModelFragment { home, table, column_indexes, snapshot };
                     (upkeep.refresh)(&cache.sections, fragment, &node)
                 };
                 match run_compute(refresh_model).await {
-                    Ok(()) => _ = refreshed_versions.insert(table, version),
+                    Ok(()) => _ = refreshed_versions.insert((home, table), version),
                     Err(error) => {
                         tracing::debug!(table = schema.name, %error, "cannot summarize a model");
                     }
                 }
                 let pause = upkeep.pause_factor * start_time.elapsed();
-                next_run_times.insert(table, Instant::now() + pause);
+                next_run_times.insert((home, table), Instant::now() + pause);
             }
         }
     }

@@ -32,9 +32,7 @@ impl Default for WarmedShapes {
 /// Starts evaluating the scans of `root` on each large replica whose first candidate is this node.
 pub(super) fn warm_replicas(shapes: &WarmedShapes, rank: &Rank, root: &Plan) {
     let node = &rank.node;
-    let neighbours = rank.catalog.topology.get_neighbours(node.id).iter().copied();
-    let homes =
-        neighbours.filter(|&home| rank.catalog.get_candidates(home).first() == Some(&node.id));
+    let homes = rank.catalog.iterate_failover_homes(node.id);
     let contexts: Vec<LocalContext> =
         homes.filter_map(|home| open_large_replica(node, home, root)).collect();
     if contexts.is_empty() {
