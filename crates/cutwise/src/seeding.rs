@@ -143,7 +143,7 @@ fn seed_table(
         false => batch,
     });
     Ok(seeder.add_table(table, batches).map_err(|error| match error.state {
-        SqlState::UNIQUE_VIOLATION => error.add_context(path.display()),
+        SqlState::UNIQUE_VIOLATION => error.resolve_detail(|_| true).add_context(path.display()),
         _ => error,
     })?)
 }

@@ -8,6 +8,7 @@ use cutwise_types::{Error, Result, SqlState};
 
 use crate::activity::REDACTED_TEXT;
 use crate::settings::{MAX_QUERY_TIME, Settings};
+use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
 use crate::{Node, Session};
 
 impl Session {
@@ -51,22 +52,17 @@ impl Session {
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
 
-    /// Removes the values from a duplicate-key error, unless the role may read the table.
-    pub(crate) fn redact_key(&self, mut error: Error) -> Error {
-        if error.state == SqlState::UNIQUE_VIOLATION
-            && !self.is_administrator()
-            && let Some((summary, _)) = error.message.split_once(": key (")
-        {
-            let (catalog, user) = (self.node.catalog.get_snapshot(), self.get_user());
-            let table =
-                catalog.tables.keys().find(|name| summary.ends_with(&format!(" \"{name}_pkey\"")));
-            if table.is_none_or(|name| {
-                !catalog.has_privilege(&user, name, Privilege::Select.get_name())
-            }) {
-                error.message.truncate(summary.len());
-            }
-        }
-        error
+    /// Shows the stored values that `error` carries only if the role may read their table.
+    pub(crate) fn authorize_error_detail(&self, error: Error) -> Error {
+        error.resolve_detail(|id| {
+            let catalog = self.node.catalog.get_snapshot();
+            id >= FIRST_TEMPORARY_TABLE_ID
+                || self.is_administrator()
+                || catalog.get_table_by_id(id).is_some_and(|table| {
+                    let privilege = Privilege::Select.get_name();
+                    catalog.has_privilege(&self.get_user(), &table.name, privilege)
+                })
+        })
     }
 
     /// Fails if `settings` let the role use the links for longer than its own setting does.

@@ -111,7 +111,7 @@ impl Session {
             error = interruption => Err(error),
             result = buffering => result,
         };
-        result.inspect_err(|error| {
+        result.map_err(|error| self.authorize_error_detail(error)).inspect_err(|error| {
             self.record_failure(error);
             self.fail_transaction();
         })

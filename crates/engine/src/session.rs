@@ -180,7 +180,7 @@ impl Session {
                     attempt_count += 1;
                 }
                 outcome => {
-                    let outcome = outcome.map_err(|error| self.redact_key(error));
+                    let outcome = outcome.map_err(|error| self.authorize_error_detail(error));
                     self.log_outcome(outcome.as_ref().err(), start_time.elapsed());
                     return outcome.inspect_err(|error| self.record_failure(error));
                 }
@@ -192,7 +192,7 @@ impl Session {
     /// timeout or a late cancellation of the previous command does not apply.
     pub async fn finish_pipeline(&mut self) -> Result<()> {
         self.reset_interruption()?;
-        self.commit_implicit_transaction().await.map_err(|error| self.redact_key(error))
+        self.commit_implicit_transaction().await
     }
 
     /// Fails if the session was terminated.

@@ -102,7 +102,10 @@ impl Session {
 
     /// Commits, unless a transaction block is open.
     pub async fn commit_implicit_transaction(&mut self) -> Result<()> {
-        self.attempt_implicit_commit().await.inspect_err(|error| self.record_failure(error))
+        let result = self.attempt_implicit_commit().await;
+        result
+            .map_err(|error| self.authorize_error_detail(error))
+            .inspect_err(|error| self.record_failure(error))
     }
 
     /// As [`Self::commit_implicit_transaction`], but logs no error, because the caller may retry.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::TableId;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// A PostgreSQL error code.
@@ -120,16 +122,38 @@ impl std::fmt::Debug for SqlState {
 pub struct Error {
     pub state: SqlState,
     pub message: String,
+    pub restricted_detail: Option<Box<RestrictedDetail>>,
+}
+
+/// Stored values that only a reader of `table` may see. Displaying the error leaves them out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestrictedDetail {
+    table: TableId,
+    text: String,
 }
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self { state, message: message.into() }
+        Self { state, message: message.into(), restricted_detail: None }
+    }
+
+    pub fn with_restricted_detail(self, table: TableId, text: String) -> Self {
+        Self { restricted_detail: Some(Box::new(RestrictedDetail { table, text })), ..self }
+    }
+
+    /// Appends the restricted detail to the message if its table `is_readable`, or else drops it.
+    pub fn resolve_detail(mut self, is_readable: impl FnOnce(TableId) -> bool) -> Self {
+        if let Some(detail) = self.restricted_detail.take()
+            && is_readable(detail.table)
+        {
+            self.message = format!("{}: {}", self.message, detail.text);
+        }
+        self
     }
 
     /// Prefixes the message with where the error occurred, such as a file or a line.
     pub fn add_context(self, context: impl std::fmt::Display) -> Self {
-        Self::new(self.state, format!("{context}: {}", self.message))
+        Self { message: format!("{context}: {}", self.message), ..self }
     }
 
     /// A violated invariant.

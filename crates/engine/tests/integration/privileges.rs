@@ -127,11 +127,22 @@ async fn duplicate_key_error_shows_stored_values_only_to_readers() {
         0: CREATE ROLE ingest PASSWORD 'first' IN ROLE pg_write_all_data => CREATE ROLE
         0: UPDATE people SET region = 9 => 23505 (9, hidden)";
     check_script(&cluster, script).await;
-    let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("ingest");
-    assert_eq!(
-        run_statement(&mut session, "UPDATE people SET region = 9").await,
-        "23505 duplicate key value violates unique constraint \"people_pkey\""
-    );
+    // A local write, a routed one, and a conflict that the commit reports as 40001.
+    for (node, prefix, state) in [
+        (0, "", "23505"),
+        (2, "", "23505"),
+        (0, "INSERT INTO people VALUES (3, 'own') ON CONFLICT DO NOTHING;", "40001"),
+    ] {
+        let mut session = cluster.get_node(NodeId(node)).unwrap().open_session("ingest");
+        let text = format!("{prefix} UPDATE people SET region = 9 WHERE cutwise_node = 's000'");
+        let error = run_statement(&mut session, &text).await;
+        assert!(error.starts_with(state) && error.ends_with(" \"people_pkey\""), "{text}: {error}");
+    }
+    let script = "
+        2@ingest: CREATE TEMPORARY TABLE own (id INTEGER PRIMARY KEY); INSERT INTO own VALUES (4), (4) => 23505 (id)=(4)
+        0: GRANT SELECT ON people TO ingest => GRANT
+        2@ingest: UPDATE people SET region = 9 WHERE cutwise_node = 's000' => 23505 (9, hidden)";
+    check_script(&cluster, script).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -191,13 +191,10 @@ pub fn create_duplicate_key_error(schema: &TableSchema, keys: &Batch, row: usize
         .zip(keys.get_row(row))
         .map(|(column, value)| (column.name.as_str(), format_value(&value, &column.data_type)))
         .unzip();
-    let message = format!(
-        "duplicate key value violates unique constraint \"{}_pkey\": key ({})=({}) already exists",
-        schema.name,
-        names.join(", "),
-        values.join(", ")
-    );
-    Error::new(SqlState::UNIQUE_VIOLATION, message)
+    let message =
+        format!("duplicate key value violates unique constraint \"{}_pkey\"", schema.name);
+    let detail = format!("key ({})=({}) already exists", names.join(", "), values.join(", "));
+    Error::new(SqlState::UNIQUE_VIOLATION, message).with_restricted_detail(schema.id, detail)
 }
 
 #[cfg(test)]

@@ -40,6 +40,7 @@ async fn duplicate_key_fails_the_whole_multi_table_write() {
     guard.insert_rows(&create_schema(OTHER_TABLE), create_batch(5..9));
     let error = guard.append().await.err().unwrap();
     assert_eq!(error.state, SqlState::UNIQUE_VIOLATION);
+    let error = error.resolve_detail(|_| true);
     assert!(error.message.contains("(id)=(7)"), "{error}");
     unconfirmed.wait_for_acknowledgement().await.unwrap();
     cluster.assert_keys(HOME, []).await;
