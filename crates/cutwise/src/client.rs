@@ -64,6 +64,10 @@ pub async fn open_connection(
         "this sslmode needs the cluster's ca.pem; add sslrootcert, or pass --ca-file"
     );
     ensure!(
+        ca_file.is_some() || parsed.revocation_file.is_none(),
+        "sslcrl needs the cluster's ca.pem; add sslrootcert, or pass --ca-file"
+    );
+    ensure!(
         ca_file.is_some() || is_local(&config),
         "a node on another machine must be verified before it gets the password; pass --ca-file"
     );
@@ -73,7 +77,8 @@ pub async fn open_connection(
     if ca_file.is_some() {
         config.ssl_mode(SslMode::Require);
     }
-    let connecting = config.connect(MakeRustlsConnect::new(build_tls_config(ca_file)?));
+    let tls_config = build_tls_config(ca_file, parsed.revocation_file.as_deref())?;
+    let connecting = config.connect(MakeRustlsConnect::new(tls_config));
     let (client, mut connection) = tokio::time::timeout(CONNECT_TIMEOUT, connecting)
         .await
         .with_context(|| format!("the node did not answer within {CONNECT_TIMEOUT:?}"))??;
@@ -106,7 +111,10 @@ pub fn format_error(error: &anyhow::Error) -> String {
     messages.join(": ")
 }
 
-fn build_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig> {
+fn build_tls_config(
+    ca_file: Option<&Path>,
+    revocation_file: Option<&Path>,
+) -> Result<ClientConfig> {
     let provider = create_crypto_provider();
     let verifier = Arc::new(AnyCertificateVerifier(provider.signature_verification_algorithms));
     let builder =
@@ -117,7 +125,11 @@ fn build_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig> {
             .with_custom_certificate_verifier(verifier)
             .with_no_client_auth());
     };
-    let verifier = TrustStore::load(path)?.build_server_verifier()?;
+    let mut trust_store = TrustStore::load(path)?;
+    if let Some(path) = revocation_file {
+        trust_store.replace_revocation_list(path)?;
+    }
+    let verifier = trust_store.build_server_verifier()?;
     let mut config = builder.with_webpki_verifier(verifier).with_no_client_auth();
     config.time_provider = Arc::new(CertificateClock);
     Ok(config)

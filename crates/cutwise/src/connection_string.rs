@@ -13,6 +13,8 @@ pub struct ConnectionString {
     pub config: Config,
     /// The value of `sslrootcert`.
     pub ca_file: Option<PathBuf>,
+    /// The value of `sslcrl`.
+    pub revocation_file: Option<PathBuf>,
     /// Whether `sslmode` is `verify-ca` or `verify-full`.
     pub requires_verification: bool,
 }
@@ -32,11 +34,12 @@ impl ConnectionString {
             let config: Config = format!("{empty_prefix}options={value}").parse()?;
             Ok(config.get_options().unwrap_or_default().to_owned())
         };
-        let (mut ca_file, mut requires_verification) = (None, false);
+        let (mut ca_file, mut revocation_file, mut requires_verification) = (None, None, false);
         let (mut remainder, mut copied_end) = (String::new(), 0);
         for parameter in Regex::new(pattern)?.captures_iter(&text[start..]) {
             match parameter.extract().1 {
                 ["sslrootcert", value] => ca_file = Some(decode_value(value)?.into()),
+                ["sslcrl", value] => revocation_file = Some(decode_value(value)?.into()),
                 ["sslmode", value]
                     if ["verify-ca", "verify-full"].contains(&&*decode_value(value)?) =>
                 {
@@ -50,6 +53,7 @@ impl ConnectionString {
         Ok(Self {
             config: (remainder + &text[copied_end..]).parse()?,
             ca_file,
+            revocation_file,
             requires_verification,
         })
     }

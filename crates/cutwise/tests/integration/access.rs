@@ -62,6 +62,12 @@ fn client_verifies_the_node_against_the_cluster_authority() {
         ])
         .unwrap();
     assert_failure(connect("run/cluster-config/credentials/ca.pem"), "Revoked");
+    let list_path = workspace.get_path("run/cluster-config/credentials/crl.pem");
+    std::fs::rename(list_path, workspace.get_path("moved.pem")).unwrap();
+    let root = "&sslrootcert=run/cluster-config/credentials/ca.pem";
+    connect_with(root).unwrap();
+    assert_failure(connect_with(&format!("{root}&sslcrl=moved.pem")), "Revoked");
+    assert_failure(connect_with(&format!("{root}&sslcrl=absent.pem")), "absent.pem");
 }
 
 #[test]

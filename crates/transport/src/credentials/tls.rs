@@ -45,6 +45,12 @@ impl TrustStore {
         Ok(Self { path: path.to_owned(), roots: Arc::new(roots), revocation_list })
     }
 
+    /// Uses the revocation list at `path` instead.
+    pub fn replace_revocation_list(&mut self, path: &Path) -> Result<()> {
+        self.revocation_list = Some(read_pem_file(path)?);
+        Ok(())
+    }
+
     pub fn build_server_verifier(&self) -> Result<Arc<WebPkiServerVerifier>> {
         WebPkiServerVerifier::builder_with_provider(self.roots.clone(), create_crypto_provider())
             .with_crls(self.revocation_list.clone())
