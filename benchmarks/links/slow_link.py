@@ -15,6 +15,7 @@ import multiprocessing
 import os
 import random
 import re
+import socket
 import statistics
 import struct
 import subprocess
@@ -22,6 +23,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
 from urllib.request import ProxyHandler, build_opener
 
 import psycopg
@@ -31,11 +33,19 @@ TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
 CLONE_NEWNET = 0x40000000
 ETHERNET_HEADER_BYTES = 14
+# A started node holds back acknowledgements for one lease.
+STARTUP_SECONDS = 4
+# Each node's listening and target address, like the ends of an SSH tunnel from north to south.
+PROXIES = {
+    "north": (("::1", 7000), (ADDRESSES["south"], 7100)),
+    "south": ((ADDRESSES["south"], 7100), ("::1", 7000)),
+}
 
 
 def relay_packets(devices: list[int], arguments: argparse.Namespace) -> None:
     loop = asyncio.new_event_loop()
     idle_times = dict.fromkeys(devices, 0.0)
+    load_time = loop.time() + STARTUP_SECONDS
 
     def forward_packet(source: int, target: int) -> None:
         packet, now = os.read(source, 65536), loop.time()
@@ -44,12 +54,30 @@ def relay_packets(devices: list[int], arguments: argparse.Namespace) -> None:
         seconds = 8 * (len(packet) + ETHERNET_HEADER_BYTES) / arguments.true_bps
         idle_times[source] = max(idle_times[source], now) + seconds
         if random.random() >= arguments.loss_percent / 100:
-            arrival_time = idle_times[source] + arguments.latency_ms / 1000
+            added_ms = arguments.added_latency_ms if now >= load_time else 0
+            arrival_time = idle_times[source] + (arguments.latency_ms + added_ms) / 1000
             loop.call_at(arrival_time, os.write, target, packet)
 
     for source, target in (devices, devices[::-1]):
         loop.add_reader(source, forward_packet, source, target)
     loop.run_forever()
+
+
+def copy_stream(source: socket.socket, target: socket.socket) -> None:
+    target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with contextlib.suppress(OSError):
+        while data := source.recv(65536):
+            target.sendall(data)
+        target.shutdown(socket.SHUT_WR)
+
+
+def run_proxy(address: tuple[str, int], target_address: tuple[str, int]) -> None:
+    listener = socket.create_server(address, family=socket.AF_INET6)
+    while True:
+        with contextlib.suppress(OSError):
+            ends = (listener.accept()[0], socket.create_connection(target_address))
+            for direction in (ends, ends[::-1]):
+                Thread(target=copy_stream, args=direction, daemon=True).start()
 
 
 def enter_new_namespace(address: str, congestion_control: str) -> int:
@@ -71,6 +99,8 @@ def start_cluster(arguments: argparse.Namespace, cleanup: contextlib.ExitStack) 
     directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
     topology = directory / "topology.json"
     nodes = [{"id": id_, "address": f"[{ip}]:7000"} for id_, ip in ADDRESSES.items()]
+    if arguments.proxy:
+        nodes[0]["address"], nodes[1]["address"] = "[::1]:7001", "[::1]:7000"
     link = {"source": "north", "target": "south", "bandwidth_bps": 2e6, "latency_ms": 5}
     topology.write_text(json.dumps({"nodes": nodes, "links": [link]}))
     (directory / "schema.sql").write_text(
@@ -80,6 +110,8 @@ def start_cluster(arguments: argparse.Namespace, cleanup: contextlib.ExitStack) 
     devices = []
     for name, address in ADDRESSES.items():
         devices.append(enter_new_namespace(address, arguments.congestion_control))
+        if arguments.proxy:
+            Thread(target=run_proxy, args=PROXIES[name], daemon=True).start()
         command = [arguments.cutwise, "node", "--topology", topology, "--id", name]
         command += ["--data-dir", directory / name, "--log-level", "error"]
         cleanup.callback(cleanup.enter_context(subprocess.Popen(command)).kill)
@@ -88,8 +120,7 @@ def start_cluster(arguments: argparse.Namespace, cleanup: contextlib.ExitStack) 
     )
     relay.start()
     cleanup.callback(relay.kill)
-    # A started node holds back acknowledgements for one lease.
-    time.sleep(4)
+    time.sleep(STARTUP_SECONDS)
     password = (directory / "credentials/operator.password").read_text().strip()
     return f"postgresql://operator:{password}@[::1]:8000/cutwise"
 
@@ -114,6 +145,10 @@ def main() -> None:
     parser.add_argument("--true-bps", type=float, default=1e6)
     parser.add_argument("--loss-percent", type=float, default=1)
     parser.add_argument("--latency-ms", type=float, default=5)
+    parser.add_argument(
+        "--added-latency-ms", type=float, default=0, help="from the start of the load"
+    )
+    parser.add_argument("--proxy", action="store_true", help="tunnel the link over TCP")
     parser.add_argument("--buffer-ms", type=float, default=500)
     parser.add_argument("--congestion-control", default="cubic")
     parser.add_argument("--load-seconds", type=float, default=15)

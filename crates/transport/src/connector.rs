@@ -16,6 +16,9 @@ use tokio::sync::mpsc;
 /// An ordered, reliable byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn read_send_queue(&self) -> SendQueue;
+
+    /// Returns the local and the remote port.
+    fn get_ports(&self) -> [u16; 2];
 }
 
 /// The written bytes that the other end is not known to have received.

@@ -162,11 +162,12 @@ impl Driver {
         }
         while let Poll::Ready(Some(result)) = self.handshakes.poll_join_next(context) {
             let Ok(Some(established)) = result else { continue };
-            let Connection { peer, stream } = established.connection;
+            let EstablishedConnection { connection, observed_sequence, is_proxied } = established;
+            let Connection { peer, stream } = connection;
             if let Some(dialer) = self.dialers.remove(&peer) {
                 dialer.abort();
             }
-            if router.open_session(peer, established.observed_sequence, Instant::now()) {
+            if router.open_session(peer, observed_sequence, is_proxied, Instant::now()) {
                 let decoder = FrameDecoder::default();
                 let session =
                     Session { stream, decoder, unwritten: Vec::new(), needs_flush: false };
@@ -196,7 +197,7 @@ impl Driver {
             let Some(link) = router.links.get_mut(&neighbour) else { continue };
             match session.poll_output(context, link, now) {
                 Poll::Ready(Ok(())) => {
-                    deadline = deadline.into_iter().chain(link.get_deadline()).min()
+                    deadline = deadline.into_iter().chain(link.get_deadline(now)).min()
                 }
                 Poll::Ready(Err(error)) => {
                     close_session(router, neighbour, &error);

@@ -9,6 +9,7 @@ pub use cutwise_topology::MAX_FRAME_PAYLOAD_BYTES;
 use cutwise_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::path_monitor::Feedback;
 use crate::{Class, Service};
 
 const MAX_HEADER_BYTES: usize = 64;
@@ -41,6 +42,7 @@ pub(crate) enum Envelope {
     Cancellation {
         flow: u64,
     },
+    Feedback(Feedback),
 }
 
 /// The position of a frame in its message.
@@ -193,7 +195,8 @@ pub(crate) mod tests {
             Envelope::Reply { call_id },
             Envelope::LinkState,
             Envelope::Cancellation { flow },
-        ][random.random_range(0..5)];
+            Envelope::Feedback(Feedback::Receipt(flow)),
+        ][random.random_range(0..6)];
         let message_id = u32::MAX - random.random_range(0..3);
         let index = [0, 1, 2, u32::MAX][random.random_range(0..4)];
         let parts = [

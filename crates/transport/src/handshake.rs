@@ -17,7 +17,7 @@ use crate::{ClusterIdentity, Connection, Mesh};
 
 pub(crate) const MAGIC: [u8; 4] = *b"CUTW";
 pub(crate) const GREETING_BYTES: usize =
-    MAGIC.len() + 3 * size_of::<u16>() + size_of::<u64>() + ClusterIdentity::ENCODED_BYTES;
+    MAGIC.len() + 5 * size_of::<u16>() + size_of::<u64>() + ClusterIdentity::ENCODED_BYTES;
 /// Nodes with different versions refuse each other.
 pub const PROTOCOL_VERSION: u16 = 13;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,6 +36,8 @@ pub(crate) struct EstablishedConnection {
     pub connection: Connection,
     /// The sequence number of this node's last advertisement that the peer has.
     pub observed_sequence: u64,
+    /// Whether the ends see different ports, so that the TCP connection may end before the peer.
+    pub is_proxied: bool,
 }
 
 /// Dials `peer` until a handshake succeeds.
@@ -125,7 +127,10 @@ async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Resu
     };
     let header = [PROTOCOL_VERSION, node, peer].map(u16::to_le_bytes);
     let identity = shared.identity.borrow().to_bytes();
-    let greeting = [&MAGIC, header.as_flattened(), &sequence.to_le_bytes(), &identity].concat();
+    let ports = stream.get_ports().map(u16::to_le_bytes);
+    let greeting =
+        [&MAGIC, header.as_flattened(), &sequence.to_le_bytes(), &identity, ports.as_flattened()]
+            .concat();
     stream.write_all(&greeting).await?;
     stream.flush().await
 }
@@ -157,5 +162,7 @@ async fn read_greeting(
     let observed_sequence = stream.read_u64_le().await?;
     merge_identity(&shared.identity, ClusterIdentity::read_from(stream).await?)
         .or_else(|error| refuse_peer(error.message))?;
-    Ok(EstablishedConnection { connection, observed_sequence })
+    let (remote_port, local_port) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
+    let is_proxied = [local_port, remote_port] != stream.get_ports();
+    Ok(EstablishedConnection { connection, observed_sequence, is_proxied })
 }

@@ -19,6 +19,7 @@ mod link_state;
 mod memory;
 mod mesh;
 mod message;
+mod path_monitor;
 mod rate_estimator;
 mod readiness;
 mod reassembly;

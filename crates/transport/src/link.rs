@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cutwise_runtime::MemoryBudget;
 use cutwise_types::{NodeId, NodeSet, Result};
 use tokio::time::Instant;
@@ -9,8 +10,9 @@ use tokio::time::Instant;
 use crate::acknowledgements::AcknowledgementModel;
 use crate::failure_detector::TICK_INTERVAL;
 use crate::flooding::FloodLimiter;
-use crate::frame::{Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES};
+use crate::frame::{Envelope, Frame, FrameEncoder, MAX_FRAME_PAYLOAD_BYTES, Part};
 use crate::link_state::MAX_LOAD_LEVEL;
+use crate::path_monitor::{Feedback, PathMonitor};
 use crate::rate_estimator::{FULL_RATE_PERCENT, RateEstimator};
 use crate::scheduler::Scheduler;
 use crate::send_window::SendWindow;
@@ -65,6 +67,7 @@ pub(crate) struct Link {
     pub scheduler: Scheduler,
     shaper: Shaper,
     window: SendWindow,
+    path: PathMonitor,
     /// When the send queue was last read, if it filled the window then.
     last_stall_time: Option<Instant>,
     pub rate: RateEstimator,
@@ -97,6 +100,7 @@ impl Link {
             scheduler: Scheduler::new(memory),
             shaper: Shaper::new(ShaperSettings::UNSHAPED, now),
             window: SendWindow::default(),
+            path: PathMonitor::default(),
             last_stall_time: None,
             rate: RateEstimator::new(now),
             encoder: FrameEncoder::default(),
@@ -149,23 +153,50 @@ impl Link {
             self.get_window_size().saturating_sub(self.window.get_used_bytes());
     }
 
-    /// Reads the send queue if the window may be full. The kernel signals no acknowledgement, so a
-    /// stalled link polls.
-    fn refresh_window(&mut self, stream: &dyn Stream, now: Instant) {
+    fn end_stall(&mut self, now: Instant) {
         if let Some(last_stall_time) = self.last_stall_time.take() {
             // A poll that comes late is this process's delay and not the link's.
             let max_stall = (now - last_stall_time).min(2 * self.shaper.get_segment_time());
             self.rate.record_stall(self.shaper.discard_unused_time(now).min(max_stall));
         }
+    }
+
+    /// Reads the send queue if the window may be full. The kernel signals no acknowledgement, so a
+    /// stalled link polls.
+    fn refresh_window(&mut self, stream: &dyn Stream, now: Instant) {
+        self.end_stall(now);
         if self.shaper.available_bytes == 0 {
-            self.window.record_queue(stream.read_send_queue());
+            let mut queue = stream.read_send_queue();
+            queue.byte_count = self.path.count_unconfirmed_bytes().unwrap_or(queue.byte_count);
+            self.window.record_queue(queue);
             self.update_available_bytes();
             let is_stalled = self.shaper.available_bytes == 0 && !self.scheduler.is_empty();
             self.last_stall_time = is_stalled.then_some(now);
         }
     }
 
-    pub fn open_session(&mut self, now: Instant) {
+    pub fn update_rate(&mut self, now: Instant) {
+        self.rate.update_estimate(now);
+        if self.rate.is_last_sample_low() && !self.scheduler.is_empty() {
+            self.path.request_probe(now);
+        }
+    }
+
+    pub fn handle_feedback(&mut self, feedback: Feedback, now: Instant) {
+        let Some(round_trip) = self.path.handle_feedback(feedback, now) else { return };
+        let sampled_rate = self.rate.get_last_sample() * self.shaper.settings.bytes_per_second;
+        let was_window_limiting =
+            (self.get_window_size() as f64) < 1.5 * sampled_rate * round_trip.as_secs_f64();
+        if !was_window_limiting {
+            self.window.limit_round_trip(round_trip);
+        } else if self.window.record_round_trip(round_trip, self.parameters.latency) {
+            // The samples measured the window, and not the link.
+            self.rate = RateEstimator::new(now);
+        }
+    }
+
+    pub fn open_session(&mut self, is_proxied: bool, now: Instant) {
+        self.path = PathMonitor::new(is_proxied);
         self.statistics.is_up = true;
         self.statistics.session_count += 1;
         self.encoder = FrameEncoder::default();
@@ -185,6 +216,7 @@ impl Link {
 
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
         self.statistics.received_bytes += byte_count as u64;
+        self.path.record_read(byte_count);
         self.silent_tick_count = 0;
         self.last_contact = Some(now);
         let count = self.acknowledgements.record_input(byte_count, now);
@@ -248,9 +280,20 @@ impl Link {
 
     /// Returns the next bytes to write to the socket, if any are due.
     pub fn poll_packet(&mut self, stream: &dyn Stream, now: Instant) -> Option<Vec<u8>> {
-        self.refresh_window(stream, now);
-        self.schedule_frames(now);
-        let packet = self.shaper.pop_packet(now)?;
+        let packet = match self.path.pop_feedback() {
+            Some(feedback) => self.encode_feedback(feedback),
+            None if self.path.is_paused(now) => {
+                self.end_stall(now);
+                self.last_stall_time = (!self.scheduler.is_empty()).then_some(now);
+                return None;
+            }
+            None => {
+                self.refresh_window(stream, now);
+                self.schedule_frames(now);
+                self.shaper.pop_packet(now)?
+            }
+        };
+        self.path.record_write(packet.len());
         self.window.record_write(packet.len() + TLS_RECORD_BYTES);
         self.update_available_bytes();
         let count = self.acknowledgements.record_output(now);
@@ -258,8 +301,19 @@ impl Link {
         Some(packet)
     }
 
+    fn encode_feedback(&mut self, feedback: Feedback) -> Vec<u8> {
+        let part = Part::Whole(Envelope::Feedback(feedback));
+        let frame = Frame { route: None, class: Class::Control, part, payload: Bytes::new() };
+        let packet = self.encoder.encode_frame(&frame);
+        self.statistics.sent_bytes += self.shaper.charge_write(packet.len()) as u64;
+        packet
+    }
+
     /// Returns when to call [`poll_packet`](Self::poll_packet) again after it returned `None`.
-    pub fn get_deadline(&self) -> Option<Instant> {
+    pub fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        if self.path.is_paused(now) {
+            return Some(now + self.shaper.get_segment_time());
+        }
         let Some(last_stall_time) = self.last_stall_time else {
             return self.shaper.get_deadline(!self.scheduler.is_empty());
         };

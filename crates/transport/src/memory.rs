@@ -15,7 +15,7 @@ use cutwise_types::{NodeId, NodeSet};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::connector::AcceptQueue;
 use crate::shaper::TCP_SEGMENT_BYTES;
@@ -37,6 +37,7 @@ struct NetworkState {
     pipes: BTreeMap<u64, Pipe>,
     connection_count: u64,
     faults: Faults,
+    proxied_nodes: NodeSet,
 }
 
 #[derive(Default)]
@@ -45,6 +46,7 @@ struct Faults {
     isolated_nodes: NodeSet,
     /// In bytes of the stream a second.
     rate_limits: BTreeMap<(NodeId, NodeId), f64>,
+    delays: BTreeMap<(NodeId, NodeId), Duration>,
 }
 
 impl Faults {
@@ -59,6 +61,8 @@ impl Faults {
 struct Pipe {
     direction: (NodeId, NodeId),
     bytes: VecDeque<u8>,
+    /// The arrival time and length of each delayed write at the end of `bytes`.
+    delayed_writes: VecDeque<(Instant, usize)>,
     is_closed: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -66,7 +70,19 @@ struct Pipe {
 
 impl Pipe {
     fn new(direction: (NodeId, NodeId)) -> Self {
-        Self { direction, bytes: VecDeque::new(), is_closed: false, reader: None, writer: None }
+        Self {
+            direction,
+            bytes: VecDeque::new(),
+            delayed_writes: VecDeque::new(),
+            is_closed: false,
+            reader: None,
+            writer: None,
+        }
+    }
+
+    fn count_arrived_bytes(&mut self) -> usize {
+        while self.delayed_writes.pop_front_if(|(time, _)| *time <= Instant::now()).is_some() {}
+        self.bytes.len() - self.delayed_writes.iter().map(|(_, length)| length).sum::<usize>()
     }
 
     fn wake_ends(&mut self) {
@@ -112,6 +128,16 @@ impl MemoryNetwork {
         });
     }
 
+    /// Makes the path from `source` to `destination` longer than the nodes expect.
+    pub fn add_delay(&self, source: NodeId, destination: NodeId, delay: Duration) {
+        self.update_faults(|faults| faults.delays.insert((source, destination), delay));
+    }
+
+    /// Makes later connections to `node` pass a proxy, which acknowledges all bytes at once.
+    pub fn add_proxy(&self, node: NodeId) {
+        self.state.lock().proxied_nodes.insert(node);
+    }
+
     /// Stops delivery to and from `node` without closing its connections, as a pause or a power
     /// loss does.
     pub fn isolate_node(&self, node: NodeId) {
@@ -122,7 +148,7 @@ impl MemoryNetwork {
         self.update_faults(|faults| faults.isolated_nodes.remove(node));
     }
 
-    /// Ends every block, isolation and rate limit.
+    /// Ends every block, isolation, rate limit and delay.
     pub fn heal_all(&self) {
         self.update_faults(std::mem::take);
     }
@@ -157,10 +183,16 @@ impl Connector for MemoryConnector {
         state.connection_count += 1;
         state.pipes.insert(pipe_id, Pipe::new((peer, self.node)));
         state.pipes.insert(pipe_id + 1, Pipe::new((self.node, peer)));
+        let is_proxied = state.proxied_nodes.contains(peer);
         drop(state);
 
         let create_end = |peer, input_id| {
-            let stream = MemoryStream { network: self.network.clone(), input_id, next_read: None };
+            let stream = MemoryStream {
+                network: self.network.clone(),
+                input_id,
+                next_read: None,
+                is_proxied,
+            };
             Connection { peer, stream: Box::new(stream) }
         };
         let local_end = create_end(peer, pipe_id);
@@ -186,19 +218,28 @@ struct MemoryStream {
     network: MemoryNetwork,
     /// The pipe that this end reads. It writes the pipe `input_id ^ 1`.
     input_id: u64,
-    /// Set under a rate limit.
+    /// Set under a rate limit or a delay.
     next_read: Option<Pin<Box<Sleep>>>,
+    is_proxied: bool,
 }
 
 impl Stream for MemoryStream {
     fn read_send_queue(&self) -> SendQueue {
+        if self.is_proxied {
+            return SendQueue::default();
+        }
         let state = self.network.state.lock();
         // Without a fault, the bytes count as received even if the other end has not read them.
         let output = state.pipes.get(&(self.input_id ^ 1)).filter(|pipe| {
             state.faults.is_blocked(pipe.direction)
                 || state.faults.rate_limits.contains_key(&pipe.direction)
+                || state.faults.delays.contains_key(&pipe.direction)
         });
         SendQueue { byte_count: output.map_or(0, |pipe| pipe.bytes.len()), ..SendQueue::default() }
+    }
+
+    fn get_ports(&self) -> [u16; 2] {
+        [0, self.is_proxied.into()]
     }
 }
 
@@ -208,7 +249,7 @@ impl AsyncRead for MemoryStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { network, input_id, next_read } = self.get_mut();
+        let Self { network, input_id, next_read, .. } = self.get_mut();
         if let Some(next_read) = next_read {
             ready!(next_read.as_mut().poll(context));
         }
@@ -218,8 +259,15 @@ impl AsyncRead for MemoryStream {
             pipe.reader = Some(context.waker().clone());
             return Poll::Pending;
         }
+        let arrived_bytes = pipe.count_arrived_bytes();
+        if let (0, Some(&(arrival_time, _))) = (arrived_bytes, pipe.delayed_writes.front()) {
+            *next_read = Some(Box::pin(sleep_until(arrival_time)));
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let rate = state.faults.rate_limits.get(&pipe.direction);
-        let max_bytes = buffer.remaining().min(rate.map_or(usize::MAX, |_| TCP_SEGMENT_BYTES));
+        let max_bytes = rate.map_or(usize::MAX, |_| TCP_SEGMENT_BYTES);
+        let max_bytes = max_bytes.min(arrived_bytes).min(buffer.remaining());
         let byte_count = pipe.bytes.read(buffer.initialize_unfilled_to(max_bytes))?;
         *next_read =
             rate.map(|rate| Box::pin(sleep(Duration::from_secs_f64(byte_count as f64 / rate))));
@@ -245,6 +293,8 @@ impl AsyncWrite for MemoryStream {
             return Poll::Pending;
         }
         pipe.bytes.extend(bytes);
+        let delay = state.faults.delays.get(&pipe.direction);
+        pipe.delayed_writes.extend(delay.map(|&delay| (Instant::now() + delay, bytes.len())));
         pipe.wake_ends();
         Poll::Ready(Ok(bytes.len()))
     }

@@ -42,6 +42,15 @@ impl RateEstimator {
         self.percent
     }
 
+    /// Returns a share of the configured rate.
+    pub fn get_last_sample(&self) -> f64 {
+        f64::from(self.previous_sample_percent) / f64::from(FULL_RATE_PERCENT)
+    }
+
+    pub fn is_last_sample_low(&self) -> bool {
+        self.get_last_sample() <= 1.0 - MIN_CHANGE
+    }
+
     /// The first `window_bytes` of a burst leave at the configured rate on any link, and are ignored.
     pub fn record_frame(&mut self, byte_count: usize, duration: Duration, window_bytes: usize) {
         self.burst_bytes = self.burst_bytes.saturating_add(byte_count);

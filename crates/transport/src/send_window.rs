@@ -18,6 +18,8 @@ const MIN_WINDOW_BYTES: usize = 3 * TCP_SEGMENT_BYTES;
 pub(crate) struct SendWindow {
     /// The last reading, plus the bytes written since. Its byte count is thus an upper bound.
     queue: SendQueue,
+    /// Zero until a probe finds the window too small.
+    probed_round_trip: Duration,
 }
 
 impl SendWindow {
@@ -29,8 +31,23 @@ impl SendWindow {
         self.queue = queue;
     }
 
+    /// Returns whether `round_trip` is clearly longer than assumed so far.
+    pub fn record_round_trip(&mut self, round_trip: Duration, latency: Duration) -> bool {
+        let assumed_round_trip = self.get_round_trip(latency);
+        self.probed_round_trip = round_trip;
+        round_trip > assumed_round_trip + MAX_QUEUE_DELAY / 2
+    }
+
+    pub fn limit_round_trip(&mut self, max_round_trip: Duration) {
+        self.probed_round_trip = self.probed_round_trip.min(max_round_trip);
+    }
+
+    fn get_round_trip(&self, latency: Duration) -> Duration {
+        self.queue.min_round_trip.max(self.probed_round_trip).max(2 * latency)
+    }
+
     pub fn get_size(&self, bytes_per_second: f64, latency: Duration) -> usize {
-        let delay = self.queue.min_round_trip.max(2 * latency) + MAX_QUEUE_DELAY;
+        let delay = self.get_round_trip(latency) + MAX_QUEUE_DELAY;
         ((bytes_per_second * delay.as_secs_f64()) as usize).max(MIN_WINDOW_BYTES)
     }
 

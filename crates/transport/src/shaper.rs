@@ -132,13 +132,20 @@ impl Shaper {
             });
             charged_bytes
         });
-        self.idle_time += self.settings.get_transmission_time(charged_bytes);
-        charged_bytes
+        self.occupy_link(charged_bytes)
     }
 
     /// Occupies the link for `count` TCP acknowledgements, and returns the bytes charged for them.
     pub fn charge_acknowledgements(&mut self, count: usize) -> usize {
-        let charged_bytes = count * SEGMENT_HEADER_BYTES;
+        self.occupy_link(count * SEGMENT_HEADER_BYTES)
+    }
+
+    /// Occupies the link for a write that bypasses the shaper, and returns the bytes charged for it.
+    pub fn charge_write(&mut self, length: usize) -> usize {
+        self.occupy_link(add_overhead(length))
+    }
+
+    fn occupy_link(&mut self, charged_bytes: usize) -> usize {
         self.idle_time += self.settings.get_transmission_time(charged_bytes);
         charged_bytes
     }

@@ -113,6 +113,12 @@ impl Stream for TlsStream<TcpStream> {
     fn read_send_queue(&self) -> SendQueue {
         read_send_queue(self.get_ref().0)
     }
+
+    fn get_ports(&self) -> [u16; 2] {
+        let socket = self.get_ref().0;
+        [socket.local_addr(), socket.peer_addr()]
+            .map(|address| address.map_or(0, |address| address.port()))
+    }
 }
 
 #[derive(Clone)]

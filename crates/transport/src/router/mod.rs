@@ -175,6 +175,9 @@ impl Router {
             Reassembly::Complete(Envelope::Cancellation { flow }, _) => {
                 self.cancel_flow(flow, Some(neighbour), now);
             }
+            Reassembly::Complete(Envelope::Feedback(feedback), _) => {
+                self.get_link(neighbour).handle_feedback(feedback, now);
+            }
             Reassembly::Complete(envelope, payload) => {
                 self.deliver_envelope(source, envelope, class, payload);
             }
@@ -223,7 +226,7 @@ impl Router {
             Envelope::Reply { call_id } => {
                 return self.delivery.deliver_reply(source, call_id, payload);
             }
-            Envelope::LinkState | Envelope::Cancellation { .. } => return,
+            Envelope::LinkState | Envelope::Cancellation { .. } | Envelope::Feedback(_) => return,
         };
         self.delivery.deliver_message(service, Message { source, class, payload, reply_address });
     }

@@ -29,11 +29,12 @@ impl Router {
         &mut self,
         neighbour: NodeId,
         observed_sequence: u64,
+        is_proxied: bool,
         now: Instant,
     ) -> bool {
         self.close_session(neighbour, "the neighbour reconnected", now);
         let Some(link) = self.links.get_mut(&neighbour) else { return false };
-        link.open_session(now);
+        link.open_session(is_proxied, now);
         let urgency = self.database.advertise_status(self.get_own_status(), observed_sequence);
         self.mark_unsent(self.node, None);
         // This node's advertisement goes ahead of the database, so that the link is usable sooner.
@@ -162,10 +163,10 @@ impl Router {
     }
 
     fn update_link_rate(&mut self, neighbour: NodeId, now: Instant) {
-        let rate = &mut self.get_link(neighbour).rate;
-        let was_slow = rate.get_percent() < FULL_RATE_PERCENT;
-        rate.update_estimate(now);
-        let rate_percent = rate.get_percent();
+        let link = self.get_link(neighbour);
+        let was_slow = link.rate.get_percent() < FULL_RATE_PERCENT;
+        link.update_rate(now);
+        let rate_percent = link.rate.get_percent();
         if rate_percent < FULL_RATE_PERCENT && !was_slow {
             let neighbour = self.get_node_name(neighbour);
             tracing::warn!(neighbour, rate_percent, "the link is slower than its bandwidth_bps");
@@ -340,7 +341,7 @@ mod tests {
         let mut now = Instant::now();
         let mut router = Router::new(&config, now);
         router.detector = FailureDetector::new(|| true);
-        router.open_session(SILENT_NODE, 0, now);
+        router.open_session(SILENT_NODE, 0, false, now);
         for _ in 0..3 {
             now += TICK_INTERVAL;
             router.handle_tick(now);
