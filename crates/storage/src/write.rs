@@ -8,7 +8,7 @@ use cutwise_runtime::run_compute;
 use cutwise_segment::{PartRows, TableSnapshot};
 use cutwise_types::{Batch, Error, Result, SqlState, TableId, TableSchema};
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::bulk::MAX_INLINE_BYTES;
 use crate::context::Context;
@@ -18,7 +18,7 @@ use crate::fragment::keys::check_primary_key;
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
 use crate::home::reader::read_latest_fragment;
-use crate::home::{check_space, check_writable, wait_until_writable};
+use crate::home::{check_space, check_writable, wait_for_candidate, wait_until_writable};
 use crate::local::LocalCopy;
 use crate::local::fences::Fences;
 use crate::local::state::CopyState;
@@ -283,11 +283,14 @@ impl PendingWrite {
     pub async fn wait_for_acknowledgement(self) -> Result<()> {
         let acknowledgement = async {
             let durability = self.copy.wait_until(|state| self.check_durability(state).into());
-            timeout(self.get_timeout(), durability).await.unwrap_or_else(|_| {
-                let names =
-                    self.context.format_names(self.copy.read_state().fragment.candidates.clone());
-                Err(format!("no replica ({names}) confirmed it in time"))
-            })?;
+            wait_for_candidate(&self.copy, self.get_timeout(), durability).await.unwrap_or_else(
+                |_| {
+                    let names = self
+                        .context
+                        .format_names(self.copy.read_state().fragment.candidates.clone());
+                    Err(format!("no replica ({names}) confirmed it in time"))
+                },
+            )?;
             self.wait_for_fences().await;
             Ok(())
         };

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, DiskImage};
+use cutwise_topology::Topology;
 use cutwise_types::NodeId;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{build_ring, check_script};
@@ -22,8 +24,12 @@ fn compute_bucket(id: i64) -> i64 {
 
 /// Starts a ring whose links carry 32 kB/s.
 async fn start_loaded_cluster() -> TestCluster {
-    let mut file = build_ring().to_file();
-    file.links.iter_mut().for_each(|link| link.bandwidth_bps = 256_000.into());
+    load_cluster(build_ring(), 256_000).await
+}
+
+async fn load_cluster(topology: Topology, bandwidth_bps: u32) -> TestCluster {
+    let mut file = topology.to_file();
+    file.links.iter_mut().for_each(|link| link.bandwidth_bps = bandwidth_bps.into());
     let schema =
         "CREATE TABLE readings (id BIGINT) WITH (nodes = 's000'); CREATE TABLE events (id INTEGER)";
     let cluster = TestCluster::start(file.build_topology().unwrap(), schema, 1).await.unwrap();
@@ -98,6 +104,25 @@ async fn scattered_deletion_and_the_return_of_a_replica_delay_no_other_statement
     .await;
     let ids = (1..=ROW_COUNT).filter(|&id| compute_bucket(id) >= 40);
     check_all_copies(&cluster, ids.map(|id| if id <= 40 { -id } else { id })).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_wait_for_an_only_replica_that_downloads_row_ids() {
+    let cluster = load_cluster(Topology::from_pairs(2, &[(0, 1)]).unwrap(), 32_000).await;
+    cluster.run_sql(HOME, &format!("DELETE FROM readings WHERE {BUCKET} < 40")).await.unwrap();
+    cluster.crash_node(NodeId(1));
+    cluster.get_disk(NodeId(1)).restore_image(DiskImage::default());
+    cluster.start_node(NodeId(1)).await.unwrap();
+    let insert_row = async |seconds| {
+        sleep(Duration::from_secs(seconds)).await;
+        let start_time = Instant::now();
+        cluster.run_sql(HOME, "INSERT INTO events VALUES (1)").await.unwrap();
+        start_time.elapsed()
+    };
+    let latencies = join_all((0..25).map(insert_row)).await;
+    assert!(latencies.iter().any(|time| time.as_secs() >= 12), "the download was too short");
+    let script = "0: SELECT count(*) FROM events WHERE cutwise_node = 's000' => [25]";
+    check_script(&cluster, script).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,6 +8,7 @@ pub(crate) mod state;
 pub(crate) mod witness;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 
 use crate::Position;
@@ -24,6 +26,7 @@ use crate::local::LocalCopy;
 use crate::local::state::CopyState;
 use crate::protocol::CandidateReport;
 use crate::recovery_hint::format_recovery_hint;
+use crate::replica::handlers::STAGE_REPLY_INTERVAL;
 use crate::space::{check_own_space, create_full_disk_error};
 use state::HomePhase;
 
@@ -168,9 +171,28 @@ pub(crate) fn check_space(context: &Context, state: &CopyState) -> Result<()> {
 
 pub(crate) async fn wait_until_writable(context: &Context, copy: &LocalCopy) -> Result<()> {
     let writable = copy.wait_until(|state| check_writable(context, state).is_ok().into());
-    timeout(ADMISSION_TIMEOUT, writable)
+    wait_for_candidate(copy, ADMISSION_TIMEOUT, writable)
         .await
         .or_else(|_| check_writable(context, &copy.read_state()))
+}
+
+/// Like [`timeout`], but waits longer while a candidate is catching up.
+pub(crate) async fn wait_for_candidate<T>(
+    copy: &LocalCopy,
+    duration: Duration,
+    future: impl Future<Output = T>,
+) -> Result<T, Elapsed> {
+    let is_catching_up = || {
+        let report_time = copy.read_state().get_home().download_report_time;
+        report_time.is_some_and(|time| time.elapsed() < STAGE_REPLY_INTERVAL + duration)
+    };
+    let mut future = pin!(future);
+    loop {
+        match timeout(duration, &mut future).await {
+            Err(_) if is_catching_up() => {}
+            result => return result,
+        }
+    }
 }
 
 /// Returns the last entry that a candidate can have confirmed or served, if the home can tell

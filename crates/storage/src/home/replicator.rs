@@ -201,7 +201,8 @@ impl Replicator<'_> {
         for key in keys {
             while !request_set_download(self.context, self.node, key).await? {
                 let error = create_refusal("the candidate is downloading row ids");
-                self.copy.update_state(|state| state.handle_session_end(self.node, error.clone()));
+                self.copy
+                    .update_state(|state| state.handle_download_report(self.node, error.clone()));
                 result = Err(error);
             }
         }

@@ -52,6 +52,8 @@ pub(crate) struct HomeState {
     pub lifted_position: Option<Position>,
     /// When a fence last delayed the acknowledgement of a write.
     pub fence_wait_time: Option<Instant>,
+    /// When a candidate last reported that it is downloading row ids.
+    pub download_report_time: Option<Instant>,
     /// The home's neighbours in the last topology that a candidate is known to have.
     pub announced_neighbours: Vec<NodeId>,
     session_count: u64,
@@ -252,6 +254,12 @@ impl CopyState {
             home.peers.iter_mut().for_each(|peer| peer.needs_probe = true);
         }
         home.update_peer(node, |peer| (peer.is_connected, peer.last_error) = (false, Some(error)));
+    }
+
+    /// Ends the session of `node`, which confirms no entry until its download has finished.
+    pub fn handle_download_report(&mut self, node: NodeId, error: Error) {
+        self.handle_session_end(node, error);
+        self.get_home_mut().download_report_time = Some(Instant::now());
     }
 
     pub fn handle_probe_request(&mut self, node: NodeId) {
