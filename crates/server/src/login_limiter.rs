@@ -1,8 +1,8 @@
 //! Logs failed logins, and limits their rate.
 //!
 //! The limits are per client address, so that no client can lock a role out elsewhere. A client that
-//! retries an outdated password waits for each reply, so delaying only failures slows it down. A client
-//! that guesses need not wait, so beyond a much higher rate every attempt is refused.
+//! retries an outdated password waits for each reply, so delaying only failures holds it to the rate. A
+//! client that guesses need not wait, so beyond a larger burst every attempt is refused.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -14,97 +14,84 @@ use cutwise_types::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A token bucket.
+/// A leaky bucket that holds recent failures.
 struct RateLimit {
-    burst_count: u32,
+    /// One failure leaves the bucket in this time.
     interval: Duration,
+    max_undelayed_count: u32,
+    max_count: u32,
 }
 
-/// Beyond these, a failure is delayed. The first is for one role, and the second for all roles.
-const DELAY_LIMITS: [RateLimit; 2] = [
-    RateLimit { burst_count: 20, interval: Duration::from_secs(1) },
-    RateLimit { burst_count: 200, interval: Duration::from_millis(100) },
-];
-const REFUSAL_LIMITS: [RateLimit; 2] = [
-    RateLimit { burst_count: 150, interval: Duration::from_millis(50) },
-    RateLimit { burst_count: 600, interval: Duration::from_millis(20) },
-];
-const MAX_DELAY: Duration = Duration::from_secs(10);
+const ROLE_LIMIT: RateLimit =
+    RateLimit { interval: Duration::from_secs(1), max_undelayed_count: 20, max_count: 150 };
+const ADDRESS_LIMIT: RateLimit =
+    RateLimit { interval: Duration::from_millis(100), max_undelayed_count: 200, max_count: 600 };
 
 /// A client's address, and a role's name or `None` for all roles.
 type BucketKey = (IpAddr, Option<String>);
 
-/// The time at which each bucket is full again.
-#[derive(Default)]
-struct Buckets(HashMap<BucketKey, Instant>);
-
-impl Buckets {
-    /// Returns the time until the buckets of both `keys` have a token.
-    fn compute_delay(&self, keys: &[BucketKey; 2], limits: &[RateLimit; 2]) -> Duration {
-        let delays = keys.iter().zip(limits).filter_map(|(key, limit)| {
-            let debt = self.0.get(key)?.saturating_duration_since(Instant::now());
-            debt.checked_sub(limit.interval * (limit.burst_count - 1))
-        });
-        delays.max().unwrap_or_default()
-    }
-
-    fn take_tokens(&mut self, keys: &[BucketKey; 2], limits: &[RateLimit; 2]) {
-        let now = Instant::now();
-        for (key, limit) in keys.iter().zip(limits) {
-            if self.0.len() == self.0.capacity() {
-                self.0.retain(|_, time| *time > now);
-            }
-            let time = self.0.entry(key.clone()).or_insert(now);
-            let max_time = now + limit.interval * (limit.burst_count - 1) + MAX_DELAY;
-            *time = max_time.min(now.max(*time) + limit.interval);
-        }
-    }
-}
-
 /// Clones share their state.
 #[derive(Clone, Default)]
 pub struct LoginLimiter {
-    /// For [`DELAY_LIMITS`] and [`REFUSAL_LIMITS`].
-    buckets: Arc<Mutex<(Buckets, Buckets)>>,
+    /// The time at which each bucket is empty again.
+    drain_times: Arc<Mutex<HashMap<BucketKey, Instant>>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct LoginFailure {
+    pub error: Error,
+    /// How long to wait before the reply.
+    pub delay: Duration,
 }
 
 impl LoginLimiter {
     /// Returns the outcome of a login whose password was checked. A refusal applies to a valid
     /// password too; otherwise the reply would identify it.
-    pub(crate) async fn finish_login(
+    pub(crate) fn check_login(
         &self,
         address: IpAddr,
         role: &str,
         is_valid: bool,
-    ) -> Result<()> {
+    ) -> Result<(), LoginFailure> {
         let role = truncate_name(role);
         let Some(delay) = self.record_attempt(address, role, is_valid) else {
             let message = format!("too many failed logins from {address}; try again later");
-            return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, message));
+            let error = Error::new(SqlState::TOO_MANY_CONNECTIONS, message);
+            return Err(LoginFailure { error, delay: Duration::ZERO });
         };
-        if !is_valid {
-            tracing::warn!(%address, role, delay_ms = delay.as_millis() as u64, "failed login");
+        if is_valid {
+            return Ok(());
         }
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+        tracing::warn!(%address, role, delay_ms = delay.as_millis() as u64, "failed login");
         let message = format!("password authentication failed for user \"{role}\"");
-        if is_valid { Ok(()) } else { Err(Error::new(SqlState::INVALID_PASSWORD, message)) }
+        Err(LoginFailure { error: Error::new(SqlState::INVALID_PASSWORD, message), delay })
     }
 
     /// Returns the delay of the reply, or `None` for a refusal.
     fn record_attempt(&self, address: IpAddr, role: &str, is_valid: bool) -> Option<Duration> {
-        let keys = [Some(role.into()), None].map(|role| (mask_address(address), role));
-        let (delays, refusals) = &mut *self.buckets.lock();
-        if !refusals.compute_delay(&keys, &REFUSAL_LIMITS).is_zero() {
-            return None;
+        let (now, network) = (Instant::now(), mask_address(address));
+        let buckets =
+            [((network, Some(role.into())), ROLE_LIMIT), ((network, None), ADDRESS_LIMIT)];
+        let mut drain_times = self.drain_times.lock();
+        let mut delay = Duration::ZERO;
+        for (key, limit) in &buckets {
+            let backlog = drain_times.get(key).map_or(Duration::ZERO, |&time| time - now);
+            if backlog > limit.interval * (limit.max_count - 1) {
+                return None;
+            }
+            let undelayed_backlog = limit.interval * (limit.max_undelayed_count - 1);
+            delay = delay.max(backlog.saturating_sub(undelayed_backlog));
         }
         if is_valid {
             return Some(Duration::ZERO);
         }
-        let delay = delays.compute_delay(&keys, &DELAY_LIMITS);
-        delays.take_tokens(&keys, &DELAY_LIMITS);
-        refusals.take_tokens(&keys, &REFUSAL_LIMITS);
+        for (key, limit) in buckets {
+            if drain_times.len() == drain_times.capacity() {
+                drain_times.retain(|_, time| *time > now);
+            }
+            let time = drain_times.entry(key).or_insert(now);
+            *time = now.max(*time) + limit.interval;
+        }
         Some(delay)
     }
 }
@@ -122,6 +109,14 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+
+    impl LoginLimiter {
+        async fn finish_login(&self, address: IpAddr, role: &str, is_valid: bool) -> Result<()> {
+            let Err(failure) = self.check_login(address, role, is_valid) else { return Ok(()) };
+            tokio::time::sleep(failure.delay).await;
+            Err(failure.error)
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn clients_with_an_outdated_password_delay_no_valid_login() {
@@ -155,6 +150,20 @@ mod tests {
             limiter.finish_login(other_address, "analyst", true).await.unwrap();
         }
         assert_eq!(start_time.elapsed().as_secs(), 180);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_waits_for_no_reply_tries_one_password_a_second() {
+        for (role_count, max_guess_count) in [(1, 150 + 100), (1000, 600 + 1000)] {
+            let (limiter, address) = (LoginLimiter::default(), "192.0.2.1".parse().unwrap());
+            let mut guess_count = 0;
+            for index in 0..10_000 {
+                let role = format!("role{}", index % role_count);
+                guess_count += limiter.record_attempt(address, &role, false).iter().count();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            assert!(guess_count <= max_guess_count, "{guess_count} guesses in 100 s");
+        }
     }
 
     #[tokio::test(start_paused = true)]

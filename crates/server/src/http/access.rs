@@ -1,6 +1,7 @@
 //! Admits local monitoring, and requests that carry a role's password over loopback or TLS.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use cutwise_engine::{Node, verify_password};
@@ -9,8 +10,10 @@ use cutwise_types::SqlState;
 use http::{StatusCode, uri::Authority};
 
 use super::message::{Request, Response};
-use crate::LoginLimiter;
+use crate::login_limiter::{LoginFailure, LoginLimiter};
 
+/// Shorter than the timeout of a connection.
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(10);
 /// These show only counters. The dashboard shows the text of queries, which may contain data.
 const MONITORING_PATHS: [&str; 3] = ["/metrics", "/health/live", "/health/ready"];
 
@@ -41,10 +44,12 @@ pub async fn authenticate_request(
         node.catalog.wait_until_synchronized().await;
         let verifier = node.get_verifier(&user);
         let is_valid = run_blocking(move || verify_password(&verifier, &password)).await;
-        match limiter.finish_login(peer.address, &user, is_valid).await {
+        match limiter.check_login(peer.address, &user, is_valid) {
             Ok(()) => return Ok(Some(user)),
-            Err(error) if error.state == SqlState::INVALID_PASSWORD => {}
-            Err(error) => {
+            Err(LoginFailure { error, delay }) if error.state == SqlState::INVALID_PASSWORD => {
+                tokio::time::sleep(delay.min(MAX_FAILURE_DELAY)).await;
+            }
+            Err(LoginFailure { error, .. }) => {
                 return Err(Response::from_status(StatusCode::TOO_MANY_REQUESTS, &error.message));
             }
         }

@@ -17,7 +17,6 @@ use super::startup::open_connection;
 use crate::LoginLimiter;
 use crate::acceptor::{Acceptor, SocketPermit};
 
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Sockets beyond the sessions, so that a full node still sends refusals and takes cancel requests.
 const SPARE_SOCKET_COUNT: usize = 128;
 /// Detects a client that vanished without closing its connection, within 20 s.
@@ -85,9 +84,9 @@ async fn accept_connections(listener: TcpListener, server: &Arc<Server>, tasks: 
 
 async fn serve_socket(socket: TcpStream, server: &Server, permit: SocketPermit) -> io::Result<()> {
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-    let startup = tokio::time::timeout(STARTUP_TIMEOUT, open_connection(socket, server));
+    let startup = open_connection(socket, server);
     let startup = server.drain.run_until_cancelled(permit.run_until_evicted(startup));
-    match startup.await.flatten().transpose()?.transpose()?.flatten() {
+    match startup.await.flatten().transpose()?.flatten() {
         Some(connection) => connection.serve_messages(&server.drain).await,
         None => Ok(()),
     }

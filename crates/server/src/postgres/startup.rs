@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use cutwise_engine::{DATABASE_NAME, Session};
 use cutwise_sql::truncate_name;
@@ -19,6 +20,7 @@ use pgwire::messages::{
 use pgwire::tokio::server::{MaybeTls, negotiate_tls};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::Connection;
 use super::listener::Server;
@@ -26,17 +28,20 @@ use super::wire::{
     Failure, MessageReader, MessageWriter, WireResult, create_protocol_error, split_socket,
 };
 
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Returns `None` for a cancel request and for a rejected client.
 pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<Option<Connection>> {
-    let address = socket.peer_addr()?.ip();
-    let Some(socket) = negotiate_tls::<()>(socket, Some(server.tls_acceptor.clone())).await? else {
+    let (address, deadline) = (socket.peer_addr()?.ip(), Instant::now() + STARTUP_TIMEOUT);
+    let negotiation = negotiate_tls::<()>(socket, Some(server.tls_acceptor.clone()));
+    let Some(socket) = timeout_at(deadline, negotiation).await?? else {
         return Ok(None);
     };
     let parts = socket.into_parts();
     let is_encrypted = matches!(parts.io, MaybeTls::Tls(_));
     let (reader, writer) = split_socket(parts.io, parts.read_buf);
-    let mut handshake = Handshake { reader, writer, server };
-    match handshake.open_session(address, is_encrypted).await {
+    let mut handshake = Handshake { reader, writer, server, failure_delay: Duration::ZERO };
+    match timeout_at(deadline, handshake.open_session(address, is_encrypted)).await? {
         Ok(Some((session, permit))) => {
             let Handshake { reader, mut writer, .. } = handshake;
             session.set_client_address(address);
@@ -48,15 +53,19 @@ pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<O
             )))?;
             Ok(Some(Connection::new(reader, writer, session, (registration, permit))))
         }
-        Ok(None) => handshake.writer.close().await.map(|()| None),
+        Ok(None) => timeout_at(deadline, handshake.writer.close()).await?.map(|()| None),
         Err(Failure::Connection(error)) => Err(error),
         Err(Failure::Statement(error)) => {
             // The login limiter logs a wrong password.
             if error.state != SqlState::INVALID_PASSWORD {
                 tracing::warn!(%address, error = error.message, "rejected a client");
             }
-            handshake.writer.send_error("FATAL", &error).await?;
-            handshake.writer.close().await.map(|()| None)
+            sleep(handshake.failure_delay).await;
+            let reply = async {
+                handshake.writer.send_error("FATAL", &error).await?;
+                handshake.writer.close().await
+            };
+            timeout(STARTUP_TIMEOUT, reply).await?.map(|()| None)
         }
     }
 }
@@ -65,6 +74,8 @@ struct Handshake<'a> {
     reader: MessageReader,
     writer: MessageWriter,
     server: &'a Server,
+    /// Does not count toward [`STARTUP_TIMEOUT`].
+    failure_delay: Duration,
 }
 
 impl Handshake<'_> {
@@ -150,7 +161,11 @@ impl Handshake<'_> {
         let response =
             self.send_challenge(Authentication::SASLContinue(server_first.into())).await?;
         let server_final = exchange.on_client_final_message(&response.into_sasl_response()?.data);
-        self.server.login_limiter.finish_login(address, user, server_final.is_ok()).await?;
+        let result = self.server.login_limiter.check_login(address, user, server_final.is_ok());
+        if let Err(failure) = result {
+            self.failure_delay = failure.delay;
+            return Err(failure.error.into());
+        }
         self.writer.queue_message(Backend::Authentication(Authentication::SASLFinal(
             server_final?.into(),
         )))?;
