@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_operators::Relation;
-use cutwise_runtime::Stopwatch;
+use cutwise_runtime::{Stopwatch, sleep_excluding_pauses};
 use cutwise_segment::TableSnapshot;
 use cutwise_topology::Tree;
 use cutwise_transport::LinkState;
@@ -116,6 +116,7 @@ pub(crate) async fn run_job(
         (false, false, !job.waits_for_completion);
     let mut end_time = 0;
     let lease = header.get_lease();
+    let mut time_limit = std::pin::pin!(sleep_excluding_pauses(job.timeout));
     while !(is_pinned && is_answered && is_finished) {
         if let Some((sender, payload)) = unsent_program.take_if(|_| is_pinned || !pins_first) {
             // If the root rank has ended, its failure is received below.
@@ -124,7 +125,7 @@ pub(crate) async fn run_job(
         tokio::select! {
             biased;
             failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::DISCONNECTED)),
-            () = tokio::time::sleep_until(start_time + job.timeout) => {
+            () = &mut time_limit => {
                 let message = format!("the query did not finish within its limit of {:?}", job.timeout);
                 return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
             }

@@ -21,5 +21,5 @@ pub use compute::{
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};
 pub use planted_fault::{PlantedFault, is_fault_planted};
-pub use stopwatch::{Stopwatch, measure_cpu_time, read_thread_cpu_time};
+pub use stopwatch::{Stopwatch, measure_cpu_time, read_thread_cpu_time, sleep_excluding_pauses};
 pub use task::{PauseSwitch, catch_panic, spawn_task};

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::blocking::runs_inline;
 
@@ -31,6 +31,15 @@ impl Stopwatch {
     pub fn get_elapsed_time(&self) -> Duration {
         let uptime_increase = self.start_uptime.map(|start| read_uptime().saturating_sub(start));
         self.start_time.elapsed().max(uptime_increase.unwrap_or_default())
+    }
+}
+
+/// Like [`sleep`], but a pause of this process counts for at most 5 s.
+pub async fn sleep_excluding_pauses(mut duration: Duration) {
+    const STEP: Duration = Duration::from_secs(5);
+    while !duration.is_zero() {
+        sleep(duration.min(STEP)).await;
+        duration = duration.saturating_sub(STEP);
     }
 }
 

@@ -209,3 +209,21 @@ async fn rank_that_loses_its_parent_fences_until_the_coordinator_knows() {
         assert_eq!(latency < Duration::from_secs(1), is_coordinator_reachable, "{latency:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_coordinator_does_not_count_toward_the_time_limit() {
+    let cluster = start_clique(4).await;
+    for milliseconds in [0, 4, 8, 12] {
+        let switch = cluster.get_pause_switch(NodeId(0));
+        let query = cluster.run_sql(NodeId(0), "SELECT count(*) FROM small");
+        let pause = async {
+            sleep(Duration::from_millis(milliseconds)).await;
+            switch.set_paused(true);
+            sleep(Duration::from_secs(140)).await;
+            switch.set_paused(false);
+        };
+        let (result, ()) = tokio::join!(switch.clone().control_future(query), pause);
+        assert_eq!(result.unwrap().format_rows(), ["4"]);
+        sleep(Duration::from_secs(10)).await;
+    }
+}

@@ -149,12 +149,14 @@ impl<'a> QueryRun<'a> {
                 }
             }
         };
-        tokio::time::timeout(time_limit, attempts).await.unwrap_or_else(|_| {
-            let message = format!(
-                "the query did not finish within {time_limit:?}; see cutwise.max_query_time"
-            );
-            Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
-        })
+        tokio::select! {
+            biased;
+            result = attempts => return result,
+            () = cutwise_runtime::sleep_excluding_pauses(time_limit) => {}
+        }
+        let message =
+            format!("the query did not finish within {time_limit:?}; see cutwise.max_query_time");
+        Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
     }
 
     pub(super) fn record_step(&self, start_time: Instant, description: String) {
