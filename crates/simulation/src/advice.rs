@@ -47,12 +47,16 @@ impl Clients {
         names: &str,
         may_force: bool,
     ) -> Option<Result<()>> {
+        let nodes =
+            names.split(',').filter_map(|name| self.cluster.genesis.topology.find_node(name));
+        nodes.for_each(|node| self.record_disk_loss(node));
         let mut statement = format!("ALTER CLUSTER DECLARE LOST '{names}'");
         let mut result = self.run_sql(node, &statement).await?.map(drop);
         if may_force && result.as_ref().is_err_and(|error| error.message.contains("--force")) {
             tracing::info!("{statement} on {node:?}: {result:?}");
             statement += " FORCE";
-            self.history.lock().has_forced_recovery = true;
+            let time = self.record_time();
+            self.history.lock().first_force_time.get_or_insert(time);
             result = self.run_sql(node, &statement).await?.map(drop);
         }
         tracing::info!("{statement} on {node:?}: {result:?}");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwise_types::SqlState;
+use cutwise_types::{NodeSet, SqlState};
 
 use crate::clients::{History, QueryRecord, Time, WriteRecord};
 use crate::model::{Database, QueryShape, Row, WRITE_ROW_TAG};
@@ -19,11 +19,6 @@ pub fn check_history(history: &History) -> Result<(), String> {
         let snapshot = match &query.result {
             Ok(rows) => check_answer(rows),
             Err(error) if error.state == SqlState::UNAVAILABLE => continue,
-            Err(error)
-                if error.state == SqlState::LIMIT_EXCEEDED && query.was_paused_at_time_limit =>
-            {
-                continue;
-            }
             Err(error) => Err(format!("failed with {:?}: {error}", error.state)),
         }
         .map_err(|cause| {
@@ -90,14 +85,17 @@ fn check_snapshot(
     snapshot: &BTreeSet<usize>,
     read_times: &[Option<Time>],
 ) -> Result<(), String> {
-    if !query.warned_homes.is_empty() && !history.has_forced_recovery {
-        return Err(format!("warns of {:?} without a forced recovery", query.warned_homes));
+    let lost_disks = history.list_disks_lost_by_force(query.end_time);
+    if !query.warned_homes.is_subset(&lost_disks) {
+        return Err(format!("warns of {:?} without their forced recovery", query.warned_homes));
     }
     let last_start_time = snapshot.last().map(|&number| history.writes[number].start_time);
     for (number, write) in history.writes.iter().enumerate() {
         if snapshot.contains(&number)
             || !is_in_scope(query, write)
             || query.warned_homes.contains(write.node)
+                && history.restoration_time.is_none_or(|time| query.start_time < time)
+                && !has_surviving_copy(history, write, &lost_disks)
             || history.may_be_discarded(write.node, query.end_time)
         {
             continue;
@@ -115,6 +113,14 @@ fn check_snapshot(
         return Err(format!("{violation} {number}: {write:?}"));
     }
     Ok(())
+}
+
+/// Whether `write` is known to have reached a disk other than `lost_disks`.
+fn has_surviving_copy(history: &History, write: &WriteRecord, lost_disks: &NodeSet) -> bool {
+    history.complete_copies.get(&write.node).is_some_and(|(completion_time, nodes)| {
+        write.get_acknowledgement_time().is_some_and(|time| time < *completion_time)
+            && !nodes.is_subset(lost_disks)
+    })
 }
 
 fn is_in_scope(query: &QueryRecord, write: &WriteRecord) -> bool {

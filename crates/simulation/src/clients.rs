@@ -6,15 +6,11 @@ use std::time::Duration;
 
 use cutwise_engine::{Node, StatementResult, TestCluster};
 use cutwise_types::{NodeId, NodeSet, Result, SqlState};
-use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::audit::ActionRecord;
 use crate::model::{Change, QueryShape, Row};
-
-/// With default settings, a coordinator ends a query with 54000 after this time.
-const QUERY_TIME_LIMIT: Duration = Duration::from_secs(130);
 
 /// A simulated time. `event_index` orders the events of one instant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +29,13 @@ pub struct History {
     pub discard_times: BTreeMap<NodeId, Time>,
     /// A transaction may fail with 40001 if a node is added during one of its statements.
     pub has_added_node: bool,
-    pub has_forced_recovery: bool,
+    pub first_force_time: Option<Time>,
+    /// Since when no warning excuses a missing write, because the lost disks have returned.
+    pub restoration_time: Option<Time>,
+    /// When each node was first declared lost, or lost the content of its disk.
+    pub disk_loss_times: BTreeMap<NodeId, Time>,
+    /// For each home, a time before the first fault, and the nodes that had all its rows then.
+    pub complete_copies: BTreeMap<NodeId, (Time, NodeSet)>,
     /// A node that runs on the disk of another installation gets no statements.
     pub foreign_node: Option<NodeId>,
     pub clock_offsets: BTreeMap<NodeId, ClockOffset>,
@@ -55,6 +57,13 @@ impl History {
         let offset = self.clock_offsets.entry(node).or_default();
         offset.current += microseconds;
         offset.max = offset.max.max(offset.current);
+    }
+
+    /// Returns the disks that were lost before `time`, or none without a forced recovery.
+    pub fn list_disks_lost_by_force(&self, time: Time) -> NodeSet {
+        let is_forced = self.first_force_time.is_some_and(|force_time| force_time < time);
+        let losses = self.disk_loss_times.iter();
+        losses.filter(|(_, loss)| is_forced && **loss < time).map(|(&node, _)| node).collect()
     }
 
     /// Whether an operator may have discarded the rows of `home` before `time`.
@@ -83,8 +92,6 @@ pub struct QueryRecord {
     pub result: Result<Vec<Row>>,
     /// The homes whose rows may lack acknowledged writes, according to a warning.
     pub warned_homes: NodeSet,
-    /// Whether the coordinator was paused when [`QUERY_TIME_LIMIT`] passed.
-    pub was_paused_at_time_limit: bool,
 }
 
 impl std::fmt::Debug for Time {
@@ -123,6 +130,11 @@ impl Clients {
         let mut history = self.history.lock();
         history.event_count += 1;
         Time { elapsed: self.start_instant.elapsed(), event_index: history.event_count }
+    }
+
+    pub fn record_disk_loss(&self, node: NodeId) {
+        let time = self.record_time();
+        self.history.lock().disk_loss_times.entry(node).or_insert(time);
     }
 
     /// Returns `None` if the node is down or crashes.
@@ -166,18 +178,7 @@ impl Clients {
         };
         tracing::debug!("{prefix}{shape:?} on {node:?} starts");
         let text = format!("{prefix}{}", shape.format_sql());
-        let mut was_paused_at_time_limit = false;
-        let check_pause = async {
-            sleep(QUERY_TIME_LIMIT).await;
-            let probe = self.cluster.get_pause_switch(node).control_future(async {});
-            was_paused_at_time_limit = probe.now_or_never().is_none();
-            std::future::pending().await
-        };
-        let (result, warnings) = tokio::select! {
-            biased;
-            output = self.run_sql_with_warnings(node, &text) => output?,
-            never = check_pause => never,
-        };
+        let (result, warnings) = self.run_sql_with_warnings(node, &text).await?;
         let words = warnings.iter().flat_map(|warning| warning.split([' ', ',']));
         let warned_homes =
             words.filter_map(|word| self.cluster.genesis.topology.find_node(word)).collect();
@@ -193,7 +194,6 @@ impl Clients {
             end_time,
             result,
             warned_homes,
-            was_paused_at_time_limit,
         });
         Some(status)
     }

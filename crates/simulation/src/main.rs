@@ -20,12 +20,13 @@ use std::ops::Range;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::LazyLock;
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
+use scenario::Schedule;
 use summary::Summary;
 
 /// Simulates clusters under faults and checks the promises. Set RUST_LOG=simulate for a trace.
@@ -35,21 +36,30 @@ struct Arguments {
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
     seed_count: u64,
+    /// By default, each seed selects its schedule.
+    #[arg(long)]
+    schedule: Option<Schedule>,
     /// Instead of a scenario, pauses or kills this many nodes in turn, and bounds each query's time.
-    #[arg(long, conflicts_with = "seed_count")]
+    #[arg(long, conflicts_with_all = ["seed_count", "schedule"])]
     soak_fault_count: Option<usize>,
 }
 
 fn main() -> std::io::Result<ExitCode> {
     match Arguments::parse() {
-        Arguments { first_seed, seed_count: 1, soak_fault_count } => {
-            run_seed(first_seed, soak_fault_count)
+        Arguments { first_seed, seed_count: 1, schedule, soak_fault_count } => {
+            run_seed(first_seed, schedule, soak_fault_count)
         }
-        Arguments { first_seed, seed_count, .. } => run_seeds(first_seed..first_seed + seed_count),
+        Arguments { first_seed, seed_count, schedule, .. } => {
+            run_seeds(first_seed..first_seed + seed_count, schedule)
+        }
     }
 }
 
-fn run_seed(seed: u64, soak_fault_count: Option<usize>) -> std::io::Result<ExitCode> {
+fn run_seed(
+    seed: u64,
+    schedule: Option<Schedule>,
+    soak_fault_count: Option<usize>,
+) -> std::io::Result<ExitCode> {
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off")),
@@ -69,7 +79,7 @@ fn run_seed(seed: u64, soak_fault_count: Option<usize>) -> std::io::Result<ExitC
     let outcome = match soak_fault_count {
         Some(fault_count) => runtime.block_on(soak::run_soak(seed, fault_count)),
         None => runtime
-            .block_on(scenario::run_scenario(seed))
+            .block_on(scenario::run_scenario(seed, schedule.unwrap_or(Schedule::from_seed(seed))))
             .map(|summary| serde_json::json!(summary).to_string()),
     };
     match outcome {
@@ -83,8 +93,9 @@ fn run_seed(seed: u64, soak_fault_count: Option<usize>) -> std::io::Result<ExitC
 }
 
 /// Gives each seed its own process, because libraries also seed themselves from global counters.
-fn run_seeds(seeds: Range<u64>) -> std::io::Result<ExitCode> {
-    let summaries: Vec<_> = seeds.into_par_iter().map(run_process).collect::<Result<_, _>>()?;
+fn run_seeds(seeds: Range<u64>, schedule: Option<Schedule>) -> std::io::Result<ExitCode> {
+    let summaries: Vec<_> =
+        seeds.into_par_iter().map(|seed| run_process(seed, schedule)).collect::<Result<_, _>>()?;
     let failure_count = summaries.iter().filter(|summary| summary.is_none()).count();
     let mut total = Summary::default();
     summaries.iter().flatten().for_each(|summary| total.add_summary(summary));
@@ -93,17 +104,22 @@ fn run_seeds(seeds: Range<u64>) -> std::io::Result<ExitCode> {
 }
 
 /// Returns `None` after printing the failure of `seed`.
-fn run_process(seed: u64) -> std::io::Result<Option<Summary>> {
-    let argument = format!("--first-seed={seed}");
-    let output =
-        Command::new(std::env::current_exe()?).arg(&argument).stderr(Stdio::inherit()).output()?;
+fn run_process(seed: u64, schedule: Option<Schedule>) -> std::io::Result<Option<Summary>> {
+    let mut arguments = vec![format!("--first-seed={seed}")];
+    let value = schedule.and_then(|schedule| schedule.to_possible_value());
+    arguments.extend(value.map(|value| format!("--schedule={}", value.get_name())));
+    let output = Command::new(std::env::current_exe()?)
+        .args(&arguments)
+        .stderr(Stdio::inherit())
+        .output()?;
     if output.status.success() {
         return Ok(Some(serde_json::from_slice(&output.stdout)?));
     }
     println!(
-        "seed {seed} ({}): {}\n  replay: RUST_LOG=simulate cargo run -p cutwise-simulation -- {argument}",
+        "seed {seed} ({}): {}\n  replay: RUST_LOG=simulate cargo run -p cutwise-simulation -- {}",
         output.status,
-        String::from_utf8_lossy(&output.stdout).trim()
+        String::from_utf8_lossy(&output.stdout).trim(),
+        arguments.join(" ")
     );
     Ok(None)
 }

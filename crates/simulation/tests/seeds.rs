@@ -2,14 +2,18 @@
 
 use std::process::Command;
 
-/// Returns what the program printed, as an error if a seed failed.
 fn run_seeds(
     first_seed: u64,
     seed_count: u64,
     planted_fault: Option<&str>,
 ) -> Result<String, String> {
+    run_simulation(&format!("--first-seed={first_seed} --seed-count={seed_count}"), planted_fault)
+}
+
+/// Returns what the program printed, as an error if a seed failed.
+fn run_simulation(arguments: &str, planted_fault: Option<&str>) -> Result<String, String> {
     let output = Command::new(env!("CARGO_BIN_EXE_simulate"))
-        .args([format!("--first-seed={first_seed}"), format!("--seed-count={seed_count}")])
+        .args(arguments.split(' '))
         .envs(planted_fault.map(|fault| ("CUTWISE_PLANTED_FAULT", fault)))
         .output()
         .unwrap();
@@ -17,11 +21,20 @@ fn run_seeds(
     if output.status.success() { Ok(text) } else { Err(text) }
 }
 
-#[test]
-fn promises_hold_under_faults() {
-    if let Err(failures) = run_seeds(0, 750, None) {
+fn check_simulation(arguments: &str) {
+    if let Err(failures) = run_simulation(arguments, None) {
         panic!("{failures}");
     }
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    check_simulation("--seed-count=750");
+}
+
+#[test]
+fn promises_hold_in_further_outages() {
+    check_simulation("--schedule=outage --first-seed=750 --seed-count=48");
 }
 
 #[test]
@@ -50,7 +63,5 @@ fn each_planted_fault_is_caught() {
 
 #[test]
 fn no_query_hangs_after_pauses_and_kills() {
-    let output =
-        Command::new(env!("CARGO_BIN_EXE_simulate")).arg("--soak-fault-count=20").output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    check_simulation("--soak-fault-count=20");
 }

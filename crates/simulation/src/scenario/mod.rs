@@ -51,12 +51,29 @@ struct Scenario {
     failure_prefix: String,
 }
 
-pub async fn run_scenario(seed: u64) -> Result<Summary, String> {
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Schedule {
+    General,
+    Outage,
+    Recovery,
+}
+
+impl Schedule {
+    pub fn from_seed(seed: u64) -> Self {
+        match seed % 6 {
+            4 => Self::Outage,
+            5 => Self::Recovery,
+            _ => Self::General,
+        }
+    }
+}
+
+pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, String> {
     let mut scenario = Scenario::start(seed).await?;
-    let outcome = match seed % 6 {
-        4 => scenario.run_outage_schedule().await,
-        5 => scenario.run_recovery_schedule().await,
-        _ => scenario.run_schedule().await,
+    let outcome = match schedule {
+        Schedule::General => scenario.run_schedule().await,
+        Schedule::Outage => scenario.run_outage_schedule().await,
+        Schedule::Recovery => scenario.run_recovery_schedule().await,
     };
     let progress = match outcome {
         Ok(()) => scenario.check_progress().await,
@@ -135,8 +152,12 @@ impl Scenario {
     fn inject_fault_without_burst(&mut self, fault: &Fault) {
         tracing::info!("FAULT {fault:?}");
         self.fault_count += 1;
-        if let Fault::ClockJump { node, microseconds } = *fault {
-            self.clients.history.lock().record_clock_jump(node, microseconds);
+        match *fault {
+            Fault::ClockJump { node, microseconds } => {
+                self.clients.history.lock().record_clock_jump(node, microseconds);
+            }
+            Fault::DiskDamage(node, _) => self.clients.record_disk_loss(node),
+            _ => {}
         }
         fault.inject_fault(&self.clients.cluster, &mut self.random, &self.backups);
     }
@@ -206,6 +227,18 @@ impl Scenario {
             retry_statement(|| clients.run_query(node, shape, false)).await?;
         }
         crate::orphans::check_no_orphans(&clients.cluster, &nodes).await
+    }
+
+    /// Brings each write so far to all copies, so that no warning excuses it while one survives.
+    async fn complete_initial_copies(&mut self) -> Result<(), String> {
+        self.check_progress().await?;
+        let (time, genesis) = (self.clients.record_time(), &self.clients.cluster.genesis);
+        self.wait_for_redundancy().await?;
+        for home in self.topology.list_nodes().iter() {
+            let nodes = genesis.get_candidates(home).iter().copied().chain([home]).collect();
+            self.clients.history.lock().complete_copies.insert(home, (time, nodes));
+        }
+        Ok(())
     }
 
     /// Waits until every copy is complete and the catalog has a quorum.

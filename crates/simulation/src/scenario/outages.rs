@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
+use super::recovery::IMPORT_TIME;
 use super::{Scenario, retry_statement};
 use crate::advice::AdviceSource;
 use crate::clients::Clients;
@@ -21,8 +22,7 @@ const DETECTION_TIME: Duration = Duration::from_secs(5);
 
 impl Scenario {
     pub(super) async fn run_outage_schedule(&mut self) -> Result<(), String> {
-        self.check_progress().await?;
-        self.wait_for_redundancy().await?;
+        self.complete_initial_copies().await?;
         match self.random.random_range(0..9) {
             0..2 => self.run_blackout().await?,
             2..4 => self.run_loss_of_candidates().await?,
@@ -69,12 +69,33 @@ impl Scenario {
             self.start_burst().await;
         }
         self.sleep_randomly(0..30_000).await;
-        if self.random.random_bool(0.6) {
+        let damages_disk = self.random.random_bool(0.6);
+        if damages_disk {
             let node = choose_node(&mut self.random, &dead_nodes);
             let damage = Fault::DiskDamage(node, Damage::generate(&mut self.random));
             self.inject_fault(&damage).await;
         }
-        self.repair_fault(&Fault::PowerLoss(dead_nodes)).await
+        self.repair_fault(&Fault::PowerLoss(dead_nodes)).await?;
+        if self.clients.history.lock().first_force_time.is_some() {
+            self.check_return_after_force(damages_disk).await?;
+        }
+        Ok(())
+    }
+
+    /// With all disks back, and at most one damaged, every write must be in its table again. The
+    /// warnings must end too, unless `is_disk_damaged`.
+    async fn check_return_after_force(&mut self, is_disk_damaged: bool) -> Result<(), String> {
+        self.check_progress().await?;
+        sleep(IMPORT_TIME).await;
+        let time = self.clients.record_time();
+        self.clients.history.lock().restoration_time = Some(time);
+        retry_statement(|| self.clients.run_query(NodeId(0), QueryShape::Join, false)).await?;
+        match self.clients.history.lock().queries.last() {
+            Some(query) if !is_disk_damaged && !query.warned_homes.is_empty() => {
+                Err(format!("answers warn of {:?} after all disks returned", query.warned_homes))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// All candidates of a home die or are cut off. The home may then return to them with an old disk.

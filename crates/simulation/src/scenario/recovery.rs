@@ -22,7 +22,7 @@ use crate::faults::{Fault, choose_node, list_cut_links};
 /// Two replaced disks leave a copy or a witness that has heard of each fragment.
 const MAX_REPLACED_DISK_COUNT: usize = 2;
 /// A returned disk is compared with the current copies, and its diverged rows are in tables.
-const IMPORT_TIME: Duration = Duration::from_secs(30);
+pub(super) const IMPORT_TIME: Duration = Duration::from_secs(30);
 const FOREIGN_TABLE_COUNT: usize = 40;
 
 /// The outage from which the operator recovers.
@@ -51,8 +51,7 @@ struct Recovery<'a> {
 impl Scenario {
     pub(super) async fn run_recovery_schedule(&mut self) -> Result<(), String> {
         use Outage::*;
-        self.check_progress().await?;
-        self.wait_for_redundancy().await?;
+        self.complete_initial_copies().await?;
         self.sleep_randomly(5000..10_000).await;
         let home = choose_node(&mut self.random, &self.topology.list_nodes());
         let outages =
@@ -259,6 +258,7 @@ impl Recovery<'_> {
         let (kill, disk) =
             (Fault::Kill(NodeSet::single(node)), self.scenario.clients.cluster.get_disk(node));
         self.scenario.inject_fault_without_burst(&kill);
+        self.scenario.clients.record_disk_loss(node);
         let previous_image = disk.take_image();
         disk.restore_image(image);
         self.repair_fault(&kill).await.map(|()| previous_image)
