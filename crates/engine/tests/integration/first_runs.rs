@@ -161,6 +161,28 @@ async fn analyze_covers_200_tables() {
     check_query(&cluster, "SELECT count(*) FROM t0 JOIN t199 USING (name)", 300).await;
 }
 
+/// The samples of all tables together take the links longer than the timeout of one refresh.
+#[tokio::test(start_paused = true)]
+async fn analyze_covers_many_tables_whose_samples_do_not_compress() {
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    for index in 0..30 {
+        let definition = format!("CREATE TABLE t{index} (token TEXT, checksum TEXT)");
+        cluster.run_sql(NodeId(0), &definition).await.unwrap();
+    }
+    for index in 0..30 {
+        let insert = format!(
+            "INSERT INTO t{index} SELECT md5(i || 'a{index}'), md5(i || 'b{index}') \
+             FROM generate_series(1, 1000) AS i"
+        );
+        cluster.run_sql(NodeId(index % 4), &insert).await.unwrap();
+    }
+    for node in [0, 3] {
+        cluster.run_sql(NodeId(node), "ANALYZE").await.unwrap();
+    }
+    let result = cluster.run_sql(NodeId(3), "SELECT count(*) FROM t0").await.unwrap();
+    assert_eq!(result.format_rows(), ["1000"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn null_in_another_column_of_the_domain_makes_no_partner() {
     let cluster = start_cluster().await;

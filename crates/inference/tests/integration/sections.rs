@@ -87,9 +87,14 @@ fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
     cluster.caches[0] = create_sectioned_cache(&disk, 64);
     let PartRows::Segment(segment) = &mut cluster.snapshots[0].parts[0].rows else { panic!() };
     let mut bytes = segment.bytes().to_vec();
-    bytes[5] ^= 1;
+    // Only the footer, which has the segment's hash, stays intact.
+    let footer_end = bytes.len() - 24;
+    let footer_length = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());
+    bytes[5..footer_end - footer_length as usize].iter_mut().for_each(|byte| *byte = !*byte);
     *segment = Segment::open(bytes.into()).unwrap();
-    assert!(segment.read(&[0], 0..1).is_err());
+    for (column, row) in (0..4).cartesian_product(0..segment.row_count()) {
+        assert!(segment.read(&[column], row..row + 1).is_err(), "column {column}, row {row}");
+    }
     assert_eq!(cluster.run_query(None, &[("v50", 1)]), Ok(expected));
 }
 
