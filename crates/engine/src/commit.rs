@@ -89,6 +89,10 @@ impl Session {
         for mut writes in std::mem::take(&mut self.transaction.writes.tables).into_values() {
             let table = find_committed_table(&catalog, &writes.schema)?;
             let is_large = writes.inserted_bytes > MAX_LOGGED_BYTES;
+            if let Some(mut load) = self.transaction.bulk_loads.remove(&writes.schema.id) {
+                load.replace_schema(table.clone());
+                self.transaction.bulk_loads.insert(table.id, load);
+            }
             Arc::make_mut(&mut writes).schema = table.clone();
             self.transaction.writes.tables.insert(table.id, writes);
             if is_large {

@@ -7,6 +7,8 @@ use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyIn, Insert, Modification, OnConflict, Returning};
 use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 
 use crate::routing::{Operation, encode_rows};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
@@ -23,6 +25,15 @@ const MAX_ROUTED_ROW_COUNT: usize = 4096;
 impl Session {
     pub(crate) async fn execute_insert(&mut self, insert: Insert) -> Result<StatementResult> {
         let Insert { table, source, has_home_column, on_conflict, returning } = insert;
+        if !has_home_column
+            && on_conflict.is_none()
+            && returning.is_none()
+            && let Some(batches) = self.stream_source(&source).await?
+        {
+            self.select_home(&table, self.node.get_id())?;
+            let row_count = self.insert_batches(&table, batches).await?;
+            return Ok(StatementResult::from_tag(format!("INSERT 0 {row_count}")));
+        }
         let mut rows = self.evaluate_source(source).await?;
         let home = match rows.columns.pop_if(|_| has_home_column) {
             Some(names) => self.find_row_home(&table, &names).await?,
@@ -127,7 +138,7 @@ impl Session {
         let writes = &transaction.writes.tables[&table.id];
         // A savepoint could not undo a spill, and DDL could still change the table.
         let can_spill = transaction.savepoints.is_empty()
-            && transaction.writes.catalog.is_none()
+            && (transaction.writes.catalog.is_none() || self.is_whole_transaction)
             && table.id < FIRST_TEMPORARY_TABLE_ID;
         if can_spill && (writes.is_spilled || writes.inserted_bytes >= SPILL_BYTES) {
             self.spill_rows(table).await?;
@@ -135,17 +146,50 @@ impl Session {
         Ok(())
     }
 
-    /// A node with an old disk may bind a statement before it knows every node. Its catalog is
-    /// current once it has read a fragment.
+    /// Returns the number of rows.
+    pub(crate) async fn insert_batches(
+        &mut self,
+        table: &Arc<TableSchema>,
+        mut batches: BoxStream<'static, Result<Batch>>,
+    ) -> Result<usize> {
+        let mut row_count = 0;
+        while let Some(rows) = batches.try_next().await? {
+            row_count += rows.row_count;
+            self.buffer_copied_rows(table, rows).await?;
+        }
+        Ok(row_count)
+    }
+
+    /// Returns the rows of `plan` in parts, unless it needs all at once or a later statement of the
+    /// transaction may read them.
+    pub(crate) async fn stream_source(
+        &mut self,
+        plan: &Plan,
+    ) -> Result<Option<BoxStream<'static, Result<Batch>>>> {
+        let table = self.find_streamable_table(plan).filter(|_| self.is_whole_transaction);
+        let Some(table) = table else { return Ok(None) };
+        let batches = self.stream_fragment(plan.clone(), table).await?;
+        self.check_nodes_are_known().map(|()| Some(batches))
+    }
+
     pub(crate) async fn evaluate_source(&mut self, plan: Plan) -> Result<Batch> {
         let has_scan = !plan.list_scans().is_empty();
         let rows = self.evaluate_plan(plan).await?;
-        let list_current_nodes = || self.node.catalog.get_snapshot().list_started_nodes();
-        if has_scan && !list_current_nodes().is_subset(&self.bound_catalog.list_started_nodes()) {
+        if has_scan {
+            self.check_nodes_are_known()?;
+        }
+        Ok(rows)
+    }
+
+    /// A node with an old disk may bind a statement before it knows every node. Its catalog is
+    /// current once it has read a fragment.
+    fn check_nodes_are_known(&self) -> Result<()> {
+        let current_nodes = self.node.catalog.get_snapshot().list_started_nodes();
+        if !current_nodes.is_subset(&self.bound_catalog.list_started_nodes()) {
             let message = "a node was added to the cluster during the statement";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
-        Ok(rows)
+        Ok(())
     }
 
     /// Returns the columns that follow the row id in the plan's output.

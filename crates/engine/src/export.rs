@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 
 use crate::Session;
+use crate::query::CancelOnDrop;
 use crate::result::check_local_times;
 
 pub struct CopyOut {
@@ -31,15 +32,12 @@ impl Session {
         options: CopyOptions,
     ) -> Result<CopyOut> {
         let columns = query.columns.clone();
-        let is_readable = *self.node.store.watch_readable().borrow();
-        let batches = match find_pipelined_scan(&query.plan) {
-            Some(&Scan { table, ref homes, .. })
-                if is_readable && *homes == NodeSet::single(self.node.get_id()) =>
-            {
+        let batches = match self.find_streamable_table(&query.plan) {
+            Some(table) => {
                 self.claim_snapshot()?;
                 self.stream_fragment(query.plan, table).await?
             }
-            _ => {
+            None => {
                 // The closure keeps the result's memory reserved until the stream is dropped.
                 let rows = Arc::new(self.run_query(query).await?);
                 stream::repeat_with(move || Ok(rows.batch.clone())).take(1).boxed()
@@ -52,7 +50,14 @@ impl Session {
         Ok(CopyOut { columns, options, time_zone: self.get_time_zone(), batches })
     }
 
-    async fn stream_fragment(
+    /// Returns the table of `plan` if [`Self::stream_fragment`] can evaluate it.
+    pub(crate) fn find_streamable_table(&self, plan: &Plan) -> Option<TableId> {
+        let scan = find_pipelined_scan(plan)?;
+        let is_readable = *self.node.store.watch_readable().borrow();
+        (is_readable && scan.homes == NodeSet::single(self.node.get_id())).then_some(scan.table)
+    }
+
+    pub(crate) async fn stream_fragment(
         &mut self,
         plan: Plan,
         table: TableId,
@@ -60,7 +65,9 @@ impl Session {
         let committed = self.read_committed_fragments(&[table]).await?;
         let context = self.build_local_context(&[table], &committed)?;
         let parts = stream::iter(context.tables[&table].parts.clone());
+        let cancellation = CancelOnDrop(context.is_cancelled.clone());
         let evaluate_part = move |part| {
+            let _owned_by_the_stream = &cancellation;
             let tables = BTreeMap::from([(table, Arc::new(TableSnapshot { parts: vec![part] }))]);
             let (plan, context) = (plan.clone(), LocalContext { tables, ..context.clone() });
             run_compute(move || Ok(execute_local(&plan, &context)?.batch))

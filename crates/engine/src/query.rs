@@ -237,7 +237,7 @@ fn reserve_query_slot(node: &Node) -> Result<QueryPermit> {
 }
 
 /// Stops an operator on another thread when the statement's future is dropped.
-struct CancelOnDrop(Arc<AtomicBool>);
+pub(crate) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use cutwise_algebra::Plan;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, SqlState, TableId, TableSchema};
+use futures::{StreamExt, stream};
 
 use crate::activity::SharedReservation;
 use crate::write_set::TableWrites;
@@ -45,8 +46,11 @@ impl Session {
         source: Option<Plan>,
     ) -> Result<StatementResult> {
         // The query runs first, because it may start the statement again.
-        let rows = match source {
-            Some(plan) => Some(self.evaluate_source(plan).await?),
+        let batches = match source {
+            Some(plan) => Some(match self.stream_source(&plan).await? {
+                Some(batches) => batches,
+                None => stream::iter([Ok(self.evaluate_source(plan).await?)]).boxed(),
+            }),
             None => None,
         };
         let name = schema.name.clone();
@@ -57,10 +61,10 @@ impl Session {
                     .map(|_| self.get_catalog().tables[&name].clone())
             }
         };
-        match (creation, rows) {
-            (Ok(table), Some(rows)) => {
-                let rows = self.insert_rows(&table, rows, None).await?;
-                Ok(StatementResult::from_tag(format!("SELECT {}", rows.row_count)))
+        match (creation, batches) {
+            (Ok(table), Some(batches)) => {
+                let row_count = self.insert_batches(&table, batches).await?;
+                Ok(StatementResult::from_tag(format!("SELECT {row_count}")))
             }
             (Err(error), _) if !if_not_exists || error.state != SqlState::DUPLICATE_TABLE => {
                 Err(error)

@@ -73,6 +73,11 @@ impl BulkLoad {
         Self { context, rows, builder: None, added_bytes: 0 }
     }
 
+    /// Sets the committed definition of the table, which has at least the same columns.
+    pub fn replace_schema(&mut self, schema: Arc<TableSchema>) {
+        self.rows.schema = schema;
+    }
+
     /// After an error or a cancellation, the load must be dropped.
     pub async fn add_batch(&mut self, batch: Batch) -> Result<()> {
         if batch.is_empty() {

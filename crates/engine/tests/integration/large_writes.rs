@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwise_engine::TestCluster;
+use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::{Disk, DiskImage};
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
@@ -193,4 +193,26 @@ async fn compaction_removes_scattered_deleted_rows() {
     cluster.crash_node(HOME);
     cluster.get_disk(HOME).restore_image(DiskImage::default());
     check_all_copies(&cluster, ids.into_iter().filter(|&id| id != deleted_id)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_fragment_may_be_larger_than_the_memory_limit() {
+    let schema = "CREATE TABLE readings (id BIGINT) WITH (nodes = 's000')";
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 64 << 20;
+    let cluster = TestCluster::start_with(build_ring(), schema, 1, configure).await.unwrap();
+    let script = "
+        0: INSERT INTO readings SELECT generate_series(1, 250000) => INSERT 0 250000
+        0: INSERT INTO readings SELECT id + 250000 FROM readings => INSERT 0 250000
+        0: INSERT INTO readings SELECT id + 500000 FROM readings => INSERT 0 500000
+        0: INSERT INTO readings SELECT id + 1000000 FROM readings => INSERT 0 1000000
+        0: INSERT INTO readings SELECT id + 2000000 FROM readings => INSERT 0 2000000
+        0: CREATE TABLE copied AS SELECT id, 2 * id AS doubled FROM readings => SELECT 4000000
+        0: INSERT INTO copied SELECT id, id FROM readings WHERE id > 1 => INSERT 0 3999999
+        0: INSERT INTO copied SELECT id, 1 / (4000000 - id) FROM readings => 22012
+        0: CREATE TABLE failed AS SELECT id, 1 / (4000000 - id) AS ratio FROM readings => 22012
+        0: SELECT * FROM failed => 42P01";
+    check_script(&cluster, script).await;
+    cluster.crash_node(HOME);
+    let script = "2: SELECT count(*), sum(doubled) FROM copied => [7999999|24000005999999]";
+    check_script(&cluster, script).await;
 }
