@@ -7,6 +7,7 @@ use cutwise_algebra::Plan;
 use cutwise_expression::Function;
 use cutwise_operators::{FragmentSummary, summarize_fragment};
 use cutwise_planner::PlannerOptions;
+use cutwise_runtime::{decode_message, encode_message};
 use cutwise_segment::{Part, PartRows, TableSnapshot};
 use cutwise_topology::TopologyKind;
 use cutwise_types::{Batch, NodeId, NodeSet, SqlState};
@@ -142,4 +143,33 @@ fn many_random_plans_match_centralized_evaluation() {
         |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed = read_variable("FIRST_SEED", 300);
     check_seeds(first_seed..first_seed + read_variable("SEED_COUNT", 10_000));
+}
+
+#[test]
+fn mutated_plan_bytes_give_an_error_or_a_plan_that_round_trips() {
+    let mut accepted_count = 0;
+    for seed in 0..100 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::new(TopologyKind::Tree, NODE_COUNT.into(), seed);
+        (0..TABLE_COUNT).for_each(|_| drop(create_random_table(&mut fixture, random)));
+        let logical_plan = fixture.bind_query(&generate_query(random));
+        let plan = fixture.plan_query(&logical_plan, generate_options(random)).unwrap().plan;
+        let original = encode_message(&plan.root);
+        for _ in 0..300 {
+            let mut bytes = original.to_vec();
+            for _ in 0..random.random_range(1..4) {
+                // A run of 0xff makes the next length or index huge.
+                let byte = random.random::<u8>() >> random.random_range(0..8);
+                let prefix = vec![0xff; *[0, 0, 0, 1, 4, 8].choose(random).unwrap()];
+                let index = random.random_range(0..bytes.len());
+                bytes.splice(index..=index, prefix.into_iter().chain([byte]));
+            }
+            let Ok(mutated) = decode_message::<Plan>(&bytes) else { continue };
+            let encoded = encode_message(&mutated);
+            let decoded: Plan = decode_message(&encoded).unwrap();
+            assert_eq!(encode_message(&decoded), encoded, "seed {seed}");
+            accepted_count += 1;
+        }
+    }
+    assert!((1000..29_000).contains(&accepted_count), "{accepted_count}");
 }

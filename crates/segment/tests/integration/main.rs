@@ -82,6 +82,50 @@ fn every_corrupted_byte_and_truncation_is_detected() {
     }
 }
 
+/// Changes `bytes`, a segment, so that its checksums still match.
+fn mutate_segment(bytes: &mut [u8], rng: &mut ChaCha8Rng) {
+    /// Adding this polynomial to any part of a message leaves its CRC-32 unchanged.
+    const CRC_POLYNOMIAL: u64 = 0x1_db71_0641;
+    let (footer_end, checksum_start) = (bytes.len() - 24, bytes.len() - 4);
+    let footer_length = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());
+    let footer_start = footer_end - footer_length as usize;
+    for _ in 0..rng.random_range(1..4) {
+        if footer_start > 10 && rng.random() {
+            let mask = (CRC_POLYNOMIAL << rng.random_range(0..8)).to_le_bytes();
+            let targets = bytes[rng.random_range(5..footer_start - 5)..].iter_mut();
+            targets.zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+        } else {
+            bytes[rng.random_range(footer_start..footer_end)] =
+                rng.random::<u8>() >> rng.random_range(0..8);
+        }
+    }
+    let checksum = crc32fast::hash(&bytes[footer_start..checksum_start]);
+    bytes[checksum_start..].copy_from_slice(&checksum.to_le_bytes());
+}
+
+#[test]
+fn mutated_segments_with_matching_checksums_give_an_error_or_valid_columns() {
+    let mut changed_count = 0;
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let batch = generate_batch(rng, 300);
+        let row_ids = Vec::from_iter((0..300).map(|row| row * (1 + seed % 3)));
+        let original = Segment::encode_with_row_ids(&batch, &row_ids);
+        for _ in 0..60 {
+            let mut bytes = original.to_vec();
+            mutate_segment(&mut bytes, rng);
+            match Segment::open(bytes.into()).and_then(|segment| read_all(&segment)) {
+                Ok(rows) => {
+                    rows.validate().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+                    changed_count += usize::from(rows.to_rows() != batch.to_rows());
+                }
+                Err(error) => assert_eq!(error.state, SqlState::DATA_CORRUPTED, "seed {seed}"),
+            }
+        }
+    }
+    assert!(changed_count > 1000, "only {changed_count} mutations reached the values");
+}
+
 #[test]
 fn meter_readings_take_about_their_significant_bits() {
     let row_count = 100_000;
