@@ -8,11 +8,11 @@ use cutwise_storage::{Disk, DiskImage};
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 
-use crate::harness::check_script;
+use crate::harness::{build_ring, check_script};
 
 const NODES: [NodeId; 2] = [NodeId(0), NodeId(1)];
 /// The directories in tests/data. Version 0.1.0 is commit faf4dea.
-const VERSIONS: [&str; 3] = ["0.1.0-alpha", "0.1.0", "d0c88f3"];
+const VERSIONS: [&str; 4] = ["0.1.0-alpha", "0.1.0", "d0c88f3", "5ea1b92"];
 
 pub async fn start_pair() -> TestCluster {
     TestCluster::start(Topology::from_pairs(2, &[(0, 1)]).unwrap(), "", 1).await.unwrap()
@@ -65,12 +65,14 @@ async fn views_roles_and_times_of_version_0_1_0_are_readable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn grants_and_scattered_deletions_of_d0c88f3_are_readable() {
+async fn grants_and_scattered_deletions_of_later_versions_are_readable() {
     let script = "
         1: SELECT count(*), sum(id) FROM alarms => [2000|20010000]
         1: SELECT count(*), sum(serial), max(due) FROM schedule => [200|300000002646700|06:30:00]
         0@auditor: SELECT count(*) FROM meters => [2]";
-    check_script(&open_data_directories("d0c88f3").await, script).await;
+    for version in &VERSIONS[2..] {
+        check_script(&open_data_directories(version).await, script).await;
+    }
 }
 
 /// In the directories of d0c88f3 the first password was changed, so the voters confirm the identity.
@@ -92,6 +94,33 @@ async fn upgraded_cluster_gets_an_identity_and_accepts_an_empty_disk() {
         assert_eq!(NODES.map(get_identity), [identity; 2]);
         check_script(&cluster, "1: SELECT count(*) FROM meters => [2]").await;
     }
+}
+
+/// tests/data/write_outage_directories.py wrote these directories.
+#[tokio::test(start_paused = true)]
+async fn sealed_fragment_and_unfinished_log_of_version_0_1_0_open_whole() {
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    let (nodes, sealed_node) = (cluster.genesis.topology.list_nodes(), NodeId(2));
+    nodes.iter().for_each(|node| install_data_directory(&cluster, "0.1.0-outage", node));
+    for node in nodes.iter().filter(|&node| node != sealed_node) {
+        cluster.start_node(node).await.unwrap();
+    }
+    // Row -1 was acknowledged, row -2 is only in its home's log, and the entry of row -3 is torn.
+    let check_rows = "
+        3: SELECT count(*), sum(id) FROM events WHERE id > 0 => [19800|346500000]
+        3: SELECT id, cutwise_node FROM events WHERE id < 0 ORDER BY 1 => [-2|s000, -1|s001]";
+    check_script(&cluster, check_rows).await;
+    check_script(&cluster, "0: SELECT node FROM cutwise.nodes WHERE is_sealed => [s002]").await;
+
+    cluster.start_node(sealed_node).await.unwrap();
+    cluster.wait_until_ready().await;
+    for NodeId(index) in nodes.iter() {
+        check_script(&cluster, &format!("{index}: INSERT INTO events VALUES (0) => INSERT 0 1"))
+            .await;
+    }
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.crash_node(NodeId(0));
+    check_script(&cluster, check_rows).await;
 }
 
 /// Each directory gets a catalog, a segment, checkpoints and log entries.
