@@ -23,9 +23,9 @@ CREATE TABLE readings (meter_id BIGINT REFERENCES meters, kwh BIGINT);
 """
 
 
-def run_cutwise(*arguments):
+def run_cutwise(*arguments, binary=CUTWISE):
     return subprocess.run(
-        [CUTWISE, *arguments], check=True, capture_output=True, text=True
+        [binary, *arguments], check=True, capture_output=True, text=True
     ).stdout
 
 
@@ -37,12 +37,12 @@ def wait_until(condition):
 
 
 class Cluster:
-    def __init__(self, directory, node_count, cleanup):
+    def __init__(self, directory, node_count, cleanup, binary):
         self.cleanup = cleanup
         self.configuration = directory / "run/cluster-config"
         self.write_bundle(directory, node_count)
         command = [
-            CUTWISE,
+            binary,
             "cluster",
             "up",
             "--bundle",
@@ -79,9 +79,9 @@ class Cluster:
             for table, lines in tables.items():
                 (fragments / f"{table}.csv").write_text("\n".join(lines))
 
-    def start_process(self, command):
+    def start_process(self, command, log=None):
         process = self.cleanup.enter_context(
-            subprocess.Popen(command, stdout=subprocess.PIPE)
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         )
         self.cleanup.callback(process.terminate)
         return process
@@ -100,10 +100,12 @@ class Cluster:
         os.kill(self.nodes[index]["pid"], signal.SIGTERM)
         wait_until(lambda: not self.check_health(index, "live"))
 
+    def spawn_node(self, index, *options, log=None):
+        command = [*self.nodes[index]["command"], *options]
+        self.nodes[index]["pid"] = self.start_process(command, log).pid
+
     def start_node(self, index, *options):
-        self.nodes[index]["pid"] = self.start_process(
-            [*self.nodes[index]["command"], *options]
-        ).pid
+        self.spawn_node(index, *options)
         wait_until(lambda: self.check_health(index, "ready"))
 
     def run_sql(self, index, text):
@@ -115,4 +117,6 @@ class Cluster:
 @pytest.fixture
 def start_cluster(tmp_path):
     with ExitStack() as cleanup:
-        yield lambda node_count: Cluster(tmp_path, node_count, cleanup)
+        yield lambda node_count, binary=CUTWISE: Cluster(
+            tmp_path, node_count, cleanup, binary
+        )

@@ -3,16 +3,20 @@
 import base64
 import itertools
 import json
+import os
+import random
 import shutil
 import ssl
 import subprocess
 import threading
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import psycopg
 import pytest
-from conftest import BASE_PORT, run_cutwise
+from conftest import BASE_PORT, CUTWISE, run_cutwise, wait_until
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 NODE_COUNT = 8
@@ -110,8 +114,9 @@ def add_and_remove_node(cluster, directory):
     assert cluster.run_sql(3, "SELECT count(*) FROM cutwise.nodes") == [(NODE_COUNT,)]
 
 
-def test_maintenance_under_load_loses_no_write(start_cluster, tmp_path):
-    cluster = start_cluster(NODE_COUNT)
+@contextmanager
+def check_load(cluster):
+    """Writes and reads on every node meanwhile, and then requires each acknowledged write."""
     cluster.run_sql(0, "CREATE TABLE events (id BIGINT)")
     acknowledged, stopped = set(), threading.Event()
     with ThreadPoolExecutor(NODE_COUNT) as pool:
@@ -120,13 +125,7 @@ def test_maintenance_under_load_loses_no_write(start_cluster, tmp_path):
             for index in range(NODE_COUNT)
         ]
         try:
-            for index in range(NODE_COUNT):
-                cluster.stop_node(index)
-                cluster.start_node(index)
-            add_and_remove_node(cluster, tmp_path)
-            cluster.stop_node(2)
-            shutil.rmtree(cluster.nodes[2]["data_dir"])
-            cluster.start_node(2)
+            yield acknowledged
         finally:
             stopped.set()
     answer_counts = [client.result() for client in clients]
@@ -135,3 +134,40 @@ def test_maintenance_under_load_loses_no_write(start_cluster, tmp_path):
     )
     assert all(answer_counts)
     assert acknowledged <= set(cluster.run_sql(2, "SELECT id FROM events"))
+
+
+def test_maintenance_under_load_loses_no_write(start_cluster, tmp_path):
+    cluster = start_cluster(NODE_COUNT)
+    with check_load(cluster):
+        for index in range(NODE_COUNT):
+            cluster.stop_node(index)
+            cluster.start_node(index)
+        add_and_remove_node(cluster, tmp_path)
+        cluster.stop_node(2)
+        shutil.rmtree(cluster.nodes[2]["data_dir"])
+        cluster.start_node(2)
+
+
+def test_upgrade_under_load_loses_no_write(start_cluster, tmp_path):
+    """Starts from CUTWISE_OLD_BINARY, or else from the same binary."""
+    old_binary = os.environ.get("CUTWISE_OLD_BINARY", CUTWISE)
+    cluster, log_path = start_cluster(NODE_COUNT, old_binary), tmp_path / "nodes.log"
+    status = ["status", "--dsn", cluster.nodes[0]["dsn"]]
+    indexes = random.Random(1).sample(range(NODE_COUNT), NODE_COUNT)
+    with check_load(cluster) as acknowledged, log_path.open("a") as log:
+        wait_until(lambda: len(acknowledged) > 10 * NODE_COUNT)
+        run_cutwise(*status, binary=old_binary)
+        for group in (indexes[:3], indexes[3:-1], indexes[-1:]):
+            if old_binary != CUTWISE and group != indexes[:3]:
+                # The side with the majority seals and replaces the other nodes meanwhile.
+                time.sleep(40)
+                assert "the peer has link protocol version" in log_path.read_text()
+            for index in group:
+                cluster.stop_node(index)
+                cluster.nodes[index]["command"][0] = CUTWISE
+                cluster.spawn_node(index, log=log)
+        wait_until(lambda: subprocess.call([CUTWISE, *status], stdout=log) == 0)
+        cluster.run_sql(5, "CREATE TABLE upgraded (id INTEGER)")
+        for index in indexes:
+            cluster.run_sql(index, "INSERT INTO upgraded VALUES (1)")
+    assert cluster.run_sql(7, "SELECT count(*) FROM readings") == [(180 * NODE_COUNT,)]
