@@ -1,8 +1,10 @@
 """Tools that read the catalog: each lists tables and columns, and runs a query."""
 
+import asyncio
 from importlib.metadata import files
 
 import adbc_driver_postgresql.dbapi
+import asyncpg
 import duckdb
 import psycopg
 import pytest
@@ -32,6 +34,30 @@ def test_pgcli_refreshes_its_completions(dsn):
     assert list(executor.functions()) == list(executor.datatypes()) == []
     assert executor.databases() == ["cutwise"]
     assert list(next(executor.run(TOTAL))[1]) == [(2.5,)]
+
+
+def test_asyncpg_pool_lists_tables_and_columns(dsn):
+    """asyncpg has no metadata API, but decodes the catalog's types from their binary form."""
+
+    async def run_queries():
+        async with asyncpg.create_pool(dsn, min_size=1, max_size=1) as pool:
+            tables = await pool.fetch(
+                "SELECT relname, oid FROM pg_class"
+                " WHERE relkind = 'r' AND relname LIKE $1 ORDER BY 1",
+                "tool%",
+            )
+            assert [row[0] for row in tables] == ["tool_meters", "tool_readings"]
+            for text, argument in {
+                "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute"
+                " WHERE attrelid = $1 AND attnum > 0 ORDER BY attnum": tables[1]["oid"],
+                "SELECT column_name, data_type FROM information_schema.columns"
+                " WHERE table_name = $1 ORDER BY ordinal_position": "tool_readings",
+            }.items():
+                columns = list(map(tuple, await pool.fetch(text, argument)))
+                assert columns == [("Meter", "integer"), ("kw", "double precision")]
+            assert await pool.fetchval(TOTAL) == 2.5
+
+    asyncio.run(run_queries())
 
 
 def test_adbc_reads_arrow_tables(dsn):

@@ -6,6 +6,7 @@ CUTWISE_NODE_COUNT sets the size of the mesh, and CUTWISE_SCREENSHOT names a fil
 import os
 import re
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlparse
 
@@ -108,8 +109,10 @@ def test_dashboard_serves_a_control_room(start_cluster, browser):
     check_restart_clears_the_selection(cluster, page)
     check_refusals_and_their_remedies(cluster, page)
     check_narrow_window(page)
-    check_node_search_and_link_rates(cluster, page)
+    check_node_search(cluster, page)
+    check_link_rates_under_load(cluster, page)
     check_link_between_dead_nodes(cluster, page)
+    check_remedy_of_an_outage(cluster, page)
     assert errors == []
 
 
@@ -144,7 +147,7 @@ def check_statements_of_another_node(cluster, page):
 
 def check_restart_clears_the_selection(cluster, page):
     cluster.stop_node(6)
-    cluster.start_node(6, "--max-queries=1")
+    cluster.start_node(6, "--max-queries=1", "--memory-limit-mib=64")
     cluster.run_sql(6, "SELECT min(kwh) FROM readings")
     expect(page.locator("#queries code")).to_have_text(
         ["SELECT min(kwh) FROM readings"]
@@ -167,14 +170,40 @@ def check_refusals_and_their_remedies(cluster, page):
             "SELECT * FROM meters FOR UPDATE",
             "SELECT missing FROM meters",
             "SET cutwise.max_query_time = 1; SELECT * FROM readings, meters",
+            "SELECT array_agg(repeat(i::text, 100000)) FROM generate_series(1, 900) i",
         ],
     )
-    remedies = {"53000": "Retry", "0A000": "Rewrite", "54000": "Filter", "42703": ""}
+    remedies = {
+        "53000": "Retry after a delay",
+        "53200": "--memory-limit-mib",
+        "0A000": "Rewrite",
+        "54000": "Filter or aggregate more",
+        "42703": "",
+    }
     for state, remedy in remedies.items():
         expect(find_queries(page, state)).to_have_count(states.count(state))
-        find_queries(page, state).first.click()
-        expect(page.locator("#detail-title")).to_contain_text(state)
-        expect(page.locator("#detail-remedy")).to_contain_text(remedy)
+        check_remedy(page, state, remedy)
+
+
+def check_remedy(page, state, remedy):
+    find_queries(page, state).first.click()
+    expect(page.locator("#detail-title")).to_contain_text(state)
+    expect(page.locator("#detail-remedy")).to_contain_text(remedy)
+
+
+def check_remedy_of_an_outage(cluster, page):
+    """The first node loses all its neighbours, and the remedy's condition then gives an answer."""
+    neighbours = cluster.run_sql(
+        0, "SELECT node FROM cutwise.nodes WHERE hop_count = 1"
+    )
+    for (name,) in neighbours:
+        cluster.stop_node(int(name[1:]))
+    query = "SELECT min(feeder_id) FROM feeders"
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        cluster.run_sql(0, f"SET cutwise.unavailable_timeout = '2s'; {query}")
+    check_remedy(page, "57P03", "leave out the unreadable nodes")
+    condition = page.locator("#detail-remedy").inner_text().split(": ")[1]
+    assert cluster.run_sql(0, f"{query} WHERE {condition}") == [(0,)]
 
 
 def check_narrow_window(page):
@@ -187,7 +216,7 @@ def check_narrow_window(page):
     assert page.evaluate("document.documentElement.scrollWidth") == 390
 
 
-def check_node_search_and_link_rates(cluster, page):
+def check_node_search(cluster, page):
     name = cluster.nodes[11]["id"]
     page.fill("#node-search", "s999")
     expect(page.locator("#suggestions")).to_have_text('No node matches "s999".')
@@ -198,6 +227,42 @@ def check_node_search_and_link_rates(cluster, page):
     expect(page.locator("#node-links tr").first).to_have_text(
         re.compile(r"up[1-9][\d,]* B/s")
     )
+
+
+def check_link_rates_under_load(cluster, page):
+    """Up to five queries a second each fetch 3 kB over one link, which is 6% of its capacity."""
+    [(name, neighbour)] = cluster.run_sql(
+        0,
+        "SELECT source, max(target) FROM cutwise.links"
+        " GROUP BY 1 HAVING count(*) > 1 ORDER BY 1 LIMIT 1",
+    )
+    cluster.run_sql(
+        int(neighbour[1:]),
+        f"""CREATE TABLE tokens WITH (nodes = '{neighbour}') AS
+        SELECT md5(i::text) AS token FROM generate_series(1, 180) AS i""",
+    )
+    stopped = threading.Event()
+
+    def send_queries():
+        with psycopg.connect(cluster.nodes[int(name[1:])]["dsn"]) as connection:
+            connection.execute("SET cutwise.content_cache = off")
+            while not stopped.wait(0.2):
+                connection.execute("SELECT token FROM tokens")
+
+    page.fill("#node-search", name)
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(send_queries)
+        try:
+            rate = r"([3-9]|[12]\d),\d{3} B/s"
+            expect(page.locator("#node-links tr").first).to_have_text(
+                re.compile(rf"^{neighbour}up[\d,]+ B/s{rate}$")
+            )
+            expect(page.locator("#node-links tr").last).to_have_text(
+                re.compile(r"up(\d+ B/s){2}$")
+            )
+        finally:
+            stopped.set()
+    load.result()
 
 
 def check_link_between_dead_nodes(cluster, page):

@@ -13,7 +13,7 @@ const REMEDIES = {
   "53100": "Free disk space on the named node.",
   "53200": "Raise --memory-limit-mib, or use COPY for large inputs.",
   "54000": "Filter or aggregate more, or raise the limit that the message names.",
-  "57P03": "Retry, or leave out the unreadable nodes with a condition on cutwise_node.",
+  "57P03": "Retry, or leave out the unreadable nodes: cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)",
 };
 
 export function describeOutcome(query) {
