@@ -1,20 +1,24 @@
 #!/usr/bin/env python3
-"""Times routed writes, inference, schema changes and queries during outages on a local cluster.
+"""Times routed writes, inference, schema changes, the dashboard and queries during outages on a local cluster.
 
 Each statement runs three times unless it changes the schema. Every answer is checked.
 """
 
 import argparse
+import base64
 import json
 import os
+import random
 import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlparse
 
 import psycopg
 
@@ -60,7 +64,9 @@ def time_writes(connection: psycopg.Connection, home: str, row_count: int) -> No
     connection.execute(
         "DROP TABLE IF EXISTS readings, copied CASCADE; CREATE TABLE readings (id bigint, kw integer)"
     )
-    rows = f"id, id * 7919 % 1000 FROM generate_series(1::bigint, {row_count}) AS id"
+    # Each value has 10 pseudo-random bits, which no encoding can shorten.
+    value = "id * id % 1000003 * id % 1000003 % 1000"
+    rows = f"id, {value} FROM generate_series(1::bigint, {row_count}) AS id"
     for name in ["current_node()", f"'{home}'"]:
         text = f"INSERT INTO readings (cutwise_node, id, kw) SELECT {name}, {rows}"
         time_statement(connection, text, f"INSERT 0 {row_count}", 1)
@@ -82,6 +88,8 @@ def time_writes(connection: psycopg.Connection, home: str, row_count: int) -> No
     time_statement(
         connection, f"CREATE TABLE copied AS {source}", f"SELECT {row_count}", 1
     )
+    for change in ["RENAME kw TO power", "DROP COLUMN power"]:
+        time_statement(connection, f"ALTER TABLE copied {change}", "ALTER TABLE", 1)
     connection.execute("CREATE TEMP TABLE ids (id bigint PRIMARY KEY, kw integer)")
     time_statement(connection, f"INSERT INTO ids {source}", f"INSERT 0 {row_count}", 1)
     with print_duration("100 single-row inserts into that temporary table"):
@@ -101,13 +109,19 @@ def time_inference(connection: psycopg.Connection, variable_count: int) -> None:
             CASE WHEN id / 2 % 2 = id % 2 THEN 3 ELSE 1 END::float8 AS weight
         FROM generate_series(0::bigint, {4 * variable_count - 5}) AS id;
         CREATE VIEW scenario AS SELECT factor_id, variables, states,
-            CASE factor_id WHEN 0 THEN 4 - weight ELSE weight END AS weight FROM model""".encode()
+            CASE factor_id WHEN 0 THEN 4 - weight ELSE weight END AS weight FROM model;
+        CREATE VIEW inverted AS SELECT factor_id, variables, states, 4 - weight AS weight FROM model;
+        CREATE VIEW halved AS SELECT * FROM model WHERE factor_id % 2 = 0;
+        CREATE VIEW joined AS SELECT model.* FROM model JOIN status ON factor_id <> state""".encode()
     )
     evidence = "(SELECT json_object_agg(variable, state) FROM status)"
     for model, argument, expected in [
         ("model", """'{"v0": 1}'""", 0.75),
         ("model", evidence, 0.75),
         ("scenario", evidence, 0.25),
+        ("inverted", evidence, 0.25),
+        ("halved", evidence, 0.75),
+        ("joined", evidence, 0.75),
     ]:
         time_statement(
             connection,
@@ -116,6 +130,71 @@ def time_inference(connection: psycopg.Connection, variable_count: int) -> None:
         )
     text = f"SELECT sum(state) FROM most_probable_states('model', NULL, {evidence})"
     time_statement(connection, text, variable_count)
+
+
+def time_load(binary: Path, dsn: str, table: str, path: Path) -> None:
+    with print_duration(f"cutwise load {path.name}, {path.stat().st_size} bytes"):
+        command = [str(binary), "load", "--dsn", dsn, f"--table={table}", str(path)]
+        subprocess.run(command, check=True, capture_output=True)
+
+
+def format_models(variable_count: int) -> dict[str, str]:
+    """Returns one Markov chain with random probabilities of three digits, by file name."""
+    generator = random.Random(1)
+    bif = ["network chain {}"]
+    bif += [
+        f"variable v{index} {{ type discrete [2] {{ off, on }}; }}"
+        for index in range(variable_count)
+    ]
+    bif.append("probability (v0) { table 0.25, 0.75; }")
+    uai = [f"BAYES {variable_count}", "2 " * variable_count, f"{variable_count} 1 0"]
+    uai += [f"2 {index - 1} {index}" for index in range(1, variable_count)]
+    uai.append("2 0.25 0.75")
+    for index in range(1, variable_count):
+        weights = (generator.randrange(1, 1000) for _ in range(2))
+        off, on = (f"{weight / 1000} {(1000 - weight) / 1000}" for weight in weights)
+        bif.append(
+            f"probability (v{index} | v{index - 1}) {{ (off) {off}; (on) {on}; }}"
+        )
+        uai.append(f"4 {off} {on}")
+    return {"model.bif": "\n".join(bif), "model.uai": "\n".join(uai)}
+
+
+def time_model_files(
+    binary: Path, dsn: str, directory: Path, variable_count: int
+) -> None:
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        for name, content in format_models(variable_count).items():
+            connection.execute(
+                "CREATE TABLE loaded AS SELECT * FROM model WITH NO DATA"
+            )
+            (directory / name).write_text(content)
+            time_load(binary, dsn, "loaded", directory / name)
+            text = (
+                "SELECT round(100 * max(probability)) FROM marginals('loaded', '{v0}')"
+            )
+            time_statement(connection, text, 75, 1)
+            connection.execute("DROP TABLE loaded")
+
+
+def time_dashboard(nodes: list[dict[str, str]]) -> None:
+    """Times the page's requests, after every node has run five queries."""
+    for node in nodes:
+        with psycopg.connect(node["dsn"], autocommit=True) as connection:
+            connection.execute("SET cutwise.scope = 'local'")
+            for _ in range(5):
+                connection.execute("SELECT count(*) FROM readings")
+    credentials = urlparse(nodes[0]["dsn"]).netloc.split("@")[0].encode()
+    headers = {"Authorization": f"Basic {base64.b64encode(credentials).decode()}"}
+    for path in ["mesh", "queries", "queries/3", f"nodes/{len(nodes) - 1}/links"] * 3:
+        url = nodes[0]["metrics_url"].replace("metrics", f"api/{path}")
+        with (
+            print_duration(f"GET /api/{path}"),
+            urllib.request.urlopen(urllib.request.Request(url, None, headers)) as reply,
+        ):
+            report = json.load(reply)
+        node_count = report.get("node_count") or len(report["nodes"])
+        assert node_count == (1 if "links" in path else len(nodes)), path
 
 
 def run_benchmarks(binary: Path, dsn: str, directory: Path) -> None:
@@ -133,14 +212,10 @@ def run_benchmarks(binary: Path, dsn: str, directory: Path) -> None:
             for index in range(row_count)
         )
         path.write_text("cutwise_node,id,kw\n" + "".join(rows))
-        with print_duration("cutwise load, split among all homes"):
-            subprocess.run(
-                [binary, "load", "--dsn", dsn, "--table=readings", path],
-                check=True,
-                capture_output=True,
-            )
+        time_load(binary, dsn, "readings", path)
         time_statement(connection, "SELECT count(*) FROM readings", 3 * row_count, 1)
         time_inference(connection, row_count // 4)
+        time_model_files(binary, dsn, directory, row_count // 4)
     time_statement(
         connection, "SELECT count(*) FROM cutwise.cluster_queries WHERE is_running", 0
     )
@@ -226,6 +301,7 @@ def main() -> None:
                 assert cluster.stdout and b"nodes are up" in cluster.stdout.readline()
                 manifest = json.loads((directory / "run/cluster.json").read_text())
                 run_benchmarks(binary, manifest["nodes"][0]["dsn"], directory)
+                time_dashboard(manifest["nodes"])
                 time_outages(manifest["nodes"])
             finally:
                 cluster.terminate()
