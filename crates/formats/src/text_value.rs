@@ -45,6 +45,10 @@ impl TextParser {
         let text = text.trim();
         match data_type {
             _ if text.is_empty() => Ok(Value::Null),
+            // Nordic locales write the Unicode minus sign.
+            _ if data_type.is_number() && text.contains('\u{2212}') => {
+                self.parse_number(&text.replace('\u{2212}', "-"), column_name, data_type)
+            }
             _ if data_type.is_number() => self.parse_number(text, column_name, data_type),
             DataType::Time => parse_zoned_text(text, data_type),
             _ if data_type.is_datetime() => {
