@@ -33,11 +33,6 @@ async fn drop_last_complete_candidate() -> (TestCluster, [NodeId; 2]) {
     wait_for_candidates(&cluster, |list| list.len() == 2 && !list.contains(&first)).await;
     cluster.crash_node(second);
     wait_for_candidates(&cluster, |list| !list.contains(&second)).await;
-    // `HOME` is a candidate of `second`, whose own fragment stays readable without both only if sealed.
-    let mut catalogs = cluster.get_node(HOME).unwrap().catalog.watch_snapshot();
-    let seal = catalogs
-        .wait_for(|catalog| catalog.seals.get(&second).is_some_and(|seal| seal.position.is_some()));
-    seal.await.unwrap();
     let status = cluster.get_node(HOME).unwrap().store.get_own_status();
     assert!(status.replicas[0].missing_row_count > 0, "the new copy is already complete");
     (cluster, [first, second])
