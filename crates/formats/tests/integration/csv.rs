@@ -35,6 +35,7 @@ fn ordinary_spellings_give_the_same_rows() {
         CLEAN.replace("meter_id", "Meter ID"),
         CLEAN.replace("\n1,", "\n1.0,"),
         CLEAN.replace("1234.5", "\"1,234.5\""),
+        CLEAN.replace("1234.5", "12345e\u{2212}1"),
         CLEAN.replace("2024-02-01", "01.02.2024"),
         CLEAN.replace("2024-02-01", "2024/2/1"),
         CLEAN.replace("2024-02-01", "1 Feb 2024"),
@@ -45,6 +46,8 @@ fn ordinary_spellings_give_the_same_rows() {
     for variant in variants {
         assert_eq!(read_csv(&variant, FileOptions::default()).unwrap(), EXPECTED, "{variant:?}");
     }
+    let rows = read_csv(CLEAN.replace("1234", "\u{2212}1234"), FileOptions::default()).unwrap();
+    assert_eq!(rows[0], EXPECTED[0].replace("1234", "-1234"));
     let utf16: Vec<u8> =
         format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(read_csv(utf16, FileOptions::default()).unwrap(), EXPECTED);
