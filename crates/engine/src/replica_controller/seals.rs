@@ -9,6 +9,10 @@ use super::{Controller, IsWaiting, OUTAGE_DELAY, REPLACEMENT_DELAY, is_lost};
 use crate::lost_nodes::plan_final_seal;
 use crate::membership::finish_joining;
 
+/// A seal takes two changes of the catalog. It begins this much earlier than a change of a candidate
+/// list, so that no fragment depends on the dead node once the lists have changed.
+const SEAL_LEAD_TIME: Duration = Duration::from_millis(500);
+
 impl Controller {
     /// Takes the next step for the unreachable `home`, as its first reachable candidate.
     pub(super) async fn maintain_seal(
@@ -17,7 +21,7 @@ impl Controller {
         home: NodeId,
     ) -> Result<IsWaiting> {
         let change = match catalog.seals.get(&home) {
-            None if !self.is_down(catalog, home, OUTAGE_DELAY) => return Ok(true),
+            None if !self.is_down(catalog, home, OUTAGE_DELAY - SEAL_LEAD_TIME) => return Ok(true),
             None => {
                 // Candidates that cannot read the fragment together could not finish the seal.
                 self.node.store.pin(home, &[], None).await?;
