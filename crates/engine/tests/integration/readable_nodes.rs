@@ -147,3 +147,18 @@ async fn statement_waits_while_no_node_is_readable() {
     cluster.start_node(NodeId(1)).await.unwrap();
     check_script(&cluster, &format!("{text} => [0]")).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn isolated_node_with_a_write_in_doubt_refuses_only_the_written_table() {
+    let cluster = start_grid().await;
+    cluster.run_sql(NodeId(3), "INSERT INTO readings VALUES (3, 2)").await.unwrap();
+    cluster.network.isolate_node(NodeId(3));
+    let script = "
+        3: INSERT INTO readings VALUES (3, 1) => 40003
+        3: SELECT count(*) FROM live_model => [2]
+        3: SELECT count(*) FROM live_readings => 57P03 no node is readable";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    sleep(Duration::from_secs(5)).await;
+    check_script(&cluster, "3: SELECT count(*) FROM live_readings => [12]").await;
+}
