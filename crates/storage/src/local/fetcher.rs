@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cutwise_runtime::{run_blocking, run_compute};
 use cutwise_segment::SegmentId;
 use cutwise_transport::Class;
-use cutwise_types::{NodeId, Result, TableId};
+use cutwise_types::{Error, NodeId, Result, TableId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ use crate::protocol::Request;
 use crate::space::create_full_disk_error;
 
 const CHUNK_BYTES: usize = 32 << 10;
+/// A chunk takes about 0.1 ms, and level 3 saves only 1% more.
+const ZSTD_LEVEL: i32 = 1;
 /// Enough to fill a link of 100 Mbit/s with a round trip of 20 ms.
 const CHUNK_WINDOW: usize = 8;
 /// The approximate size of the rows in one reply, when a whole segment does not fit.
@@ -49,7 +51,15 @@ pub(crate) struct RowRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SegmentChunk {
     segment_bytes: usize,
-    content: Bytes,
+    compressed_content: Bytes,
+}
+
+impl SegmentChunk {
+    fn decompress_content(&self) -> Result<Vec<u8>> {
+        zstd::bulk::decompress(&self.compressed_content, CHUNK_BYTES).map_err(|error| {
+            Error::corrupted(format!("a chunk of a segment is malformed: {error}"))
+        })
+    }
 }
 
 pub(crate) async fn run_fetcher(context: Arc<Context>, copy: Arc<LocalCopy>) {
@@ -170,11 +180,11 @@ pub(crate) async fn download_segment(
     {
         return Err(create_full_disk_error(context, [context.node]));
     }
-    let mut content = first_chunk.content.to_vec();
+    let mut content = first_chunk.decompress_content()?;
     let offsets = (CHUNK_BYTES..first_chunk.segment_bytes).step_by(CHUNK_BYTES);
     let mut chunks = stream::iter(offsets).map(read_chunk).buffered(CHUNK_WINDOW);
     while let Some(chunk) = chunks.try_next().await? {
-        content.extend_from_slice(&chunk.content);
+        content.extend(chunk.decompress_content()?);
     }
     copy.segments.store_segment(content.into()).await
 }
@@ -188,8 +198,9 @@ pub(crate) fn read_segment_chunk(
     let segment = segment
         .ok_or_else(|| create_refusal(format!("offset {offset} of segment {id} does not exist")))?;
     let segment_bytes = segment.bytes().len();
-    let content = segment.bytes().slice(offset..segment_bytes.min(offset + CHUNK_BYTES));
-    Ok(SegmentChunk { segment_bytes, content })
+    let content = &segment.bytes()[offset..segment_bytes.min(offset + CHUNK_BYTES)];
+    let compressed = zstd::bulk::compress(content, ZSTD_LEVEL).expect("zstd compresses any bytes");
+    Ok(SegmentChunk { segment_bytes, compressed_content: compressed.into() })
 }
 
 /// Returns the part with the requested row if it fits the gap, and otherwise a slice of it.
