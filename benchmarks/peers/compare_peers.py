@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from network import LinkBytes, Network
-from report import Sample, print_report, write_samples
+from peer_report import Sample, print_report, write_samples
 from rewrites import Client, Dialect, Gather, Rewriter, Rows, Statement, list_rewrites
 from systems import Deployment, System, run_clickhouse, run_cutwise, run_postgres
 from tables import (
