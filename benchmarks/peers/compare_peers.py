@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import psycopg
 from network import LinkBytes, Network
 from peer_report import Sample, print_report, write_samples
 from rewrites import Client, Dialect, Gather, Rewriter, Rows, Statement, list_rewrites
@@ -135,12 +136,16 @@ def warm_up_peer(deployment: Deployment, dialect: Dialect, client: Client) -> No
 def time_query(
     deployment: Deployment, dialect: Dialect | None, client: Client, query: Query
 ) -> Sample:
-    """A peer runs every rewrite of `query`, and the fastest counts."""
+    """A peer runs every rewrite of `query`, and the fastest counts. An error counts as infinite time."""
 
     def time_statement(build_statement: Callable[[], Statement]) -> Sample:
         bytes_before = deployment.network.read_sent_bytes()
         start_time = time.perf_counter()
-        rows = client(build_statement())
+        try:
+            rows = client(build_statement())
+        except (RuntimeError, psycopg.Error) as error:
+            print(f"{query['id']} failed: {error}", file=sys.stderr)
+            return Sample(query["id"], query["class"], query["shape"], math.inf, 0)
         seconds = time.perf_counter() - start_time
         link_bytes = subtract_counts(deployment.network.read_sent_bytes(), bytes_before)
         if dialect and query["class"] == "marginal":
