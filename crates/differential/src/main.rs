@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::{Args, Parser, Subcommand};
 use cutwise_differential::{
@@ -46,10 +46,10 @@ struct RunOptions {
     /// Makes operators spill in every scenario, instead of in every fourth.
     #[arg(long)]
     force_spilling: bool,
-    /// Receives a sqllogictest file for each shrunk difference.
+    /// Receives a sqllogictest file for each difference so far.
     #[arg(long, default_value = "target/differential")]
     output_directory: PathBuf,
-    /// The number of differences to shrink, not counting unsupported SQL.
+    /// How many wrong answers to shrink, and how many errors of each SQLSTATE but `0A000`.
     #[arg(long, default_value_t = 10)]
     max_files: usize,
 }
@@ -57,8 +57,18 @@ struct RunOptions {
 struct Run {
     options: RunOptions,
     next_seed: AtomicU64,
-    file_count: AtomicUsize,
+    /// The error of each shrunk difference, or `None` for a wrong answer.
+    file_states: Mutex<Vec<Option<SqlState>>>,
     tally: Mutex<Tally>,
+}
+
+impl Run {
+    fn reserve_file(&self, difference: &Difference) -> bool {
+        let mut states = self.file_states.lock().expect("no worker panicked");
+        let state = difference.get_error_state();
+        states.push(state);
+        states.iter().filter(|&&other| other == state).count() <= self.options.max_files
+    }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -80,7 +90,7 @@ fn compare_scenarios(dsn: &str, options: RunOptions) -> anyhow::Result<()> {
     let run = Run {
         options,
         next_seed: first_seed.into(),
-        file_count: 0.into(),
+        file_states: Mutex::default(),
         tally: Mutex::default(),
     };
     std::thread::scope(|scope| {
@@ -120,9 +130,7 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
                 Ok(_) => println!("{name}: wrong answer"),
                 Err(error) => println!("{name}: {:?} {error}", error.state),
             }
-            if !is_unsupported(&difference)
-                && run.file_count.fetch_add(1, Ordering::Relaxed) < run.options.max_files
-            {
+            if !is_unsupported(&difference) && run.reserve_file(&difference) {
                 let (scenario, difference) = shrink_difference(&scenario, difference, &mut oracle);
                 let path = run.options.output_directory.join(name + ".slt");
                 std::fs::write(path, format_logic_test(&scenario, &difference))?;

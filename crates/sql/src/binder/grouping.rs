@@ -342,10 +342,13 @@ impl Binder<'_> {
         aggregate: &mut Aggregate,
     ) -> Result<Option<(cutwise_algebra::RelationId, Plan)>> {
         if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
-            let may_vary = depends_on_row_order(&aggregate.input);
-            return may_vary
-                .then(|| self.factory.extract_relation(&mut aggregate.input))
-                .transpose();
+            if !depends_on_row_order(&aggregate.input) {
+                return Ok(None);
+            }
+            // Decorrelation adds columns to a join, but those of a relation correspond by position.
+            let columns = cutwise_algebra::pass_fields(aggregate.input.get_fields());
+            aggregate.input = std::mem::take(&mut aggregate.input).project(columns);
+            return self.factory.extract_relation(&mut aggregate.input).map(Some);
         }
         let value = self.factory.copy_plan(&Plan::Aggregate(Box::new(aggregate.clone())))?;
         let (id, fields) =
