@@ -112,14 +112,22 @@ impl LocalContext {
         byte_count: usize,
     ) -> bool {
         byte_count <= self.resources.limits.table_bytes
-            && (byte_count <= reservation.get_byte_count()
-                || (self.resources.memory)
-                    .wait_for_admission(byte_count - reservation.get_byte_count(), &|| {
-                        self.check_cancellation()
-                    })
-                    .and_then(|()| reservation.resize(2 * byte_count))
-                    .is_ok())
-            && reservation.resize(byte_count).is_ok()
+            && self.try_resize_reservation(reservation, byte_count, byte_count)
+    }
+
+    /// Returns false instead of growing `reservation` until under `spare_bytes` are free.
+    pub(crate) fn try_resize_reservation(
+        &self,
+        reservation: &mut Reservation,
+        byte_count: usize,
+        spare_bytes: usize,
+    ) -> bool {
+        match byte_count.checked_sub(reservation.get_byte_count()) {
+            Some(growth @ 1..) => {
+                reservation.try_grow(growth, spare_bytes, &|| self.check_cancellation())
+            }
+            _ => reservation.resize(byte_count).is_ok(),
+        }
     }
 
     pub(crate) fn report_progress(&self, row_count: usize) {

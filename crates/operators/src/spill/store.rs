@@ -326,10 +326,10 @@ impl RowStore<'_> {
         if resources.resident_runs.get_used_bytes() > resources.limits.resident_bytes {
             return None;
         }
-        let headroom_bytes = 2 * resources.limits.table_bytes;
-        let mut reservation = resources.memory.reserve(byte_count + headroom_bytes).ok()?;
-        reservation.shrink(headroom_bytes);
-        Some([reservation, quota])
+        let mut reservation = resources.memory.create_reservation();
+        self.context
+            .try_resize_reservation(&mut reservation, byte_count, 2 * resources.limits.table_bytes)
+            .then_some([reservation, quota])
     }
 
     fn spill_bytes(&mut self, bytes: &[u8]) -> std::io::Result<()> {

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::cores::{CoreQueue, Priority};
 use self::preemption::PreemptionSwitch;
-pub(crate) use self::preemption::{can_block_thread, hold_token, run_without_core};
+pub(crate) use self::preemption::{can_block_thread, hold_guard, run_without_core};
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
 use self::scope::ComputationScope;
 pub use self::scope::{
@@ -199,30 +199,6 @@ mod tests {
         let holder = scheduler.spawn_computation(Box::new(|| drop(reservation)));
         tokio::try_join!(waiter, holder).unwrap();
         assert_eq!(outcome.await.unwrap(), Ok(()));
-    }
-
-    #[tokio::test]
-    async fn large_computations_take_turns_while_memory_is_short() {
-        static RUNNING_COUNT: AtomicUsize = AtomicUsize::new(0);
-        static HAS_WAITER: AtomicBool = AtomicBool::new(false);
-        let budget = crate::MemoryBudget::new(1000);
-        let _reservation = budget.open_account().reserve(500).unwrap();
-        let tasks = [(); 5].map(|()| {
-            let budget = budget.open_subaccount();
-            tokio::spawn(run_compute(move || {
-                budget.wait_for_admission(100, &|| {
-                    HAS_WAITER.store(true, SeqCst);
-                    Ok(())
-                })?;
-                let count = RUNNING_COUNT.fetch_add(1, SeqCst) + 1;
-                spin_until(&HAS_WAITER);
-                RUNNING_COUNT.fetch_sub(1, SeqCst);
-                Ok(count)
-            }))
-        });
-        for task in tasks {
-            assert!(task.await.unwrap().unwrap() <= 3);
-        }
     }
 
     #[tokio::test]

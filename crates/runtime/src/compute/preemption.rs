@@ -1,9 +1,9 @@
 //! Suspends the thread of a computation at the points that the computation chooses.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
-use cutwise_types::Result;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
@@ -17,8 +17,8 @@ struct State {
     resumption: Condvar,
     /// Whether the computation is in [`run_without_core`].
     is_blocked: watch::Sender<bool>,
-    /// See [`hold_token`].
-    token: OnceLock<Arc<()>>,
+    /// See [`hold_guard`].
+    guard: OnceLock<Box<dyn Any + Send + Sync>>,
 }
 
 /// Dropping it resumes the computation, so that a cancelled one can end.
@@ -66,16 +66,14 @@ pub(crate) fn can_block_thread() -> bool {
     CURRENT_STATE.with_borrow(Option::is_some)
 }
 
-/// Keeps the result of `acquire` until this computation ends. Does nothing if it has one already,
+/// Keeps the result of `create` until this computation ends. Does nothing if it has one already,
 /// or cannot block its thread.
-pub(crate) fn hold_token(acquire: impl FnOnce() -> Result<Arc<()>>) -> Result<()> {
-    if let Some(state) = CURRENT_STATE.with_borrow(Clone::clone)
-        && state.token.get().is_none()
-    {
-        let token = acquire()?;
-        state.token.get_or_init(|| token);
-    }
-    Ok(())
+pub(crate) fn hold_guard<T: Any + Send + Sync>(create: impl FnOnce() -> T) {
+    CURRENT_STATE.with_borrow(|state| {
+        if let Some(state) = state {
+            state.guard.get_or_init(|| Box::new(create()));
+        }
+    });
 }
 
 /// Runs `wait`, which mostly sleeps, while other computations have this one's core.
