@@ -21,6 +21,7 @@ use tracing::level_filters::LevelFilter;
 use crate::addresses::{ListenAddresses, LoopbackConnector};
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition};
 use crate::credentials::read_roles;
+use crate::memory_limit::choose_default_memory_limit;
 use crate::process::{
     ignore_hangup_signal, initialize_logging, raise_file_limit, run_async,
     watch_termination_signals,
@@ -64,9 +65,10 @@ pub struct Arguments {
     /// Delay each link by its latency_ms, for links that have no delay of their own.
     #[arg(long, env = "CUTWISE_EMULATE_LATENCY")]
     emulate_latency: bool,
-    /// The memory for queries, uncommitted writes, queued messages and caches.
-    #[arg(long, value_name = "MIB", env = "CUTWISE_MEMORY_LIMIT_MIB", default_value_t = NodeConfig::DEFAULT_MEMORY_LIMIT_BYTES >> 20)]
-    memory_limit_mib: usize,
+    /// The memory for queries, uncommitted writes, queued messages and caches [default: 2048, or
+    /// 60% of the machine's or the control group's memory if that is less].
+    #[arg(long, value_name = "MIB", env = "CUTWISE_MEMORY_LIMIT_MIB")]
+    memory_limit_mib: Option<usize>,
     /// The most queries that this node coordinates at once.
     #[arg(long, value_name = "COUNT", env = "CUTWISE_MAX_QUERIES", default_value_t = AdmissionLimits::DEFAULT.max_query_count as u16)]
     max_queries: u16,
@@ -132,7 +134,9 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     let config = NodeConfig {
         authority_fingerprint: credentials.compute_authority_fingerprint(),
         adopted_cluster_id: arguments.adopt_data_dir,
-        memory_limit_bytes: arguments.memory_limit_mib.saturating_mul(1 << 20),
+        memory_limit_bytes: arguments
+            .memory_limit_mib
+            .map_or_else(choose_default_memory_limit, |mib| mib.saturating_mul(1 << 20)),
         admission_limits: AdmissionLimits {
             max_query_count: arguments.max_queries.into(),
             guaranteed_queries_per_minute: arguments.guaranteed_query_rate,
