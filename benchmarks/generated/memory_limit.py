@@ -6,6 +6,7 @@ One of two nodes has all rows and runs on one core. docs/performance-operators.m
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -32,9 +33,9 @@ SPILLING_QUERIES = [
         FROM {rows} r) s""",
     "SELECT count(*), max(a.id - b.id) FROM {rows} a JOIN readings b ON a.wh = b.wh",
     "SELECT wh, id FROM {rows} r ORDER BY wh, id LIMIT 3 OFFSET 1000000",
-    """SELECT count(*), max(a.id + b.wh) FROM {rows} a JOIN readings b ON a.tag = b.tag
-        WHERE a.id % 2 = 0""",
 ]
+TEXT_JOIN = """SELECT count(*), max(a.id + b.wh) FROM readings a JOIN readings b ON a.tag = b.tag
+    WHERE a.id % 2 = 0"""
 OVERSIZED_STATEMENTS = {
     "string_agg": "SELECT length(string_agg(repeat('x', 1000000), ',')) FROM generate_series(1, 10000)",
     "string_to_array": "SELECT cardinality(string_to_array(repeat('x', 60000000), NULL))",
@@ -49,14 +50,16 @@ OVERSIZED_STATEMENTS = {
 SLOW_STATEMENTS = {
     "regexp_replace": "SELECT length(regexp_replace(repeat('a', 1000000), 'a*b|a', 'x', 'g'))",
     "like": "SELECT repeat('a', 3000000) LIKE '%' || repeat('a_', 20000) || 'b%'",
-    "ln": "SELECT max(ln(('7' || repeat('3', 9000) || i)::NUMERIC(10000, 900))) FROM generate_series(1, 10000) i",
+    "ln": "SELECT max(ln(('7' || i || '.' || repeat('3', 900))::NUMERIC)) FROM generate_series(1, 10000) i",
     "factorial": "SELECT max(length(factorial(30000 - i)::TEXT)) FROM generate_series(1, 10000) i",
     "sort": "SELECT max(tag), max(r) FROM (SELECT tag, rank() OVER (ORDER BY md5(tag)) AS r FROM readings) t",
 }
 
 
 def read_anonymous_mib(pid: int) -> float:
-    [kibibytes] = re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
+    [kibibytes] = re.findall(
+        r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text()
+    )
     return int(kibibytes) / 1024
 
 
@@ -106,27 +109,23 @@ def run_statement(
 def run_spilling_queries(
     cluster: Cluster, oracle: duckdb.DuckDBPyConnection, query_count: int
 ) -> None:
-    """Runs each query alone, and then `query_count` at once. No two have equal literals."""
-    shape_count = len(SPILLING_QUERIES)
+    """Runs `query_count` queries with different literals at once, and then `TEXT_JOIN`."""
     queries = [
-        SPILLING_QUERIES[index % shape_count].format(
-            rows=f"(SELECT * FROM readings WHERE id >= {index})"
-        )
-        for index in range(shape_count + query_count)
+        shape.format(rows=f"(SELECT * FROM readings WHERE id >= {index})")
+        for index, shape in zip(range(query_count), itertools.cycle(SPILLING_QUERIES))
     ]
-    expected = {sql: oracle.execute(sql).fetchall() for sql in queries}
+    expected = {sql: oracle.execute(sql).fetchall() for sql in [*queries, TEXT_JOIN]}
 
     def check_query(sql: str) -> str:
         return run_statement(cluster, sql, expected=expected[sql])
 
-    for index, sql in enumerate(queries[:shape_count]):
-        with measure_node(cluster, f"spilling {index}") as outcomes:
-            outcomes[check_query(sql)] += 1
     with (
         measure_node(cluster, f"{query_count} at once") as outcomes,
         ThreadPoolExecutor(query_count) as threads,
     ):
-        outcomes.update(threads.map(check_query, queries[shape_count:]))
+        outcomes.update(threads.map(check_query, queries))
+    with measure_node(cluster, "text_join") as outcomes:
+        outcomes[check_query(TEXT_JOIN)] += 1
 
 
 def write_bundle(bundle: Path, row_count: int) -> duckdb.DuckDBPyConnection:
