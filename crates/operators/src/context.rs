@@ -116,7 +116,7 @@ impl LocalContext {
     }
 
     /// Returns false instead of growing `reservation` until under `spare_bytes` are free.
-    pub(crate) fn try_resize_reservation(
+    pub fn try_resize_reservation(
         &self,
         reservation: &mut Reservation,
         byte_count: usize,

@@ -16,6 +16,9 @@ use crate::exchange::estimate_encoded_bytes;
 
 /// Work on fewer rows than this takes less time than a switch to a compute thread.
 const INLINE_ROW_COUNT: usize = 256;
+/// An aggregate has read its whole input when it outputs its groups, so deferring it would repeat
+/// all its work. A pipeline with one is therefore held up to this many times the usual bytes.
+const HELD_AGGREGATE_FACTOR: usize = 4;
 
 pub(crate) type StageOutputs = BTreeMap<StageId, StageOutput>;
 
@@ -41,7 +44,8 @@ impl From<Relation> for StageOutput {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Overflow {
     Hold,
-    /// The consumers run the pipeline themselves, unless it has an operator that blocks.
+    /// The consumers run the pipeline themselves, unless it has an operator that blocks. They also
+    /// do so if memory is short.
     Defer,
     /// Once the encoded rows also exceed `byte_limit`, they are only counted.
     Measure {
@@ -135,7 +139,7 @@ impl Pipeline {
     pub fn compute_output(
         self: &Arc<Self>,
         overflow: Overflow,
-        max_held_bytes: usize,
+        mut max_held_bytes: usize,
         context: &LocalContext,
     ) -> Result<StageOutput> {
         let context = &self.create_context(context);
@@ -143,6 +147,11 @@ impl Pipeline {
             overflow == Overflow::Hold || (overflow == Overflow::Defer && self.is_blocking());
         if is_held || self.is_reference() {
             return Ok(execute_local(&self.plan, context)?.into());
+        }
+        if overflow == Overflow::Defer
+            && self.plan.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
+        {
+            max_held_bytes *= HELD_AGGREGATE_FACTOR;
         }
         let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
         let (mut size, mut measured_count) = (ExchangeSize::default(), 0);
@@ -164,6 +173,11 @@ impl Pipeline {
             }
             // The chunks and their concatenation exist at the same time.
             let held_bytes = if is_discarded { 0 } else { 2 * byte_count };
+            if overflow == Overflow::Defer
+                && !context.try_resize_reservation(&mut reservation, held_bytes, held_bytes)
+            {
+                return Ok(ControlFlow::Break(()));
+            }
             context.resize_reservation(&mut reservation, held_bytes).map(ControlFlow::Continue)
         })?;
         let mut output = StageOutput::from(Relation::empty(self.plan.get_fields()));
@@ -185,4 +199,33 @@ fn rename_output(plan: Plan, fields: &[Field]) -> Plan {
     let columns = fields.iter().zip(plan.get_fields()).map(|(new, old)| (new.id, old.to_expr()));
     let columns = columns.collect();
     plan.project(columns)
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_expression::ColumnId;
+    use cutwise_operators::NodeResources;
+    use cutwise_types::{DataType, NodeId, Value};
+
+    use super::*;
+
+    #[test]
+    fn an_optional_aggregate_is_deferred_later_than_its_input() {
+        let field = Field::new(ColumnId(0), DataType::BigInt);
+        let rows = (0..1000).map(|value| vec![Value::Integer(value)]).collect();
+        let values = Plan::Values { fields: vec![field.clone()], rows };
+        let mut groups = values.clone().aggregate(vec![(field.id, field.to_expr())], Vec::new());
+        let Plan::Aggregate(aggregate) = &mut groups else { unreachable!() };
+        aggregate.is_optional = true;
+        let context = LocalContext::new(NodeId(0), "s000", NodeResources::default());
+        for (plan, max_held_bytes, is_deferred) in
+            [(&values, 4000, true), (&groups, 4000, false), (&groups, 1000, true)]
+        {
+            let pipeline = Arc::new(Pipeline::bind_inputs(plan.clone(), &StageOutputs::new()));
+            let output =
+                pipeline.compute_output(Overflow::Defer, max_held_bytes, &context).unwrap();
+            assert_eq!(output.deferred.is_some(), is_deferred);
+            assert_eq!(output.rows.row_count(), if is_deferred { 0 } else { 1000 });
+        }
+    }
 }
