@@ -4,6 +4,7 @@
 //! exist one chunk at a time. A join without keys is the case of one key that all rows share.
 //! If the smaller input is too large, both are partitioned by hash, and each pair is joined.
 
+mod batch_search;
 mod estimate;
 mod pair_limit;
 mod payload;

@@ -10,7 +10,7 @@ use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, ColumnData, Error, NULL_INDEX, Result, SqlState, find_set_indexes};
 
 use super::payload::Payload;
-use super::range_index::{Cursor, RANGE_INDEX_BYTES_PER_ROW, RangeIndex};
+use super::range_index::{Cursor, RANGE_INDEX_BYTES_PER_ROW, RangeIndex, SEARCH_BATCH_LENGTH};
 use super::residual::{Residual, ResidualInputs};
 use super::{JoinTable, Side};
 use crate::LocalContext;
@@ -188,14 +188,20 @@ impl<'a> Prober<'a> {
             ranges.encode_bounds(&self.columns[self.build_side.get_opposite() as usize], chunk);
         let mut quota = if is_existential && !is_build_left { 1 } else { usize::MAX };
         let (mut pairs, mut unfinished) = (Pairs::default(), Vec::new());
-        for &row in probe_rows {
-            if is_existential && is_build_left {
-                ranges.skip_matched_rows(key_ids[row as usize], &self.is_build_matched);
+        for rows in probe_rows.chunks(SEARCH_BATCH_LENGTH) {
+            for mut cursor in ranges.open_cursors(rows, key_ids, &bounds) {
+                let row = cursor.probe_row;
+                if is_existential && is_build_left {
+                    ranges.skip_matched_rows(
+                        &mut cursor,
+                        key_ids[row as usize],
+                        &self.is_build_matched,
+                    );
+                }
+                let candidates = std::iter::from_fn(|| ranges.take_candidate(&mut cursor, &bounds));
+                try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
+                unfinished.extend(Some(cursor).filter(Cursor::has_entries));
             }
-            let mut cursor = ranges.open_cursor(row, key_ids[row as usize], &bounds);
-            let candidates = std::iter::from_fn(|| ranges.take_candidate(&mut cursor, &bounds));
-            try_continue!(self.add_pairs(chunk, row, candidates.take(quota), &mut pairs, sink));
-            unfinished.extend(Some(cursor).filter(Cursor::has_entries));
         }
         loop {
             try_continue!(self.match_pairs(chunk, std::mem::take(&mut pairs), sink));

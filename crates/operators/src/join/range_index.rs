@@ -12,27 +12,37 @@ use cutwise_expression::{ColumnId, Expr, evaluate};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, ColumnData, DataType, Value};
 
+use super::batch_search::{Search, find_partition_points};
 use super::residual::ResidualInputs;
 use crate::relation::take_indexes;
 
 pub(super) const RANGE_INDEX_BYTES_PER_ROW: usize = 48;
+/// The entries that this many searches read are still in the first-level cache afterwards.
+pub(super) const SEARCH_BATCH_LENGTH: usize = 64;
 
 pub(super) struct RangeIndex<'a> {
     /// Codes are negated where necessary, so that this bounds `sort_codes` from above.
     upper: RangeCondition<'a>,
-    /// Bounds `sort_codes` from below, or `end_codes` if there are any.
+    /// Bounds `sort_codes` from below, or the end codes if the index `has_end_codes`.
     lower: Option<RangeCondition<'a>>,
     /// The entries of key `i` are `offsets[i]..offsets[i + 1]`.
     offsets: Vec<u32>,
-    rows: Vec<u32>,
+    has_end_codes: bool,
     sort_codes: Vec<i64>,
-    end_codes: Vec<i64>,
-    /// One past the latest earlier entry of the key that has a greater end code.
-    skip_targets: Vec<u32>,
+    entries: Vec<Entry>,
     /// For each key, the result of its latest search. Probe rows are often in time order.
     hints: Vec<Cursor>,
     /// For each key, the first entry that may still be a candidate.
     first_entries: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// `i64::MAX` in an index without end codes.
+    end_code: i64,
+    row: u32,
+    /// One past the latest earlier entry of the key that has a greater end code.
+    skip_target: u32,
 }
 
 /// The entries that remain to be tested for a probe row.
@@ -102,16 +112,24 @@ impl<'a> RangeIndex<'a> {
                 && !lower.accepts_null
                 && !upper.accepts_null
         };
-        let (mut end_codes, mut skip_targets) = (Vec::new(), Vec::<u32>::new());
-        if let Some(lower) = lower.filter(|lower| !bounds_sort_codes(lower)) {
-            end_codes = take_indexes(&encode_values(&lower, false)?, &rows);
+        let mut entries = Vec::from_iter(rows.iter().map(|&row| Entry {
+            end_code: i64::MAX,
+            row,
+            skip_target: 0,
+        }));
+        let end_condition = lower.filter(|lower| !bounds_sort_codes(lower));
+        if let Some(condition) = &end_condition {
+            let end_codes = encode_values(condition, false)?;
+            entries.iter_mut().for_each(|entry| entry.end_code = end_codes[entry.row as usize]);
             for group in groups() {
-                for entry in group.clone() {
-                    let mut target = entry;
-                    while target > group.start && end_codes[target - 1] <= end_codes[entry] {
-                        target = skip_targets[target - 1] as usize;
+                for index in group.clone() {
+                    let mut target = index;
+                    while target > group.start
+                        && entries[target - 1].end_code <= entries[index].end_code
+                    {
+                        target = entries[target - 1].skip_target as usize;
                     }
-                    skip_targets.push(target as u32);
+                    entries[index].skip_target = target as u32;
                 }
             }
         }
@@ -121,10 +139,9 @@ impl<'a> RangeIndex<'a> {
             upper,
             lower,
             offsets,
-            rows,
+            has_end_codes: end_condition.is_some(),
             sort_codes,
-            end_codes,
-            skip_targets,
+            entries,
             hints,
             first_entries,
         })
@@ -153,38 +170,37 @@ impl<'a> RangeIndex<'a> {
         })
     }
 
-    #[inline]
-    pub fn open_cursor(&mut self, probe_row: u32, key_id: u32, bounds: &[Vec<i64>; 2]) -> Cursor {
-        let key = key_id as usize;
-        let (lower, upper) = (bounds[0][probe_row as usize], bounds[1][probe_row as usize]);
-        let (mut start, hint) = (self.first_entries[key], self.hints[key]);
-        let end =
-            self.find_partition_point(start, self.offsets[key + 1], hint.end, |code| code <= upper);
-        if self.lower.is_some() && self.end_codes.is_empty() {
-            start = self.find_partition_point(start, end, hint.start, |code| code < lower);
-        }
-        self.hints[key] = Cursor { probe_row, start, end };
-        self.hints[key]
-    }
-
-    /// Tries the entries around `hint` before the whole range.
-    #[inline]
-    fn find_partition_point(
-        &self,
-        start: u32,
-        end: u32,
-        hint: u32,
-        is_before: impl Fn(i64) -> bool,
-    ) -> u32 {
-        const HINTED_ENTRY_COUNT: u32 = 4;
-        let test_entry = |entry: u32| is_before(self.sort_codes[entry as usize]);
-        let mut low = hint.max(start).min(end);
-        let mut high = end.min(low + HINTED_ENTRY_COUNT);
-        if (low > start && !test_entry(low - 1)) | (high < end && test_entry(high)) {
-            (low, high) = (start, end);
-        }
-        low + self.sort_codes[low as usize..high as usize].partition_point(|&code| is_before(code))
-            as u32
+    /// Returns a cursor for each of `probe_rows`, which index `key_ids` and `bounds`.
+    pub fn open_cursors(
+        &mut self,
+        probe_rows: &[u32],
+        key_ids: &[u32],
+        [lower_bounds, upper_bounds]: &[Vec<i64>; 2],
+    ) -> Vec<Cursor> {
+        let rows = || probe_rows.iter().map(|&row| (row as usize, key_ids[row as usize] as usize));
+        let mut searches = Vec::from_iter(rows().map(|(row, key)| Search {
+            bound: upper_bounds[row],
+            start: self.offsets[key],
+            end: self.offsets[key + 1],
+            hint: self.hints[key].end,
+        }));
+        let ends = find_partition_points(&self.sort_codes, &searches, |code, upper| code <= upper);
+        let starts = if self.lower.is_some() && !self.has_end_codes {
+            for (search, (row, key)) in searches.iter_mut().zip(rows()) {
+                (search.bound, search.hint) = (lower_bounds[row], self.hints[key].start);
+            }
+            find_partition_points(&self.sort_codes, &searches, |code, lower| code < lower)
+        } else {
+            searches.iter().map(|search| search.start).collect()
+        };
+        // Reading all first candidates here overlaps their cache misses.
+        let candidates = ends.iter().map(|&end| self.entries[end.saturating_sub(1) as usize].row);
+        std::hint::black_box(candidates.fold(0, u32::wrapping_add));
+        let cursors = rows().zip(starts).zip(ends).map(|(((row, key), start), end)| {
+            self.hints[key] = Cursor { probe_row: row as u32, start, end };
+            self.hints[key]
+        });
+        cursors.collect()
     }
 
     /// Advances `cursor` to its next candidate, and returns that build row.
@@ -192,23 +208,24 @@ impl<'a> RangeIndex<'a> {
     pub fn take_candidate(&self, cursor: &mut Cursor, bounds: &[Vec<i64>; 2]) -> Option<u32> {
         let lower = bounds[0][cursor.probe_row as usize];
         while cursor.end > cursor.start {
-            let entry = cursor.end as usize - 1;
-            if self.end_codes.get(entry).is_none_or(|&code| code >= lower) {
+            let entry = self.entries[cursor.end as usize - 1];
+            if entry.end_code >= lower {
                 cursor.end -= 1;
-                return Some(self.rows[entry]);
+                return Some(entry.row);
             }
-            cursor.end = self.skip_targets[entry];
+            cursor.end = entry.skip_target;
         }
         None
     }
 
-    /// Excludes from later searches the first entries of a key, as far as their rows are matched.
-    pub fn skip_matched_rows(&mut self, key_id: u32, is_matched: &[bool]) {
+    /// Excludes from `cursor` the first entries of its key, as far as their rows are matched.
+    pub fn skip_matched_rows(&mut self, cursor: &mut Cursor, key_id: u32, is_matched: &[bool]) {
         let (first, end) =
             (&mut self.first_entries[key_id as usize], self.offsets[key_id as usize + 1]);
-        while *first < end && is_matched[self.rows[*first as usize] as usize] {
+        while *first < end && is_matched[self.entries[*first as usize].row as usize] {
             *first += 1;
         }
+        cursor.start = cursor.start.max(*first);
     }
 }
 
