@@ -16,6 +16,8 @@ use crate::Node;
 /// Work that is repeated for each model whose rows have changed.
 struct Upkeep {
     interval: Duration,
+    /// Replaces `interval` while a model keeps changing.
+    busy_interval: Duration,
     /// A run is followed by a pause of this many times its duration, even if it failed.
     pause_factor: u32,
     refresh: fn(&SectionStore, ModelFragment<'_>, &Node) -> Result<()>,
@@ -23,6 +25,7 @@ struct Upkeep {
 
 const FILE_UPKEEP: Upkeep = Upkeep {
     interval: Duration::from_secs(10),
+    busy_interval: Duration::from_secs(10),
     pause_factor: 10,
     refresh: |sections, fragment, node| {
         sections
@@ -31,6 +34,7 @@ const FILE_UPKEEP: Upkeep = Upkeep {
 };
 const SUMMARY_UPKEEP: Upkeep = Upkeep {
     interval: Duration::from_secs(1),
+    busy_interval: Duration::from_millis(200),
     pause_factor: 2,
     refresh: |sections, fragment, _| sections.refresh_summaries(fragment),
 };
@@ -54,7 +58,7 @@ pub async fn maintain_model_sections(node: Node, cache: Arc<InferenceCache>) {
 async fn run_upkeep(upkeep: Upkeep, node: &Node, cache: &Arc<InferenceCache>) {
     let (mut next_run_times, mut refreshed_versions) = (BTreeMap::new(), BTreeMap::new());
     loop {
-        sleep(upkeep.interval).await;
+        sleep(if next_run_times.is_empty() { upkeep.interval } else { upkeep.busy_interval }).await;
         let (own_id, catalog) = (node.get_id(), node.catalog.get_snapshot());
         next_run_times.retain(|_, time| *time > Instant::now());
         refreshed_versions.retain(|&(_, table), _| catalog.get_table_by_id(table).is_some());

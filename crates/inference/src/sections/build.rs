@@ -19,6 +19,7 @@ use super::file::{Extent, FileContent, FileWriter, read_footer};
 use super::graph::{FactorGraph, GraphBuilder};
 use super::key_map::{KeyMap, KeyMapWriter};
 use super::partition::{Partition, partition_factors};
+use super::summaries::ChangedSummaries;
 use super::validation::{ComparedRows, identify_part};
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
@@ -57,13 +58,21 @@ pub struct SectionFile {
     /// Covers the checksums of all extents.
     pub version: Version,
     pub compared_rows: Mutex<ComparedRows>,
+    /// Of [`Attempt::FIRST`].
+    pub changed_summaries: ChangedSummaries,
 }
 
 impl SectionFile {
     pub fn open(content: FileContent) -> Result<Self> {
         let (footer, footer_bytes) = read_footer(&content)?;
         let version = Version::from_content(&footer_bytes);
-        Ok(Self { content, footer, version, compared_rows: Mutex::default() })
+        Ok(Self {
+            content,
+            footer,
+            version,
+            compared_rows: Mutex::default(),
+            changed_summaries: ChangedSummaries::default(),
+        })
     }
 
     pub fn build(

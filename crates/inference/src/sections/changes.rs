@@ -32,7 +32,7 @@ pub struct SectionChange {
     deleted_row_ids: Vec<u64>,
     /// A run joins the section of its `factor_id`, so a factor is never in two sections.
     added_runs: Vec<u8>,
-    /// The variables that join the boundary, because an added row or another node has them.
+    /// The variables that join the boundary, because another section or node may have them.
     opened_codes: BTreeSet<KeyCode>,
 }
 
@@ -76,43 +76,61 @@ impl<W: Weight> SectionedFragment<W> {
             changes.entry(section).or_default().deleted_row_ids.push(row_id);
         }
         let snapshot = &fragment.snapshot.select_row_ids(&(row_ids - &footer.row_ids));
+        let mut added_codes = Vec::new();
         ModelFragment { snapshot, ..fragment }.visit_runs(|run| {
             let section = factor_sections.find_range(run.factor_id)?;
-            let SectionChange { added_runs, opened_codes, .. } =
-                changes.entry(section).or_default();
+            let added_runs = &mut changes.entry(section).or_default().added_runs;
             let previous_length = added_runs.len();
             run.encode_into(added_runs);
-            opened_codes.extend(run.names.iter().map(|name| compute_text_code(name)));
+            added_codes
+                .extend(run.names.iter().map(|name| (compute_text_code(name), Some(section))));
             self.reservation.grow(2 * (added_runs.len() - previous_length))
         })?;
-        let added_codes = changes.values().flat_map(|change| &change.opened_codes);
-        for code in added_codes.chain(shared_codes).copied().sorted_unstable() {
-            if let Some(section) = variable_sections.find_exact(code)? {
-                changes.entry(section).or_default().opened_codes.insert(code);
+        // `None` stands for another node, and for the unknown sections of a new or boundary variable.
+        added_codes.extend(shared_codes.iter().map(|&code| (code, None)));
+        added_codes.sort_unstable();
+        for uses in added_codes.chunk_by(|left, right| left.0 == right.0) {
+            let code = uses[0].0;
+            let sections =
+                uses.iter().map(|entry| entry.1).chain([variable_sections.find_exact(code)?]);
+            if !sections.clone().all_equal() {
+                for section in sections.flatten() {
+                    changes.entry(section).or_default().opened_codes.insert(code);
+                }
             }
         }
         Ok(())
     }
 
-    /// Returns the summaries of the changed sections, and takes them from `known` where possible.
+    /// Returns the summaries that the file lacks, by section. Takes them from `known` where possible,
+    /// and leaves only them there.
+    pub(super) fn summarize_changes(
+        &self,
+        known: &ChangedSummaries,
+        memory: &MemoryBudget,
+    ) -> Result<BTreeMap<u32, Bytes>> {
+        let sections = (0..).zip(&self.file.footer.sections).filter(|(section, layout)| {
+            self.attempt != Attempt::FIRST
+                || layout.summary.is_none()
+                || self.changes.contains_key(section)
+        });
+        known.replace_summaries(
+            sections.map(|(section, _)| (section, self.identify_section(section))),
+            |section| Ok(encode_summary(&self.compile_forest(section, memory)?)),
+        )
+    }
+
     pub(super) fn load_summaries(
         &mut self,
         known: &ChangedSummaries,
         memory: &MemoryBudget,
-    ) -> Result<ChangedSummaries> {
-        let mut changed = ChangedSummaries::new();
+    ) -> Result<()> {
+        let mut changed = self.summarize_changes(known, memory)?;
         for (section, layout) in (0..).zip(&self.file.footer.sections) {
-            let is_unchanged =
-                self.attempt == Attempt::FIRST && !self.changes.contains_key(&section);
-            let summary = if let Some(extent) = layout.summary.as_ref().filter(|_| is_unchanged) {
-                extent.read_bytes(&self.file.content)?
-            } else {
-                let version = self.identify_section(section);
-                let summary = match known.get(&version) {
-                    Some(summary) => summary.clone(),
-                    None => encode_summary(&self.compile_forest(section, memory)?),
-                };
-                changed.entry(version).or_insert(summary).clone()
+            let summary = match (changed.remove(&section), &layout.summary) {
+                (Some(summary), _) => summary,
+                (None, Some(extent)) => extent.read_bytes(&self.file.content)?,
+                (None, None) => unreachable!("a section without a summary counts as changed"),
             };
             let model = decode_message::<ResidualUpdate>(&summary)?
                 .apply::<W>(None, self.attempt.precision)?;
@@ -120,7 +138,7 @@ impl<W: Weight> SectionedFragment<W> {
             self.summaries.push(model);
             self.summary_versions.push(Version::from_content(&summary));
         }
-        Ok(changed)
+        Ok(())
     }
 
     /// Identifies the summaries.

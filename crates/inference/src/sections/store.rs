@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::SectionedFragment;
 use super::build::SectionFile;
 use super::file::open_content;
-use super::summaries::{ChangedSummaries, SummaryFile};
+use super::summaries::ChangedSummaries;
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
 use crate::weight::{FastWeight, Weight};
@@ -43,7 +43,6 @@ pub struct SectionStore {
 
 struct Slot {
     file: Mutex<Option<Arc<SectionFile>>>,
-    summaries: Mutex<SummaryFile>,
     /// Those of the last query. The summaries depend on them.
     shared_codes: Mutex<Option<Vec<KeyCode>>>,
     /// Queries that can use `file` do not wait for it.
@@ -70,12 +69,10 @@ impl SectionStore {
         get_latest_snapshot: impl FnOnce() -> Option<TableSnapshot>,
     ) -> Result<()> {
         let summarize_writes = |file| {
-            let shared_codes = self.get_shared_codes(fragment)?;
-            let fragment = ModelFragment { snapshot: &get_latest_snapshot()?, ..fragment };
-            let mut sections =
-                SectionedFragment::<FastWeight>::new(file, Attempt::FIRST, &[], &self.memory);
-            sections.find_changes(fragment, &shared_codes).ok()?;
-            sections.load_summaries(&ChangedSummaries::new(), &self.memory).ok()
+            if let Some(snapshot) = &get_latest_snapshot() {
+                // A query reports an invalid row.
+                self.summarize_writes(file, ModelFragment { snapshot, ..fragment }).ok();
+            }
         };
         self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_BACKGROUND, summarize_writes).map(drop)
     }
@@ -86,11 +83,21 @@ impl SectionStore {
 
     /// Summarizes the changed sections of a model that has been queried, so that no query has to.
     pub fn refresh_summaries(&self, fragment: ModelFragment<'_>) -> Result<()> {
+        if self.get_shared_codes(fragment).is_none() {
+            return Ok(());
+        }
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop)?;
+        self.summarize_writes(file.clone(), fragment)?;
+        let [_, name] = list_file_names(fragment.home, fragment.table);
+        file.changed_summaries.write_file(&*self.disk, &name)
+    }
+
+    fn summarize_writes(&self, file: Arc<SectionFile>, fragment: ModelFragment<'_>) -> Result<()> {
         let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
-        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, |_| None)?;
-        self.summarize_changes::<FastWeight>(file, fragment, &shared_codes, Attempt::FIRST, &[])?;
-        let slot = self.open_slot(fragment.home, fragment.table);
-        SummaryFile::save_summaries(&slot.summaries, &*self.disk)
+        let mut sections =
+            SectionedFragment::<FastWeight>::new(file.clone(), Attempt::FIRST, &[], &self.memory);
+        sections.find_changes(fragment, &shared_codes)?;
+        sections.summarize_changes(&file.changed_summaries, &self.memory).map(drop)
     }
 
     pub(crate) fn load_fragment<W: Weight>(
@@ -100,31 +107,16 @@ impl SectionStore {
         attempt: Attempt,
         evidence: &[(String, i32)],
     ) -> Result<SectionedFragment<W>> {
-        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, |_| None)?;
+        let file = self.get_or_build_file(fragment, ROWS_PER_CHANGE_IN_QUERY, drop)?;
         *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
             Some(shared_codes.to_vec());
-        self.summarize_changes(file, fragment, shared_codes, attempt, evidence)
-    }
-
-    fn summarize_changes<W: Weight>(
-        &self,
-        file: Arc<SectionFile>,
-        fragment: ModelFragment<'_>,
-        shared_codes: &[KeyCode],
-        attempt: Attempt,
-        evidence: &[(String, i32)],
-    ) -> Result<SectionedFragment<W>> {
         let mut sections = SectionedFragment::new(file.clone(), attempt, evidence, &self.memory);
         sections.find_changes(fragment, shared_codes)?;
-        let slot = self.open_slot(fragment.home, fragment.table);
-        let known = slot.summaries.lock().summaries.clone();
-        let changed = sections.load_summaries(&known, &self.memory)?;
-        let mut summary_file = slot.summaries.lock();
-        let is_current =
-            slot.file.lock().as_ref().is_some_and(|current| Arc::ptr_eq(current, &file));
-        if attempt == Attempt::FIRST && is_current {
-            summary_file.replace_summaries(changed);
-        }
+        let known = match attempt {
+            Attempt::FIRST => &file.changed_summaries,
+            _ => &ChangedSummaries::default(),
+        };
+        sections.load_summaries(known, &self.memory)?;
         Ok(sections)
     }
 
@@ -142,7 +134,6 @@ impl SectionStore {
         let slot = self.open_slot(home, table);
         let _lock = slot.build_lock.lock();
         *slot.file.lock() = None;
-        slot.summaries.lock().summaries = Arc::default();
         list_file_names(home, table).iter().try_for_each(|name| self.disk.remove_file(name))
     }
 
@@ -150,9 +141,12 @@ impl SectionStore {
         let read_slot = || {
             let [file_name, summary_name] = list_file_names(home, table);
             let file = open_content(&*self.disk, &file_name).and_then(SectionFile::open);
+            let file = file.map(|file| SectionFile {
+                changed_summaries: ChangedSummaries::read_file(&*self.disk, &summary_name),
+                ..file
+            });
             Arc::new(Slot {
                 file: Mutex::new(file.ok().map(Arc::new)),
-                summaries: Mutex::new(SummaryFile::open(&*self.disk, summary_name)),
                 shared_codes: Mutex::default(),
                 build_lock: Mutex::default(),
             })
@@ -164,7 +158,7 @@ impl SectionStore {
         &self,
         fragment: ModelFragment<'_>,
         rows_per_change: u64,
-        summarize_writes: impl FnOnce(Arc<SectionFile>) -> Option<ChangedSummaries>,
+        summarize_writes: impl FnOnce(Arc<SectionFile>),
     ) -> Result<Arc<SectionFile>> {
         // The row ids of an open transaction are used again, so they stay out of the file.
         let snapshot = &fragment.snapshot.select_row_range(0..FIRST_PROVISIONAL_ROW_ID);
@@ -196,10 +190,8 @@ impl SectionStore {
         match SectionFile::build(fragment, section_row_count, &*self.disk, &name, &self.memory) {
             Ok(file) => {
                 let file = Arc::new(file);
-                let summaries = summarize_writes(file.clone()).unwrap_or_default();
-                let mut summary_file = slot.summaries.lock();
+                summarize_writes(file.clone());
                 *slot.file.lock() = Some(file.clone());
-                summary_file.replace_summaries(summaries);
                 Ok(file)
             }
             Err(error) => self.disk.remove_file(&name).and(Err(error)),

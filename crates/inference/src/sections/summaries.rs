@@ -1,7 +1,6 @@
 //! Keeps the summaries of changed sections, so that neither a write nor a restart repeats them.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cutwise_disk::Disk;
@@ -14,38 +13,58 @@ use crate::wire::Version;
 /// Compiling this many sections again after a restart costs less than saving them.
 const MAX_UNSAVED_COUNT: usize = 8;
 
-/// By the version of the section.
-pub type ChangedSummaries = BTreeMap<Version, Bytes>;
+/// Concurrent queries and the background work share each summary as soon as one has compiled it.
+#[derive(Default)]
+pub struct ChangedSummaries(Mutex<State>);
 
-pub struct SummaryFile {
-    name: String,
-    pub summaries: Arc<ChangedSummaries>,
+#[derive(Default)]
+struct State {
+    /// By the version of the section.
+    summaries: BTreeMap<Version, Bytes>,
     unsaved_count: usize,
 }
 
-impl SummaryFile {
+impl ChangedSummaries {
     /// A missing or damaged file is empty.
-    pub fn open(disk: &dyn Disk, name: String) -> Self {
-        let footer = open_content(disk, &name).and_then(|content| read_footer(&content));
-        Self { name, summaries: Arc::new(footer.unwrap_or_default().0), unsaved_count: 0 }
+    pub fn read_file(disk: &dyn Disk, name: &str) -> Self {
+        let footer = open_content(disk, name).and_then(|content| read_footer(&content));
+        Self(Mutex::new(State { summaries: footer.unwrap_or_default().0, unsaved_count: 0 }))
     }
 
-    pub fn replace_summaries(&mut self, summaries: ChangedSummaries) {
-        self.unsaved_count +=
-            summaries.keys().filter(|version| !self.summaries.contains_key(version)).count();
-        self.summaries = Arc::new(summaries);
+    /// Returns the summary of each of `sections`, and calls `compile` for the missing ones. Removes
+    /// the others, unless they were added meanwhile.
+    pub fn replace_summaries(
+        &self,
+        sections: impl Iterator<Item = (u32, Version)>,
+        compile: impl Fn(u32) -> Result<Bytes>,
+    ) -> Result<BTreeMap<u32, Bytes>> {
+        let mut unused = BTreeSet::from_iter(self.0.lock().summaries.keys().copied());
+        let load_summary = |(section, version)| {
+            unused.remove(&version);
+            if let Some(summary) = self.0.lock().summaries.get(&version) {
+                return Ok((section, summary.clone()));
+            }
+            let summary = compile(section)?;
+            let mut state = self.0.lock();
+            state.summaries.insert(version, summary.clone());
+            state.unsaved_count += 1;
+            Ok((section, summary))
+        };
+        let summaries = sections.map(load_summary).collect::<Result<_>>()?;
+        self.0.lock().summaries.retain(|version, _| !unused.contains(version));
+        Ok(summaries)
     }
 
     /// Writes without the lock, because creating a file waits for the disk.
-    pub fn save_summaries(file: &Mutex<Self>, disk: &dyn Disk) -> Result<()> {
-        let mut file = file.lock();
-        if file.unsaved_count <= MAX_UNSAVED_COUNT {
+    pub fn write_file(&self, disk: &dyn Disk, name: &str) -> Result<()> {
+        let mut state = self.0.lock();
+        if state.unsaved_count <= MAX_UNSAVED_COUNT {
             return Ok(());
         }
-        file.unsaved_count = 0;
-        let (name, summaries) = (file.name.clone(), file.summaries.clone());
-        drop(file);
-        let mut writer = FileWriter::create(disk, &name)?;
+        state.unsaved_count = 0;
+        let summaries = state.summaries.clone();
+        drop(state);
+        let mut writer = FileWriter::create(disk, name)?;
         writer.append_footer(&summaries)?;
         writer.finish_file().map(drop)
     }

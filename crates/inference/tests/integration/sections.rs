@@ -138,6 +138,26 @@ fn a_section_file_outlasts_a_compaction() {
     assert_eq!(disk.read_file(&name).unwrap(), content);
 }
 
+/// A variable that joined a boundary would add clusters to the forest over the summaries.
+#[test]
+fn rewritten_factors_do_not_enlarge_the_local_stage() {
+    let (disk, rng) = (Arc::new(MemoryDisk::new()), &mut create_rng(2));
+    let factors = draw_pairwise(list_band_edges(3000, 1), rng);
+    let mut cluster = Cluster::from_model(&factors, 1, rng);
+    let run_query = |cluster: &mut Cluster| {
+        cluster.caches[0] = create_sectioned_cache(&disk, 1024);
+        (cluster.run_query(Some(&["v0"]), &[]).unwrap(), cluster.caches[0].get_used_bytes())
+    };
+    let (expected, initial_bytes) = run_query(&mut cluster);
+    for id in (1000..3000).step_by(20) {
+        cluster.delete_factor(0, id);
+        cluster.insert_rows(0, &factors[id].to_rows(id).collect_vec());
+    }
+    let (actual, byte_count) = run_query(&mut cluster);
+    assert_eq!(actual, expected);
+    assert!(byte_count < initial_bytes + 100 * 400, "{initial_bytes} bytes became {byte_count}");
+}
+
 #[test]
 fn sections_do_not_take_the_last_free_space() {
     let expected = create_chain_cluster(&Arc::default()).run_query(None, &[]).unwrap();
