@@ -14,13 +14,14 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
+use super::added_rows::AddedBlocks;
 use super::changes::{SectionChange, compile_section, encode_summary};
 use super::file::{Extent, FileContent, FileWriter, read_footer};
 use super::graph::{FactorGraph, GraphBuilder};
 use super::key_map::{KeyMap, KeyMapWriter};
 use super::partition::{Partition, partition_factors};
 use super::summaries::ChangedSummaries;
-use super::validation::{ComparedRows, identify_part};
+use super::validation::{ComparedRows, RecentRows, identify_part};
 use crate::query::Attempt;
 use crate::runs::ModelFragment;
 use crate::weight::FastWeight;
@@ -58,6 +59,9 @@ pub struct SectionFile {
     /// Covers the checksums of all extents.
     pub version: Version,
     pub compared_rows: Mutex<ComparedRows>,
+    /// `None` if an earlier process built the file.
+    pub recent_rows: Option<RecentRows>,
+    pub added_blocks: Mutex<AddedBlocks>,
     /// Of [`Attempt::FIRST`].
     pub changed_summaries: ChangedSummaries,
 }
@@ -71,6 +75,8 @@ impl SectionFile {
             footer,
             version,
             compared_rows: Mutex::default(),
+            recent_rows: None,
+            added_blocks: Mutex::default(),
             changed_summaries: ChangedSummaries::default(),
         })
     }
@@ -87,7 +93,10 @@ impl SectionFile {
         // The spill takes the file's name until it is opened, so a crash leaves no other file.
         let mut writer = FileWriter::create(disk, name)?;
         let (mut chunks, mut chunk) = (Vec::new(), Vec::new());
+        let row_ids = fragment.snapshot.list_live_row_ids();
+        let mut recent_rows = RecentRows::new(&row_ids, memory)?;
         fragment.visit_runs(|run| {
+            recent_rows.add_run(run);
             chunk.extend(builder.add_run(run)?.to_le_bytes());
             chunk.extend([0; 4]);
             let start = chunk.len();
@@ -116,7 +125,7 @@ impl SectionFile {
         let (row_sections, section_lengths) = assembler.write_row_map()?;
         let footer = Footer {
             column_indexes: fragment.column_indexes,
-            row_ids: fragment.snapshot.list_live_row_ids(),
+            row_ids,
             source_parts: fragment.snapshot.parts.iter().map(identify_part).collect(),
             sections: assembler.write_sections(&section_lengths, &boundaries)?,
             variable_sections,
@@ -124,7 +133,7 @@ impl SectionFile {
             row_sections,
         };
         assembler.writer.append_footer(&footer)?;
-        Self::open(assembler.writer.finish_file()?)
+        Ok(Self { recent_rows: Some(recent_rows), ..Self::open(assembler.writer.finish_file()?)? })
     }
 }
 

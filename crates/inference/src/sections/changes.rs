@@ -12,7 +12,6 @@ use cutwise_runtime::{
     yield_if_preempted,
 };
 use cutwise_types::{Error, Result};
-use itertools::Itertools;
 use serde::Serialize;
 
 use super::build::SectionFile;
@@ -30,7 +29,6 @@ use crate::wire::{ResidualUpdate, Version};
 pub struct SectionChange {
     /// In ascending order.
     deleted_row_ids: Vec<u64>,
-    /// A run joins the section of its `factor_id`, so a factor is never in two sections.
     added_runs: Vec<u8>,
     /// The variables that join the boundary, because another section or node may have them.
     opened_codes: BTreeSet<KeyCode>,
@@ -63,11 +61,10 @@ impl<W: Weight> SectionedFragment<W> {
         &mut self,
         fragment: ModelFragment<'_>,
         shared_codes: &[KeyCode],
+        memory: &MemoryBudget,
     ) -> Result<()> {
         let (SectionFile { content, footer, .. }, changes) = (&*self.file, &mut self.changes);
-        let [mut row_sections, mut factor_sections, mut variable_sections] =
-            [&footer.row_sections, &footer.factor_sections, &footer.variable_sections]
-                .map(|map| map.open_reader(content));
+        let mut row_sections = footer.row_sections.open_reader(content);
         let row_ids = fragment.snapshot.list_live_row_ids();
         let deleted_row_ids = &footer.row_ids - &row_ids;
         self.reservation.grow(size_of::<u64>() * deleted_row_ids.len() as usize)?;
@@ -76,27 +73,25 @@ impl<W: Weight> SectionedFragment<W> {
             changes.entry(section).or_default().deleted_row_ids.push(row_id);
         }
         let snapshot = &fragment.snapshot.select_row_ids(&(row_ids - &footer.row_ids));
-        let mut added_codes = Vec::new();
-        ModelFragment { snapshot, ..fragment }.visit_runs(|run| {
-            let section = factor_sections.find_range(run.factor_id)?;
-            let added_runs = &mut changes.entry(section).or_default().added_runs;
-            let previous_length = added_runs.len();
-            run.encode_into(added_runs);
-            added_codes
-                .extend(run.names.iter().map(|name| (compute_text_code(name), Some(section))));
-            self.reservation.grow(2 * (added_runs.len() - previous_length))
-        })?;
-        // `None` stands for another node, and for the unknown sections of a new or boundary variable.
-        added_codes.extend(shared_codes.iter().map(|&code| (code, None)));
-        added_codes.sort_unstable();
-        for uses in added_codes.chunk_by(|left, right| left.0 == right.0) {
-            let code = uses[0].0;
-            let sections =
-                uses.iter().map(|entry| entry.1).chain([variable_sections.find_exact(code)?]);
-            if !sections.clone().all_equal() {
-                for section in sections.flatten() {
-                    changes.entry(section).or_default().opened_codes.insert(code);
-                }
+        let (mut variable_map, mut variable_sections) =
+            (footer.variable_sections.open_reader(content), Vec::new());
+        for &code in shared_codes {
+            // `None` also stands for another node.
+            variable_sections.extend([(code, None), (code, variable_map.find_exact(code)?)]);
+        }
+        for rows in self.file.assign_added_rows(ModelFragment { snapshot, ..fragment }, memory)? {
+            for (section, run) in &rows.runs {
+                self.reservation.grow(2 * run.len())?;
+                changes.entry(*section).or_default().added_runs.extend(run);
+            }
+            variable_sections.extend(&rows.variable_sections);
+        }
+        variable_sections.sort();
+        variable_sections.dedup();
+        let variables = variable_sections.chunk_by(|left, right| left.0 == right.0);
+        for &(code, section) in variables.filter(|sections| sections.len() > 1).flatten() {
+            if let Some(section) = section {
+                changes.entry(section).or_default().opened_codes.insert(code);
             }
         }
         Ok(())

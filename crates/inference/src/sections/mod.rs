@@ -5,6 +5,7 @@
 //! stage is compiled from the summaries. A query compiles only the sections that have one of its
 //! variables, and a write only those that it changes. See journal/marginals-sections.md.
 
+mod added_rows;
 mod build;
 mod changes;
 mod file;

@@ -96,7 +96,7 @@ impl SectionStore {
         let Some(shared_codes) = self.get_shared_codes(fragment) else { return Ok(()) };
         let mut sections =
             SectionedFragment::<FastWeight>::new(file.clone(), Attempt::FIRST, &[], &self.memory);
-        sections.find_changes(fragment, &shared_codes)?;
+        sections.find_changes(fragment, &shared_codes, &self.memory)?;
         sections.summarize_changes(&file.changed_summaries, &self.memory).map(drop)
     }
 
@@ -111,7 +111,7 @@ impl SectionStore {
         *self.open_slot(fragment.home, fragment.table).shared_codes.lock() =
             Some(shared_codes.to_vec());
         let mut sections = SectionedFragment::new(file.clone(), attempt, evidence, &self.memory);
-        sections.find_changes(fragment, shared_codes)?;
+        sections.find_changes(fragment, shared_codes, &self.memory)?;
         let known = match attempt {
             Attempt::FIRST => &file.changed_summaries,
             _ => &ChangedSummaries::default(),

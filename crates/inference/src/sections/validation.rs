@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_runtime::{check_cancellation, encode_message, yield_if_preempted};
+use cutwise_runtime::{
+    MemoryBudget, Reservation, check_cancellation, encode_message, yield_if_preempted,
+};
 use cutwise_segment::{Part, SnapshotVersion, TableSnapshot};
 use cutwise_types::Result;
 use roaring::RoaringTreemap;
@@ -14,6 +16,41 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::build::SectionFile;
 use crate::runs::{ModelFragment, Run, decode_runs};
+
+/// At most this many rows are recent, and one in [`ROWS_PER_RECENT_ROW`].
+const MAX_RECENT_ROW_COUNT: u64 = 1 << 17;
+const ROWS_PER_RECENT_ROW: u64 = 32;
+
+/// The hashes of a file's last rows. Compactions soon merge them, and if updates wrote them, comparing
+/// them with the file would read every section.
+pub struct RecentRows {
+    first_row_id: u64,
+    /// By ascending row id.
+    hashes: Vec<(u64, u128)>,
+    _reservation: Reservation,
+}
+
+impl RecentRows {
+    pub fn new(row_ids: &RoaringTreemap, memory: &MemoryBudget) -> Result<Self> {
+        let count = MAX_RECENT_ROW_COUNT.min(row_ids.len() / ROWS_PER_RECENT_ROW);
+        Ok(Self {
+            first_row_id: row_ids.select(row_ids.len() - count).unwrap_or(u64::MAX),
+            hashes: Vec::with_capacity(count as usize),
+            _reservation: memory.reserve(size_of::<(u64, u128)>() * count as usize)?,
+        })
+    }
+
+    /// Takes runs in ascending order.
+    pub fn add_run(&mut self, run: &Run<'_>) {
+        if run.first_row_id >= self.first_row_id {
+            self.hashes.extend(hash_rows(run, |_| true));
+        }
+    }
+
+    fn contains_row(&self, row: &(u64, u128)) -> bool {
+        self.hashes.binary_search(row).is_ok()
+    }
+}
 
 /// By [`identify_part`], the ids of the part's rows that have been compared with the file's.
 pub type ComparedRows = BTreeMap<SnapshotVersion, RoaringTreemap>;
@@ -49,10 +86,16 @@ impl SectionFile {
     fn compare_rows(&self, fragment: ModelFragment<'_>, row_ids: &RoaringTreemap) -> Result<bool> {
         let (mut snapshot_digest, mut file_digest, mut sections) = (0, 0, BTreeSet::new());
         let mut row_sections = self.footer.row_sections.open_reader(&self.content);
-        let snapshot = &fragment.snapshot.select_row_ids(row_ids);
+        let (snapshot, mut older_ids) =
+            (&fragment.snapshot.select_row_ids(row_ids), RoaringTreemap::new());
         ModelFragment { snapshot, ..fragment }.visit_runs(|run| {
-            sections.insert(row_sections.find_range(run.first_row_id as i64)?);
-            add_row_hashes(&mut snapshot_digest, run, row_ids);
+            for row @ (row_id, hash) in hash_rows(run, |_| true) {
+                if !self.recent_rows.as_ref().is_some_and(|recent| recent.contains_row(&row)) {
+                    sections.insert(row_sections.find_range(row_id as i64)?);
+                    older_ids.insert(row_id);
+                    snapshot_digest = hash.wrapping_add(snapshot_digest);
+                }
+            }
             Ok(())
         })?;
         for section in sections {
@@ -60,7 +103,9 @@ impl SectionFile {
             check_cancellation()?;
             let runs = self.footer.sections[section as usize].runs.read_bytes(&self.content)?;
             decode_runs(&runs, |run| {
-                add_row_hashes(&mut file_digest, run, row_ids);
+                for (_, hash) in hash_rows(run, |row_id| older_ids.contains(row_id)) {
+                    file_digest = hash.wrapping_add(file_digest);
+                }
                 Ok(())
             })?;
         }
@@ -68,16 +113,17 @@ impl SectionFile {
     }
 }
 
-/// Adds a hash of the id and the values of each row of `run` that is in `row_ids`.
-fn add_row_hashes(digest: &mut u128, run: &Run<'_>, row_ids: &RoaringTreemap) {
+/// Returns the id of each selected row of `run`, and a hash of its id and its values.
+fn hash_rows(
+    run: &Run<'_>,
+    is_selected: impl Fn(u64) -> bool,
+) -> impl Iterator<Item = (u64, u128)> {
     let mut scope_hash = None;
-    for ((index, weight), row_id) in run.weights.iter().enumerate().zip(run.first_row_id..) {
-        if row_ids.contains(row_id) {
-            let seed = *scope_hash
-                .get_or_insert_with(|| xxh3_64(&encode_message(&(run.factor_id, &run.names[..]))));
-            let states = &run.states[index * run.names.len()..][..run.names.len()];
-            let row = encode_message(&(row_id, states, weight));
-            *digest = digest.wrapping_add(xxh3_128_with_seed(&row, seed));
-        }
-    }
+    let rows = run.weights.iter().enumerate().zip(run.first_row_id..);
+    rows.filter(move |&(_, row_id)| is_selected(row_id)).map(move |((index, weight), row_id)| {
+        let seed = *scope_hash
+            .get_or_insert_with(|| xxh3_64(&encode_message(&(run.factor_id, &run.names[..]))));
+        let states = &run.states[index * run.names.len()..][..run.names.len()];
+        (row_id, xxh3_128_with_seed(&encode_message(&(row_id, states, weight)), seed))
+    })
 }

@@ -7,7 +7,7 @@ use cutwise_inference::InferenceCache;
 use cutwise_runtime::MemoryBudget;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, PartRows, Segment};
 use cutwise_types::{Batch, SqlState, Value};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -101,13 +101,14 @@ fn a_restarted_node_reads_no_row_of_an_unchanged_model() {
 /// A node that continues from a backup gives used row ids to other rows.
 #[test]
 fn a_section_file_of_another_history_is_not_used() {
-    for (is_restarted, is_in_memory) in [false, true].into_iter().cartesian_product([false, true]) {
+    // The hashes of the last rows stay in memory.
+    for (is_restarted, is_in_memory, row) in iproduct!([false, true], [false, true], [400, 795]) {
         let disk = Arc::new(MemoryDisk::new());
         let mut cluster = create_chain_cluster(&disk);
-        let earlier = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        let earlier = cluster.run_query(None, &[]).unwrap();
         let part = &mut cluster.snapshots[0].parts[0];
         let mut rows = part.read(&[0, 1, 2, 3], 0..part.row_count()).unwrap().to_rows();
-        rows[400][3] = Value::Float(1234.5);
+        rows[row][3] = Value::Float(1234.5);
         let batch = Batch::from_rows(4, &rows);
         part.rows = match is_in_memory {
             true => PartRows::Memory(batch),
@@ -116,10 +117,10 @@ fn a_section_file_of_another_history_is_not_used() {
         if is_restarted {
             cluster.caches[0] = create_sectioned_cache(&disk, 64);
         }
-        let actual = cluster.run_query(Some(&["v100"]), &[]).unwrap();
+        let actual = cluster.run_query(None, &[]).unwrap();
         cluster.caches[0] = create_sectioned_cache(&Arc::default(), u32::MAX);
         assert_ne!(actual, earlier);
-        assert_eq!(Ok(actual), cluster.run_query(Some(&["v100"]), &[]));
+        assert_eq!(Ok(actual), cluster.run_query(None, &[]));
     }
 }
 
