@@ -344,6 +344,8 @@ def run_postgres(deployment: Deployment) -> Iterator[System]:
         "--unix_socket_directories=",
     ]
     settings += ["--max_connections=20", "--work_mem=64MB", "--fsync=off", "--jit=off"]
+    # A backend may use a third of its file descriptors for connections to other servers.
+    settings.append(f"--max_files_per_process={1000 + 3 * len(network.nodes)}")
     commands: dict[str, list[str | Path]] = {}
     for node in network.nodes:
         run_command(["cp", "--archive", "template", node])
