@@ -304,7 +304,7 @@ impl<'a> Interpreter<'a> {
     ) -> Result<T> {
         let context = LocalContext {
             profiler: get_operator_profiler(),
-            max_pair_count: self.program.max_pair_count,
+            max_join_time: self.program.max_join_time,
             ..self.rank.local.clone()
         };
         if !self.program.is_profiled {

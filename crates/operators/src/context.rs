@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use cutwise_algebra::RelationId;
 use cutwise_segment::TableSnapshot;
@@ -61,8 +62,8 @@ pub struct LocalContext {
     pub resources: NodeResources,
     /// Setting this fails the running operator with SQLSTATE 57014 at its next chunk.
     pub is_cancelled: Arc<AtomicBool>,
-    /// A join with repeated keys that has more candidate pairs fails before it enumerates them.
-    pub max_pair_count: Option<u64>,
+    /// A join with repeated keys fails early if its pairs would take more CPU time than this.
+    pub max_join_time: Option<Duration>,
     /// Scans call it now and then with the rows that they have read or skipped since the last call.
     pub progress_listener: Option<Arc<dyn Fn(usize) + Send + Sync>>,
     pub profiler: Option<Arc<OperatorProfiler>>,
@@ -79,7 +80,7 @@ impl LocalContext {
             relations: BTreeMap::new(),
             resources,
             is_cancelled: Arc::default(),
-            max_pair_count: None,
+            max_join_time: None,
             progress_listener: None,
             profiler: None,
         }

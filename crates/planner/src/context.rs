@@ -156,7 +156,7 @@ pub struct PlannedQuery {
     /// Whether the search considered a missing holder index or unfilled slices.
     pub has_priced_setup: bool,
     /// The limit of each local join. `None` if a join may stop early.
-    pub max_pair_count: Option<u64>,
+    pub max_join_time: Option<Duration>,
     /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
     pub refusal: Option<Error>,
     pub column_names: ColumnNames,

@@ -35,7 +35,7 @@ pub use crate::estimation::measured_scans::{FilteredScan, list_filtered_scans};
 use crate::narrowing::narrow_inputs;
 pub use crate::output::column_names::ColumnNames;
 use crate::output::explain::{explain_plan, list_decompositions};
-use crate::output::limits::{check_time_budget, choose_max_pair_count};
+use crate::output::limits::{check_time_budget, choose_max_join_time};
 use crate::output::routing::route_plan;
 use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
@@ -66,7 +66,7 @@ fn plan_with_options(
     let root = bind_shared_values(&root);
     let routed = route_plan(&planner, &root, &homes)?;
     let refusal = check_time_budget(&planner, &routed).err();
-    let max_pair_count = choose_max_pair_count(&planner, &root, &routed.plan.root);
+    let max_join_time = choose_max_join_time(&planner, &root, &routed.plan.root);
     let decompositions = list_decompositions(&root);
     let busy_seconds: f64 = routed
         .exchanges
@@ -106,7 +106,7 @@ fn plan_with_options(
         prediction,
         setups,
         has_priced_setup: planner.search.has_priced_setup.get(),
-        max_pair_count,
+        max_join_time,
         refusal,
         column_names: routed.column_names,
         exchange_estimates,

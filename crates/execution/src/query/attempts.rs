@@ -314,7 +314,7 @@ impl<'a> QueryRun<'a> {
                 _ if feedback.allows_replanning() => SizeCheck::On,
                 _ => SizeCheck::Off,
             },
-            max_pair_count: attempt.planned.max_pair_count,
+            max_join_time: attempt.planned.max_join_time,
             cache_mode,
             is_first_attempt: self.attempt_count == 1,
             forces_streaming: options.forces_streaming,

@@ -7,6 +7,7 @@
 use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cutwise_algebra::Plan;
@@ -44,8 +45,8 @@ pub(crate) struct QueryProgram {
     pub slice_fills: Vec<(u64, f32)>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
-    /// See `LocalContext::max_pair_count`.
-    pub max_pair_count: Option<u64>,
+    /// See `LocalContext::max_join_time`.
+    pub max_join_time: Option<Duration>,
     pub cache_mode: CacheMode,
     pub is_first_attempt: bool,
     /// Whether every pipeline's output counts as too large to hold.

@@ -6,21 +6,20 @@
 
 mod batch_search;
 mod estimate;
-mod pair_limit;
 mod payload;
 mod probe;
 mod range_index;
 mod residual;
 mod table;
+mod time_limit;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Batch, Result};
 use estimate::estimate_row_counts;
-use pair_limit::PairLimit;
 use probe::Prober;
-use range_index::RangeIndex;
 use table::JoinTable;
+use time_limit::LimitedProbe;
 
 use crate::LocalContext;
 use crate::keys::ValueSet;
@@ -161,24 +160,16 @@ impl<'a> HashJoin<'a> {
         context.resize_reservation(&mut reservation, build_rows.estimate_bytes())?;
         let mut prober = Prober::new(join, build_side, &build_rows, columns, context);
         let (mut ranges, _range_reservation) = prober.build_range_index(&table).unzip();
-        // The limit counts the pairs of equal keys, of which a search between two bounds visits few.
-        let is_limited = !ranges.as_ref().is_some_and(RangeIndex::has_two_bounds);
-        let mut pair_limit = PairLimit::new(join, estimates[probe_side as usize], context);
+        if let Some(max_time) = context.max_join_time
+            && table.get_repeated_keys().is_some()
+            && (join.kind.outputs_right_columns() || join.residual.is_some())
+        {
+            let (side, input, filters) = (probe_side, probe_input, &probe_filters);
+            return LimitedProbe { hash_join: self, side, input, filters, table, prober, ranges }
+                .probe_rows(max_time, sink);
+        }
         try_continue!(probe_input.stream(context, &probe_filters, &mut |chunk| {
             let key_ids = table.find_key_ids(&self.evaluate_keys(probe_side, &chunk)?, &join.keys);
-            if is_limited
-                && pair_limit
-                    .record_rows(chunk.row_count, || table.count_repeated_matches(&key_ids))
-            {
-                let context = &LocalContext { profiler: None, ..context.clone() };
-                let produce_rows =
-                    |sink: &mut Sink<'_>| probe_input.stream(context, &probe_filters, sink);
-                pair_limit.check_all_pairs(produce_rows, |rows| {
-                    let key_ids =
-                        table.find_key_ids(&self.evaluate_keys(probe_side, rows)?, &join.keys);
-                    Ok(table.count_repeated_matches(&key_ids))
-                })?;
-            }
             prober.probe_chunk(&table, ranges.as_mut(), &chunk, &key_ids, sink)
         }));
         prober.finish(sink)

@@ -29,6 +29,7 @@ pub(super) struct Prober<'a> {
     is_build_matched: Vec<bool>,
     /// For the rows of the current chunk.
     is_probe_matched: Vec<bool>,
+    pub tested_pair_count: u64,
     context: &'a LocalContext,
 }
 
@@ -84,8 +85,19 @@ impl<'a> Prober<'a> {
             residual: join.residual.as_ref().map(|residual| Residual::new(residual, &inputs)),
             is_build_matched: vec![false; build_rows.row_count],
             is_probe_matched: Vec::new(),
+            tested_pair_count: 0,
             context,
         }
+    }
+
+    /// Returns an independent prober that tests the same pairs for a probe row.
+    pub fn fork(&self) -> Self {
+        let mut copy =
+            Self::new(self.join, self.build_side, self.build_rows, self.columns, self.context);
+        if !self.join.kind.outputs_right_columns() {
+            copy.is_build_matched.clone_from(&self.is_build_matched);
+        }
+        copy
     }
 
     /// Returns `None` if the join has no inequality to search, or no memory for the index.
@@ -132,6 +144,10 @@ impl<'a> Prober<'a> {
             try_continue!(self.find_first_matches(chunk, probe_rows, &get_candidates, sink));
         }
         self.emit_unpaired_rows(self.build_side.get_opposite(), chunk, &self.is_probe_matched, sink)
+    }
+
+    pub fn count_unmatched_build_rows(&self) -> usize {
+        self.is_build_matched.iter().filter(|&&is_matched| !is_matched).count()
     }
 
     pub fn finish(self, sink: &mut Sink<'_>) -> Result<Flow> {
@@ -272,6 +288,7 @@ impl<'a> Prober<'a> {
     /// Applies the residual to `pairs`, records the matches and outputs them.
     fn match_pairs(&mut self, chunk: &Batch, pairs: Pairs, sink: &mut Sink<'_>) -> Result<Flow> {
         self.context.check_cancellation()?;
+        self.tested_pair_count += pairs.probe_rows.len() as u64;
         let pairs = self.apply_residual(chunk, pairs)?;
         if self.join.kind != JoinKind::Inner {
             let is_single = self.join.kind == JoinKind::Single;

@@ -147,10 +147,6 @@ impl<'a> RangeIndex<'a> {
         })
     }
 
-    pub fn has_two_bounds(&self) -> bool {
-        self.lower.is_some()
-    }
-
     /// Returns the inclusive lower and upper bound of each row of `chunk`.
     pub fn encode_bounds(&self, columns: &[ColumnId], chunk: &Batch) -> [Vec<i64>; 2] {
         [(self.lower, false), (Some(self.upper), true)].map(|(condition, is_upper)| {
@@ -226,6 +222,10 @@ impl<'a> RangeIndex<'a> {
             *first += 1;
         }
         cursor.start = cursor.start.max(*first);
+    }
+
+    pub fn restore_skipped_rows(&mut self) {
+        self.first_entries.clone_from(&self.offsets);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Memory limits, cancellation, early termination and overflow.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use cutwise_algebra::{AggregateFunction, Combine, Join, JoinKind, Plan, Recursive, RelationId};
 use cutwise_expression::{ArrayFunction, ColumnId, Expr, Field, Function, TextFunction};
@@ -137,4 +138,44 @@ fn merged_sum_is_range_checked_only_at_the_end() {
     assert_eq!(merge_values(&[]).unwrap(), create_rows([]));
     assert_eq!(merge_values(&[i64::MAX, i64::MAX, i64::MIN]).unwrap(), create_rows([i64::MAX - 1]));
     assert_eq!(merge_values(&[i64::MAX, 1]).unwrap_err().state, SqlState::OUT_OF_RANGE);
+}
+
+/// A pair counts as at least 4 ns, so the limit is below the time of all pairs on any processor.
+#[test]
+fn join_time_limit_counts_the_pairs_that_each_join_kind_tests() {
+    use Function::{Add, Equal, Greater, Less, LessOrEqual, NotEqual};
+    let context = LocalContext { max_join_time: Some(Duration::from_secs(10)), ..create_context() };
+    let [left, right] = [0, 1].map(|id| get_field(id).to_expr());
+    let add = |other: Expr| Expr::call(Add, vec![left.clone(), other], DataType::BigInt);
+    let compare_sum =
+        |function| Expr::predicate(function, vec![add(right.clone()), Expr::bigint(-1)]);
+    let create_band = |width| {
+        Expr::join_conjuncts(vec![
+            Expr::predicate(Greater, vec![right.clone(), left.clone()]),
+            Expr::predicate(LessOrEqual, vec![right.clone(), add(Expr::bigint(width))]),
+        ])
+    };
+    for (kind, residual, is_refused) in [
+        (JoinKind::Inner, compare_sum(Equal), true),
+        (JoinKind::Single, compare_sum(Equal), true),
+        (JoinKind::Semi, compare_sum(Equal), true),
+        (JoinKind::Anti, compare_sum(Equal), true),
+        (JoinKind::Left, Expr::join_conjuncts(vec![create_band(90_000), compare_sum(Equal)]), true),
+        (JoinKind::Semi, compare_sum(NotEqual), false),
+        (JoinKind::Anti, Expr::predicate(Less, vec![left.clone(), right.clone()]), false),
+        (JoinKind::Left, Expr::join_conjuncts(vec![create_band(50), compare_sum(Equal)]), false),
+    ] {
+        // The smaller side is the build side.
+        for row_counts in [[120_000, 120_001], [120_001, 120_000]] {
+            let plan = join_sequences(kind, row_counts, Some(residual.clone()));
+            let count_rows = |context| {
+                let rows = execute_local(&plan, context);
+                rows.map(|rows| rows.row_count()).map_err(|error| error.state)
+            };
+            let unlimited = create_context();
+            let expected =
+                if is_refused { Err(SqlState::TOO_MANY_PAIRS) } else { count_rows(&unlimited) };
+            assert_eq!(count_rows(&context), expected, "{kind:?} on {residual}, {row_counts:?}");
+        }
+    }
 }

@@ -1,6 +1,8 @@
 //! Bounds the damage of a wrong estimate: the sizes at which the executor stops a plan, and the refusal
 //! of a plan that is known to be too slow.
 
+use std::time::Duration;
+
 use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_types::{Error, Result, SqlState};
 
@@ -15,8 +17,6 @@ use crate::planner::Planner;
 const MAX_DELAY_RATIO: f64 = 2.0;
 /// Aborting, a sizing pass and planning again take about this long beside that.
 const REPLANNING_SECONDS: f64 = 0.05;
-/// The least and the greatest CPU time for one pair of a join, with the operators that read it.
-const PAIR_SECONDS: (f64, f64) = (4e-9, 50e-9);
 
 /// A conservative plan has already cost an attempt, and a third plan is unlikely to be much better.
 fn compute_max_delay_seconds(planner: &Planner, plan_cost: Cost) -> f64 {
@@ -65,29 +65,21 @@ pub fn choose_byte_limit(
     round_limit(limit.max(min_limit / sender_count.sqrt()))
 }
 
-/// Returns the most pairs that a join of `root`, lowered to `plan`, may enumerate on one rank.
-pub fn choose_max_pair_count(planner: &Planner, root: &Candidate, plan: &Plan) -> Option<u64> {
+/// Returns the most CPU time that a join of `root`, lowered to `plan`, may take on one rank.
+pub fn choose_max_join_time(planner: &Planner, root: &Candidate, plan: &Plan) -> Option<Duration> {
     let stops_join = |plan: &Plan| matches!(plan, Plan::Sort { input, limit: Some(_), .. } if streams_join(input));
     if plan.contains_operator(&stops_join) {
         return None;
     }
-    let budget_seconds = planner.context.time_budget.as_secs_f64().max(REPLANNING_SECONDS);
-    let compute_seconds = root.cost.get_elapsed_compute_seconds();
-    let pair_seconds = match compute_seconds > budget_seconds {
-        // The prediction may be twice too high.
-        true => {
-            (compute_seconds / 2.0 / count_largest_join(root)).clamp(PAIR_SECONDS.0, PAIR_SECONDS.1)
-        }
-        false => PAIR_SECONDS.0,
-    };
+    // The join's own extrapolation may be twice too high.
+    let mut max_seconds = 2.0 * planner.context.time_budget.as_secs_f64();
     // No further plan follows a conservative one.
-    let max_seconds = match planner.context.options.is_conservative {
-        true => budget_seconds,
-        false => {
-            budget_seconds.min(compute_seconds + compute_max_delay_seconds(planner, root.cost))
-        }
-    };
-    Some(round_limit(max_seconds / pair_seconds))
+    if !planner.context.options.is_conservative {
+        let compute_seconds = root.cost.get_elapsed_compute_seconds();
+        max_seconds =
+            max_seconds.min(compute_seconds + compute_max_delay_seconds(planner, root.cost));
+    }
+    Some(Duration::from_millis(round_limit(1e3 * max_seconds)))
 }
 
 /// Whether a consumer of `plan` that needs no more rows stops a join.
@@ -98,12 +90,6 @@ fn streams_join(plan: &Plan) -> bool {
         Plan::Window(_) => false,
         _ => plan.list_children().into_iter().any(streams_join),
     }
-}
-
-fn count_largest_join(candidate: &Candidate) -> f64 {
-    let is_join = matches!(candidate.operator, Plan::Join(_));
-    let row_count = if is_join { candidate.profile.get_largest_row_count() } else { 1.0 };
-    candidate.inputs.iter().map(|input| count_largest_join(input)).fold(row_count, f64::max)
 }
 
 /// Refuses a plan whose known bytes cannot cross their cuts within the budget.
