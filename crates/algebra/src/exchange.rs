@@ -29,9 +29,17 @@ pub struct Exchange {
     pub input: Plan,
     pub senders: NodeSet,
     pub kind: ExchangeKind,
-    /// A rank that would send more aborts the attempt, and the query is planned again.
-    pub byte_limit: u64,
-    /// Identifies the rows of `input` across plans of one query, for reporting their true size.
+    pub limit: SizeLimit,
+}
+
+/// The sizes at which an exchange or a lookup aborts its attempt, so that the query is planned again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SizeLimit {
+    /// The most bytes that one rank may send.
+    pub sender_bytes: u64,
+    /// The most bytes that all ranks together may send in individually routed messages.
+    pub routed_bytes: u64,
+    /// Identifies the rows across plans of one query, for reporting their true size.
     pub fingerprint: u32,
 }
 
@@ -102,4 +110,5 @@ pub struct Lookup {
     pub scan_keys: Vec<Expr>,
     /// Rooted at the home of `scan`.
     pub route: RouteIndex,
+    pub limit: SizeLimit,
 }

@@ -17,7 +17,7 @@ pub use aggregate::{AggregateCall, AggregateFunction};
 pub use builder::pass_fields;
 pub use columns::{ColumnAllocator, rename_columns};
 pub use exchange::{
-    Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex,
+    Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex, SizeLimit,
 };
 pub use marginals::{FactorChanges, FactorSource, InferenceArguments, Marginals};
 pub use plan::{

@@ -81,6 +81,21 @@ pub struct ScanSize {
     pub columns: Vec<Option<ColumnSize>>,
 }
 
+impl ScanSize {
+    pub fn get_standard_error(&self) -> f64 {
+        (self.row_count * (self.max_row_weight - 1.0)).sqrt()
+    }
+
+    /// The estimate decides only within one standard error, or what is too rare for the sample.
+    pub fn correct_estimate(&self, estimated_row_count: f64) -> f64 {
+        let error = self.get_standard_error();
+        estimated_row_count
+            .min(self.row_count + error + self.max_row_weight - 1.0)
+            .max(self.row_count - error)
+            .max(1.0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ColumnSize {
     pub distinct_count: f64,

@@ -11,6 +11,7 @@ use cutwise_types::{Error, Result};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
+use crate::exchange::SizeLog;
 use crate::query::{
     BackgroundSetups, Mode, QueryLog, QueryProgram, QueryRun, ShapeCosts, ShapeFeedback,
     SizingProgram, WarmedShapes, start_background_setup,
@@ -33,6 +34,7 @@ pub(crate) struct ExecutorState {
     pub query_log: QueryLog,
     pub shape_costs: ShapeCosts,
     pub shape_feedback: ShapeFeedback,
+    pub size_log: SizeLog,
     pub background_setups: BackgroundSetups,
     pub warmed_shapes: WarmedShapes,
 }
@@ -49,7 +51,7 @@ impl ProgramRunner for ExecutorState {
                 decode_message::<QueryProgram>(&program.bytes)?.run(self, rank, channel).await
             }),
             ProgramKind::Sizing => Box::pin(async move {
-                decode_message::<SizingProgram>(&program.bytes)?.run(rank, channel).await
+                decode_message::<SizingProgram>(&program.bytes)?.run(self, rank, channel).await
             }),
             ProgramKind::Refresh => Box::pin(async move {
                 let program: RefreshProgram = decode_message(&program.bytes)?;
@@ -73,6 +75,7 @@ impl Executor {
             query_log: QueryLog::default(),
             shape_costs: ShapeCosts::default(),
             shape_feedback: ShapeFeedback::default(),
+            size_log: SizeLog::default(),
             background_setups: BackgroundSetups::default(),
             warmed_shapes: WarmedShapes::default(),
             node,

@@ -6,19 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cutwise_algebra::{Plan, RouteIndex};
 use cutwise_collective::Communicator;
-use cutwise_job::{ExchangeSize, JobResult, Rank};
+use cutwise_job::{JobResult, Rank};
 use cutwise_metadata::{HolderView, IndexDefinition, NamedIndex};
 use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::{measure_cpu_time, run_compute_unless};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Batch, Error, Result};
 use futures::channel::mpsc;
-use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::exchange::StartedLookup;
+use crate::exchange::{RankSizes, StartedLookup, wait_for_oversize};
 use crate::executor::ExecutorState;
 use crate::query::{QueryProgram, compute_shape};
 use crate::stage::{
@@ -30,7 +29,7 @@ use crate::stage::{
 /// A stage holds at most this share of the node's memory, if its output can be streamed instead.
 const HELD_MEMORY_DIVISOR: usize = 32;
 
-type Service = BoxFuture<'static, Result<()>>;
+type Service = BoxFuture<'static, JobResult<()>>;
 
 /// Only the operators that consult an index wait for it.
 pub(crate) type HolderViewFuture = Shared<oneshot::Receiver<HolderView>>;
@@ -44,6 +43,9 @@ pub(crate) struct ProgramContext<'a> {
     /// Spans all ranks. Use it when the result of a reduction is needed everywhere.
     pub central_tree: &'a Tree,
     pub profiler: &'a Profiler,
+    /// What this rank has measured of each exchange.
+    pub sizes: RankSizes,
+    pub is_recursive: bool,
     /// Whether overload may still refuse the query on this rank.
     pub is_refusable: AtomicBool,
 }
@@ -52,8 +54,8 @@ pub(crate) struct ProgramContext<'a> {
 pub(crate) struct Interpreter<'a> {
     context: &'a ProgramContext<'a>,
     holder_views: Vec<(&'a NamedIndex, HolderViewFuture)>,
-    /// The true sizes of the finished exchanges that have their root on this rank.
-    pub observed_sizes: Mutex<Vec<(u32, ExchangeSize)>>,
+    /// Carries the reports of the `SizeMeter`s to the coordinator.
+    pub size_reports: Communicator,
     service_sender: mpsc::UnboundedSender<Service>,
 }
 
@@ -66,7 +68,7 @@ impl<'a> std::ops::Deref for Interpreter<'a> {
 }
 
 fn run_services(services: mpsc::UnboundedReceiver<Service>) -> BoxFuture<'static, JobResult<()>> {
-    services.buffer_unordered(usize::MAX).map_err(Into::into).try_collect().boxed()
+    services.buffer_unordered(usize::MAX).try_collect().boxed()
 }
 
 impl<'a> Interpreter<'a> {
@@ -80,8 +82,8 @@ impl<'a> Interpreter<'a> {
         validation: oneshot::Receiver<u32>,
     ) -> JobResult<()> {
         let (service_sender, services) = mpsc::unbounded();
-        let interpreter =
-            Self { context, holder_views, observed_sizes: Mutex::default(), service_sender };
+        let size_reports = communicator.open_control_channel();
+        let interpreter = Self { context, holder_views, size_reports, service_sender };
         let validation = validation.shared();
         let answer = async {
             let rows = interpreter.run_graph(graph, &StageOutputs::new(), &communicator).await?;
@@ -93,7 +95,11 @@ impl<'a> Interpreter<'a> {
             context.rank.deliver_answer(rows, communicator.get_logical_time().max(validation_time));
             Ok(())
         };
-        let result = tokio::try_join!(biased; answer, run_services(services));
+        let result = tokio::select! {
+            biased;
+            result = try_join(answer, run_services(services)) => result,
+            result = wait_for_oversize(&interpreter.size_reports) => result,
+        };
         validation.await.ok();
         result.map(drop)
     }
@@ -125,7 +131,9 @@ impl<'a> Interpreter<'a> {
             runs.push(
                 async move {
                     let lookup = match stage.root {
-                        Plan::Lookup(lookup) => Some(self.start_lookup(lookup, &channel)?),
+                        Plan::Lookup(lookup) => {
+                            Some(self.start_lookup(stage.id, lookup, &channel)?)
+                        }
                         _ => None,
                     };
                     for (id, receiver) in receivers {
@@ -319,7 +327,7 @@ impl<'a> Interpreter<'a> {
     /// Runs work for other ranks that this rank's own rows do not wait for.
     pub fn start_service(
         &self,
-        service: impl Future<Output = Result<()>> + Send + 'static,
+        service: impl Future<Output = JobResult<()>> + Send + 'static,
     ) -> Result<()> {
         self.service_sender
             .unbounded_send(Box::pin(service))

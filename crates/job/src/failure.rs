@@ -10,8 +10,12 @@ pub enum Failure {
     Error(Error),
     Fault(Fault),
     Stale(Stale),
-    /// A size is far from its prediction. Has true sizes by `Exchange::fingerprint`.
-    Oversize(Vec<(u32, ExchangeSize)>),
+    /// The exchange or lookup with this `SizeLimit::fingerprint` has exceeded its limit.
+    Oversize {
+        fingerprint: u32,
+    },
+    /// The coordinator has found a faster plan on measured sizes.
+    Superseded,
 }
 
 /// A node or a link did not do its part.
@@ -61,24 +65,5 @@ impl From<Fault> for Failure {
 impl From<Stale> for Failure {
     fn from(stale: Stale) -> Self {
         Self::Stale(stale)
-    }
-}
-
-/// The true input of an exchange on a set of senders.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ExchangeSize {
-    pub row_count: u64,
-    pub byte_count: u64,
-    /// The most bytes that one link carried, or would have carried, after merging.
-    pub max_link_bytes: u64,
-    /// Whether `row_count` and `byte_count` cover every sender.
-    pub is_complete: bool,
-}
-
-impl ExchangeSize {
-    pub fn add(&mut self, other: Self) {
-        self.row_count += other.row_count;
-        self.byte_count += other.byte_count;
-        self.max_link_bytes = self.max_link_bytes.max(other.max_link_bytes);
     }
 }

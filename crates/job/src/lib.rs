@@ -37,7 +37,7 @@ pub use binding::is_binding_valid;
 pub use calls::Request;
 pub use content_cache::{ContentCache, Digest, compute_digest};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};
-pub use failure::{ExchangeSize, Failure, Fault, JobResult, Stale};
+pub use failure::{Failure, Fault, JobResult, Stale};
 pub use identifiers::{JobId, JobIdGenerator, Priority};
 pub use mesh_view::{MeshView, MeshViewCache, ReplicaHosts};
 pub use node::{JobNode, JobNodeConfig, ProgramRunner};

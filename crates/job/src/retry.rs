@@ -6,7 +6,7 @@ use std::time::Duration;
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState, TableId};
 use tokio::time::Instant;
 
-use crate::{ExchangeSize, Failure, Fault, Stale};
+use crate::{Failure, Fault, Stale};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
@@ -32,8 +32,6 @@ pub struct PlanFeedback {
     pub allows_eager_aggregation: bool,
     /// False once a plan has exceeded the limit of a join or of memory.
     pub allows_optimistic_plan: bool,
-    /// By `Exchange::fingerprint`.
-    pub observed_sizes: BTreeMap<u32, ExchangeSize>,
     pub replan_count: usize,
     /// The attempts that stopped early and found too few rows.
     pub failed_prefix_count: u32,
@@ -48,7 +46,6 @@ impl Default for PlanFeedback {
             allows_speculative_arithmetic: false,
             allows_eager_aggregation: false,
             allows_optimistic_plan: false,
-            observed_sizes: BTreeMap::new(),
             replan_count: 0,
             failed_prefix_count: 0,
             refreshed_tables: BTreeSet::new(),
@@ -144,7 +141,7 @@ pub(crate) fn decide_retry(
             state.feedback.record_refresh(stale);
             refresh = Some(stale);
         }
-        Failure::Oversize(sizes) => state.feedback.record_sizes(sizes),
+        Failure::Oversize { .. } | Failure::Superseded => state.feedback.replan_count += 1,
     }
     state.failure_count += 1;
     if state.failure_count >= limits.max_attempt_count {
@@ -203,17 +200,6 @@ impl PlanFeedback {
                     self.max_pending_count.saturating_mul(PENDING_LIMIT_GROWTH);
             }
             Stale::Catalog(_) | Stale::Dictionary | Stale::Epoch { .. } => {}
-        }
-    }
-
-    fn record_sizes(&mut self, sizes: Vec<(u32, ExchangeSize)>) {
-        self.replan_count += 1;
-        for (fingerprint, size) in sizes {
-            let observed = self.observed_sizes.entry(fingerprint).or_default();
-            observed.row_count = observed.row_count.max(size.row_count);
-            observed.byte_count = observed.byte_count.max(size.byte_count);
-            observed.max_link_bytes = observed.max_link_bytes.max(size.max_link_bytes);
-            observed.is_complete |= size.is_complete;
         }
     }
 }
@@ -281,13 +267,9 @@ mod tests {
     #[test]
     fn misestimates_retry_at_once_and_end_the_size_checks() {
         let mut state = RetryState::default();
-        let create_failure = |row_count| {
-            Failure::Oversize(vec![(7, ExchangeSize { row_count, ..Default::default() })])
-        };
-        for retry in decide_all(&mut state, [1, 9, 2, 3, 4, 5].map(create_failure).into()) {
+        for retry in decide_all(&mut state, vec![Failure::Oversize { fingerprint: 7 }; 6]) {
             assert_eq!(retry, Ok(Retry { refresh: None, delay: Duration::ZERO, is_queued: false }));
         }
-        assert_eq!(state.feedback.observed_sizes[&7].row_count, 9);
         assert!(!state.feedback.allows_replanning());
     }
 }

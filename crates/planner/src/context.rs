@@ -28,7 +28,7 @@ pub struct PlanningContext<'a> {
     pub memory_bytes: usize,
     /// Breaks ties between routes, so that concurrent coordinators choose different links.
     pub seed: u64,
-    /// What the aborted attempts of this query measured, by `Exchange::fingerprint`.
+    /// What the aborted attempts of this query measured, by `SizeLimit::fingerprint`.
     pub observed_sizes: &'a BTreeMap<u32, ObservedSize>,
     pub match_factors: &'a MatchFactors,
     /// What the sizing pass measured.
@@ -40,23 +40,39 @@ pub struct PlanningContext<'a> {
     pub check_cancellation: &'a dyn Fn() -> Result<()>,
 }
 
-/// Lower bounds on the size of an exchange's input.
+/// What some ranks measured of an exchange or a lookup. Each size is a lower bound for all ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObservedSize {
-    /// The sum over the senders, before merging.
+    /// The sum over the senders' inputs, before merging.
     pub row_count: u64,
     /// The encoded size of those rows.
     pub byte_count: u64,
     /// The largest encoded size on one node, after merging.
     pub merged_byte_count: u64,
-    /// Whether `row_count` and `byte_count` cover every sender, and so are no mere bounds.
-    pub is_complete: bool,
+    /// The senders that measured their whole input.
+    pub sender_count: u32,
+    /// The size of the individually routed messages of all ranks, and the most from one rank.
+    pub routed_byte_count: u64,
+    pub max_routed_byte_count: u64,
 }
 
 impl ObservedSize {
-    /// A sender that alone exceeds the limit of an exchange may report only what it would send.
-    pub(crate) fn is_from_one_sender(&self) -> bool {
-        !self.is_complete && self.byte_count == self.merged_byte_count
+    /// Adds the ranks of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.byte_count += other.byte_count;
+        self.merged_byte_count = self.merged_byte_count.max(other.merged_byte_count);
+        self.sender_count += other.sender_count;
+        self.routed_byte_count += other.routed_byte_count;
+        self.max_routed_byte_count = self.max_routed_byte_count.max(other.max_routed_byte_count);
+    }
+
+    /// Returns the factor that extrapolates the sums to `sender_count` senders.
+    pub(crate) fn get_scale(&self, sender_count: usize) -> f64 {
+        match self.sender_count {
+            0 => 1.0,
+            measured_count => (sender_count as f64 / f64::from(measured_count)).max(1.0),
+        }
     }
 }
 
@@ -160,8 +176,7 @@ pub struct PlannedQuery {
     /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
     pub refusal: Option<Error>,
     pub column_names: ColumnNames,
-    /// By `Exchange::fingerprint`.
-    pub exchange_estimates: BTreeMap<u32, ExchangeEstimate>,
+    pub exchange_estimates: Vec<ExchangeEstimate>,
     /// `Some` if [`PlanningContext::needs_explanation`] is set.
     pub explanation: Option<Explanation>,
 }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan};
+use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan, SizeLimit};
 use cutwise_expression::Expr;
 use cutwise_topology::Direction;
 use cutwise_types::{NodeId, NodeSet};
@@ -44,8 +44,7 @@ impl Planner<'_> {
             input: Plan::default(),
             senders: NodeSet::new(),
             kind,
-            byte_limit: 0,
-            fingerprint: 0,
+            limit: SizeLimit::default(),
         };
         let operator = Plan::Exchange(Box::new(exchange));
         let mut candidate =

@@ -7,7 +7,8 @@ use crate::harness::build_ring;
 
 const SCHEMA: &str = "
     CREATE TABLE bills (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's001');
-    CREATE TABLE visits (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's002');";
+    CREATE TABLE visits (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's002');
+    CREATE TABLE calls (status BIGINT, amount BIGINT);";
 
 /// Nearly all bills have status 0 and nearly no visit does, but both have 1,000 statuses.
 async fn start_loaded_cluster() -> TestCluster {
@@ -105,4 +106,22 @@ async fn explain_shows_the_plan_of_a_refused_query() {
     assert!(error.message.contains("bills.customer#"), "{error}");
     let (text, _) = run_query(&cluster, &format!("{setting}; EXPLAIN {query}")).await;
     assert!(text.contains("Scan visits") && text.contains("Refused: the cheapest plan"), "{text}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_of_a_frequent_key_is_stopped_and_replaced() {
+    let cluster = start_loaded_cluster().await;
+    for node in 0..4 {
+        let sql = format!(
+            "INSERT INTO calls SELECT CASE WHEN i = 0 THEN 0 ELSE 1 + {node} END, i * i * i % 999983
+             FROM generate_series(0::bigint, 2999) i"
+        );
+        cluster.run_sql(NodeId(node), &sql).await.unwrap();
+    }
+    let explain = "ANALYZE; SET cutwise.eager_setup = on; SET cutwise.semijoin_reduction = off;
+        EXPLAIN ANALYZE SELECT count(*) FROM calls c JOIN bills b USING (status)
+        WHERE (c.amount + b.customer) % 7 = 3";
+    let (text, attempt_count) = run_query(&cluster, explain).await;
+    assert!(text.contains("Attempt 1: Lookup exceeded its limit") && attempt_count == 2, "{text}");
+    assert_eq!(run_query(&cluster, explain).await.1, 1);
 }

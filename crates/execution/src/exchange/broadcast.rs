@@ -7,7 +7,7 @@ use cutwise_types::Batch;
 use futures::future::try_join_all;
 
 use super::ExchangeRun;
-use super::chunks::{decode_rows, encode_rows, estimate_encoded_bytes, split_by_weight};
+use super::chunks::{decode_rows, encode_rows, split_by_weight};
 
 /// A broadcast over several trees takes one turn for this much of its byte limit.
 const TURN_BYTE_LIMIT: u64 = 128 << 10;
@@ -25,7 +25,6 @@ impl ExchangeRun<'_> {
         let (rank, column_count) = (communicator.rank(), self.fields.len());
         let mut payload = None;
         if rank == route.trees[0].0.root {
-            self.check_sender_size(rows.row_count, estimate_encoded_bytes(&rows) as usize)?;
             let rows = rows.clone();
             payload = Some(
                 self.interpreter
@@ -35,11 +34,12 @@ impl ExchangeRun<'_> {
         }
         // The trees take turns, so that those that share a link all start at once.
         let turn_count = if route.trees.len() > 1 {
-            (self.byte_limit / TURN_BYTE_LIMIT).clamp(1, MAX_TURN_COUNT) as usize
+            (self.meter.limit.sender_bytes / TURN_BYTE_LIMIT).clamp(1, MAX_TURN_COUNT) as usize
         } else {
             1
         };
         let byte_count = payload.as_ref().map_or(0, |payload| payload.len());
+        self.meter.check_sender_bytes(byte_count as u64)?;
         let ranges = (0..turn_count).flat_map(|turn| {
             let [start, end] = [turn, turn + 1].map(|turn| byte_count * turn / turn_count);
             split_by_weight(route, end - start, 0)

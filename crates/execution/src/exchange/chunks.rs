@@ -46,6 +46,15 @@ pub(crate) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
 }
 
+/// Corrects [`estimate_encoded_bytes`], which misses that more rows have smaller gaps once they are
+/// sorted. All rows are encoded only if that may bring their size to `max_bytes`.
+pub(super) fn refine_encoded_bytes(rows: &Batch, max_bytes: u64) -> u64 {
+    let saved_bits = (rows.row_count / SAMPLE_ROW_COUNT).checked_ilog2().map_or(0, |bits| bits + 1);
+    let saved_bytes = rows.row_count as u64 * u64::from(saved_bits) / 8;
+    let min_bytes = estimate_encoded_bytes(rows).saturating_sub(saved_bytes);
+    if min_bytes > max_bytes { min_bytes } else { encode_rows(rows).len() as u64 }
+}
+
 /// Minimizes the chunks' headers plus the transmission time that one chunk adds at each hop. Every
 /// frame has most of those headers, so a chunk of one frame or more fills whole frames.
 fn choose_chunk_bytes(total_bytes: usize, hop_count: usize) -> usize {

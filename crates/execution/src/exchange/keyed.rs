@@ -329,7 +329,7 @@ impl ExchangeRun<'_> {
             .interpreter
             .compute_rows(row_count, move |_| Ok(outgoing.iter().map(encode_rows).collect()))
             .await?;
-        self.check_sender_size(row_count, payloads.iter().map(|payload| payload.len()).sum())?;
+        self.meter.add_routed_bytes(payloads.iter().map(|payload| payload.len()).sum())?;
         partners
             .receivers
             .iter()
@@ -394,7 +394,7 @@ impl ExchangeRun<'_> {
         let mut rows = self.combine_batches(combine, batches).await?;
         if let Some(parent) = tree.get_parent(rank) {
             let payload = encode_rows(&rows);
-            self.check_sender_size(rows.row_count, payload.len())?;
+            self.meter.check_sender_bytes(payload.len() as u64)?;
             channel.send_bytes(parent, payload);
             rows = decode_rows(&channel.receive_bytes(parent).await, column_count)?;
         }

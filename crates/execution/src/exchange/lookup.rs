@@ -20,11 +20,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::sizes::SizeMeter;
 use super::slice_history::open_history;
 use super::slice_rows::SliceLayout;
 use super::slice_server::{Announcement, SliceRequest, SliceResponse, SliceServer, Stamp};
 use crate::interpreter::Interpreter;
-use crate::stage::{Overflow, Pipeline, Stage, StageOutputs};
+use crate::stage::{Overflow, Pipeline, Stage, StageId, StageOutputs};
 
 const TREE_CHANNEL: usize = 0;
 const REQUEST_CHANNEL: usize = 1;
@@ -59,6 +60,7 @@ struct Slice {
 /// A lookup whose announcement is on its way down the tree.
 pub(crate) struct StartedLookup {
     home: NodeId,
+    meter: Arc<SizeMeter>,
     /// The announcement and its logical arrival time.
     announcement: oneshot::Receiver<(Announcement, u32)>,
     /// The home serves requests until this is dropped on every rank.
@@ -69,11 +71,13 @@ impl Interpreter<'_> {
     /// Starts the part of a lookup that does not depend on the requesters' keys.
     pub fn start_lookup(
         &self,
+        stage: StageId,
         lookup: &Lookup,
         communicator: &Communicator,
     ) -> Result<StartedLookup> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
+        let meter = Arc::new(self.create_meter(stage, lookup.limit, lookup.requesters.len()));
         let server = (self.rank.id() == home).then(|| {
             let history = open_history(&self.rank.node, home, &lookup.scan);
             Arc::new(SliceServer {
@@ -81,6 +85,7 @@ impl Interpreter<'_> {
                 scan_keys: lookup.scan_keys.clone(),
                 layout: SliceLayout::new(lookup),
                 context: self.rank.local.clone(),
+                meter: meter.clone(),
                 history: self.rank.is_snapshot_committed.then_some(history),
             })
         });
@@ -95,7 +100,7 @@ impl Interpreter<'_> {
                 requests_done,
             ))?;
         }
-        Ok(StartedLookup { home, announcement, _requesting: requesting })
+        Ok(StartedLookup { home, meter, announcement, _requesting: requesting })
     }
 
     /// Returns the keys of the lookup's input. They are distinct if the input is large.
@@ -178,6 +183,7 @@ impl Interpreter<'_> {
             }
             write_entry(CachedSlice { fetch_end: Some(fetch_end.clone()), ..read_entry() });
             let request = SliceRequest { stamp: slice.stamp, keys: encode_rows(&missing_keys) };
+            started.meter.add_routed_bytes(request.keys.len())?;
             communicator.open_channel(REQUEST_CHANNEL).send(started.home, &request);
             let response =
                 communicator.open_channel(RESPONSE_CHANNEL).receive(started.home).await?;
@@ -204,7 +210,7 @@ async fn relay_announcement(
     communicator: Communicator,
     announcement_sender: oneshot::Sender<(Announcement, u32)>,
     requests_done: oneshot::Receiver<()>,
-) -> Result<()> {
+) -> JobResult<()> {
     let channel = communicator.open_channel(TREE_CHANNEL);
     let announcement = match server.clone() {
         Some(server) => Some(run_compute(move || server.create_announcement()).await?),
@@ -216,7 +222,7 @@ async fn relay_announcement(
     announcement_sender.send((announcement, channel.get_logical_time())).ok();
     let wait_until_done = async {
         requests_done.await.ok();
-        channel.reduce(&tree, (), |(), ()| {}).await.map(drop)
+        Ok(channel.reduce(&tree, (), |(), ()| {}).await.map(drop)?)
     };
     let Some(server) = server else { return wait_until_done.await };
     let channels =

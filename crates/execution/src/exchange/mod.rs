@@ -7,38 +7,37 @@ mod lookup;
 mod merge_buffer;
 mod private_rows;
 mod reduce;
+mod sizes;
 mod slice_history;
 mod slice_rows;
 mod slice_server;
 mod to_node;
 
-use cutwise_algebra::{Combine, Exchange, ExchangeKind, Plan};
+use cutwise_algebra::{Combine, Exchange, ExchangeKind};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
-use cutwise_job::{ExchangeSize, Failure, JobResult};
+use cutwise_job::JobResult;
 use cutwise_operators::combine_batches;
-use cutwise_types::{Batch, NodeSet, Result, mix_bits};
+use cutwise_types::{Batch, NodeSet, Result};
 
 pub(crate) use self::chunks::estimate_encoded_bytes;
+use self::chunks::refine_encoded_bytes;
 pub(crate) use self::lookup::StartedLookup;
+use self::sizes::SizeMeter;
+pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, wait_for_oversize};
 use crate::interpreter::Interpreter;
-use crate::query::SizeCheck;
-use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};
+use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
 
 /// One run of an exchange on one rank.
 struct ExchangeRun<'a> {
     interpreter: &'a Interpreter<'a>,
     fields: &'a [Field],
     senders: &'a NodeSet,
-    fingerprint: u32,
-    /// The most bytes that a rank may send.
-    byte_limit: u64,
+    meter: SizeMeter,
     /// Whether relays forward the rows of a `Merge` without waiting for equal keys.
     is_streamed: bool,
-    /// The size of this rank's input, if that was too large to keep.
-    discarded: Option<ExchangeSize>,
-    /// Whether a size that this run measures is that of the exchange's whole input.
-    measures_all_rows: bool,
+    /// Whether this rank's input exceeds the limit, so that a reduction sends none of it.
+    is_oversize: bool,
 }
 
 impl Interpreter<'_> {
@@ -49,11 +48,8 @@ impl Interpreter<'_> {
         inputs: StageOutputs,
         communicator: &Communicator,
     ) -> JobResult<StageOutput> {
-        let byte_limit = match self.program.size_check {
-            SizeCheck::Off => u64::MAX,
-            SizeCheck::Forced { seed } if mix_bits(seed ^ stage.id.0 as u64).is_multiple_of(2) => 0,
-            _ => exchange.byte_limit,
-        };
+        let meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
+        let byte_limit = meter.limit.sender_bytes;
         let keeps_own_rows = match &exchange.kind {
             ExchangeKind::Reduce { route, combine: Combine::Concatenate, .. } => {
                 self.get_route(*route)?.trees[0].0.root == self.rank.id()
@@ -75,26 +71,41 @@ impl Interpreter<'_> {
             _ => Overflow::Hold,
         };
         let input = self.run_pipeline(stage, inputs, overflow).await?;
+        let is_complete = input.deferred.is_none();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
+        let sends_all_rows = overflow == Overflow::Measure { byte_limit }
+            && !matches!(exchange.kind, ExchangeKind::Shuffle { .. } | ExchangeKind::ToNode { .. });
+        let mut is_oversize = false;
+        if exchange.senders.contains(self.rank.id()) {
+            let max_bytes = if sends_all_rows { byte_limit } else { u64::MAX };
+            let size = self.measure_input(&input, max_bytes).await?;
+            meter.record_input(size, is_complete);
+            is_oversize = size.byte_count > max_bytes || input.discarded.is_some();
+        }
         let run = ExchangeRun {
             interpreter: self,
             fields: &input.rows.fields,
             senders: &exchange.senders,
-            fingerprint: exchange.fingerprint,
-            byte_limit,
+            meter,
             is_streamed: false,
-            discarded: input.discarded,
-            measures_all_rows: matches!(
-                exchange.kind,
-                ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. }
-            ) && !self
-                .program
-                .root
-                .contains_operator(&|plan| matches!(plan, Plan::Recursive(_))),
+            is_oversize,
         };
         let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await?;
         drop(input.rows);
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
+    }
+
+    async fn measure_input(&self, input: &StageOutput, max_bytes: u64) -> Result<OutputSize> {
+        if let Some(size) = input.discarded {
+            return Ok(size);
+        }
+        let (rows, row_count) = (input.rows.batch.clone(), input.rows.row_count());
+        let mut byte_count = estimate_encoded_bytes(&rows);
+        if byte_count > max_bytes {
+            let refine = move |_: &_| Ok(refine_encoded_bytes(&rows, max_bytes));
+            byte_count = self.compute_rows(row_count, refine).await?;
+        }
+        Ok(OutputSize { row_count: row_count as u64, byte_count })
     }
 
     async fn move_rows(
@@ -104,11 +115,9 @@ impl Interpreter<'_> {
         rows: Batch,
         communicator: &Communicator,
     ) -> JobResult<Batch> {
-        // A reduction adds up the sizes of all senders before it fails.
-        if let Some(size) = run.discarded
-            && !matches!(exchange.kind, ExchangeKind::Reduce { .. })
-        {
-            return Err(run.create_oversize_failure(size));
+        // A reduction lets all senders measure their rows before it fails.
+        if run.is_oversize && !matches!(exchange.kind, ExchangeKind::Reduce { .. }) {
+            return Err(run.meter.create_failure());
         }
         match &exchange.kind {
             ExchangeKind::Reduce { route, combine, is_streamed } => {
@@ -137,32 +146,6 @@ impl Interpreter<'_> {
 }
 
 impl ExchangeRun<'_> {
-    fn create_oversize_failure(&self, size: ExchangeSize) -> Failure {
-        self.record_size(size);
-        Failure::Oversize(self.interpreter.observed_sizes.lock().clone())
-    }
-
-    fn record_size(&self, size: ExchangeSize) {
-        let mut sizes = self.interpreter.observed_sizes.lock();
-        sizes.retain(|(fingerprint, _)| *fingerprint != self.fingerprint);
-        sizes
-            .push((self.fingerprint, ExchangeSize { is_complete: self.measures_all_rows, ..size }));
-    }
-
-    /// Fails if one rank alone sends more than the whole exchange may.
-    fn check_sender_size(&self, row_count: usize, byte_count: usize) -> JobResult<()> {
-        let (row_count, byte_count) = (row_count as u64, byte_count as u64);
-        if byte_count > self.byte_limit {
-            return Err(self.create_oversize_failure(ExchangeSize {
-                row_count,
-                byte_count,
-                max_link_bytes: byte_count,
-                is_complete: false,
-            }));
-        }
-        Ok(())
-    }
-
     async fn combine_batches(&self, combine: &Combine, batches: Vec<Batch>) -> Result<Batch> {
         let (combine, fields) = (combine.clone(), self.fields.to_vec());
         let row_count = batches.iter().map(|batch| batch.row_count).sum();

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use cutwise_algebra::Combine;
 use cutwise_collective::{Communicator, FlowControl};
-use cutwise_job::{ExchangeSize, JobResult};
+use cutwise_job::JobResult;
 use cutwise_operators::combine_batches;
 use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_topology::{Route, Tree};
@@ -38,7 +38,6 @@ struct Chunk {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Contribution {
     sender_count: usize,
-    size: ExchangeSize,
     /// Whether a rank stopped sending because it reached the byte limit.
     is_truncated: bool,
 }
@@ -46,7 +45,6 @@ struct Contribution {
 impl Contribution {
     fn add(&mut self, other: Self) {
         self.sender_count += other.sender_count;
-        self.size.add(other.size);
         self.is_truncated |= other.is_truncated;
     }
 }
@@ -67,22 +65,14 @@ impl ExchangeRun<'_> {
         } else {
             self.combine_batches(combine, vec![rows]).await?
         };
-        let byte_count = estimate_encoded_bytes(&rows);
-        let size = self.discarded.unwrap_or(ExchangeSize {
-            row_count: rows.row_count as u64,
-            byte_count,
-            max_link_bytes: byte_count,
-            is_complete: false,
-        });
         let contribution = Contribution {
             sender_count: usize::from(self.senders.contains(rank)),
-            size,
-            is_truncated: !is_root && size.byte_count > self.byte_limit,
+            is_truncated: self.is_oversize,
         };
         // Rows from a single sender meet no others on the way.
         let is_streamed =
             self.is_streamed || self.senders.len() == 1 || *combine == Combine::Concatenate;
-        let limits = split_by_weight(route, self.byte_limit.min(1 << 48) as usize, 0);
+        let limits = split_by_weight(route, self.meter.limit.sender_bytes.min(1 << 48) as usize, 0);
         let stripes =
             route.trees.iter().zip(limits).enumerate().map(|(index, ((tree, _), limit))| Stripe {
                 run: self,
@@ -278,9 +268,8 @@ impl Stripe<'_> {
             .into());
         }
         if self.contribution.is_truncated {
-            return Err(self.run.create_oversize_failure(self.contribution.size));
+            return Err(self.run.meter.create_failure());
         }
-        self.run.record_size(self.contribution.size);
         Ok(batches)
     }
 
@@ -378,9 +367,9 @@ impl Stripe<'_> {
     async fn send_chunk(&mut self, parent: NodeId, mut rows: Bytes, is_last: bool) {
         self.sent_bytes += rows.len() as u64;
         let contribution = &mut self.contribution;
-        contribution.size.max_link_bytes = contribution.size.max_link_bytes.max(self.sent_bytes);
         contribution.is_truncated |= self.sent_bytes > self.byte_limit;
         if contribution.is_truncated {
+            self.run.meter.record_merged_bytes(self.sent_bytes);
             rows.clear();
         }
         if parent != self.tree.root {

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use cutwise_algebra::{JoinKey, JoinKind, Plan, RelationId, Scan};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_job::JobResult;
 use cutwise_operators::{LocalContext, Relation, execute_local};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{encode_message, run_compute};
 use cutwise_segment::{RowDigest, TableSnapshot};
 use cutwise_types::{Batch, Column, DataType, Error, NodeId, NodeSet, Result, Value};
 use futures::FutureExt;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunks::{decode_rows, encode_rows};
 use super::evaluate_keys;
+use super::sizes::SizeMeter;
 use super::slice_history::History;
 use super::slice_rows::{SliceLayout, SliceRows};
 
@@ -60,6 +62,7 @@ pub(super) struct SliceServer {
     pub scan_keys: Vec<Expr>,
     pub layout: SliceLayout,
     pub context: LocalContext,
+    pub meter: Arc<SizeMeter>,
     /// `None` if the snapshot includes uncommitted writes.
     pub history: Option<History>,
 }
@@ -96,7 +99,7 @@ impl SliceServer {
         stamp: Option<Stamp>,
         requests: Communicator,
         responses: Communicator,
-    ) -> Result<()> {
+    ) -> JobResult<()> {
         loop {
             let mut batch: Vec<(NodeId, SliceRequest)> = vec![requests.receive_any().await?];
             while let Some(request) = requests.receive_any().now_or_never() {
@@ -106,10 +109,11 @@ impl SliceServer {
             let server = self.clone();
             let answers = run_compute(move || server.answer_requests(stamp, &batch)).await?;
             responses.advance_clock(requests.get_logical_time());
-            requesters
-                .into_iter()
-                .zip(answers)
-                .for_each(|(requester, answer)| responses.send(requester, &answer));
+            let payloads = Vec::from_iter(answers.iter().map(encode_message));
+            self.meter.add_routed_bytes(payloads.iter().map(Bytes::len).sum())?;
+            for (requester, payload) in requesters.into_iter().zip(payloads) {
+                responses.send_bytes(requester, payload);
+            }
         }
     }
 

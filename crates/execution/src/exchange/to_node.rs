@@ -26,11 +26,10 @@ impl ExchangeRun<'_> {
         receiver: &Expr,
         communicator: &Communicator,
     ) -> JobResult<Batch> {
-        let (rank, row_count, column_count) =
-            (communicator.rank(), rows.row_count, self.fields.len());
+        let (rank, column_count) = (communicator.rank(), self.fields.len());
         let mut payloads = self.encode_by_receiver(rows, receiver).await?;
         let mut received = Vec::from_iter(payloads.remove(&rank));
-        self.check_sender_size(row_count, payloads.values().map(Bytes::len).sum())?;
+        self.meter.add_routed_bytes(payloads.values().map(Bytes::len).sum())?;
         let pairs = payloads.keys().map(|&receiver| (rank, receiver)).collect();
         let channel = communicator.open_channel(ROW_CHANNEL);
         payloads.into_iter().for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_job::{Failure, Fault, JobOutput, Stale};
-use cutwise_planner::PlannedQuery;
+use cutwise_planner::{ObservedSize, PlannedQuery};
 use cutwise_topology::Topology;
 
 use super::QueryOutput;
@@ -80,23 +80,32 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
         }
         Some(Failure::Stale(Stale::Statistics(_))) => "the statistics were stale".to_owned(),
         Some(Failure::Stale(_)) => "a holder index was stale".to_owned(),
-        Some(Failure::Oversize(sizes)) if sizes.is_empty() => {
-            "the sizing pass refuted an estimate".to_owned()
-        }
-        Some(Failure::Oversize(sizes)) => {
-            let mut description = "an exchange exceeded its limit".to_owned();
-            planned.plan.root.visit_operators(&mut |operator| {
-                if let (Plan::Exchange(exchange), Some((fingerprint, size))) =
-                    (operator, sizes.last())
-                    && exchange.fingerprint == *fingerprint
-                {
-                    description = format!(
-                        "{} had {} rows of {} bytes, for a limit of {} bytes",
-                        exchange.kind, size.row_count, size.byte_count, exchange.byte_limit
-                    );
+        Some(Failure::Superseded) => "the sizing pass led to a faster plan".to_owned(),
+        Some(Failure::Oversize { fingerprint }) => {
+            let mut name = String::new();
+            planned.plan.root.visit_operators(&mut |operator| match operator {
+                Plan::Exchange(exchange) if exchange.limit.fingerprint == *fingerprint => {
+                    name = exchange.kind.to_string();
                 }
+                Plan::Lookup(lookup) if lookup.limit.fingerprint == *fingerprint => {
+                    name = "Lookup".to_owned();
+                }
+                _ => {}
             });
-            description
+            planned.column_names.insert_qualified_names(&format!("{name} exceeded its limit"))
+        }
+    }
+}
+
+/// `size` is that of the exchange that aborted the previous attempt.
+pub(super) fn describe_sizing_pass(size: Option<&ObservedSize>) -> String {
+    match size {
+        None => "Sizing pass".to_owned(),
+        Some(ObservedSize { row_count: 0, routed_byte_count, .. }) => {
+            format!("Sizing pass: it had at least {routed_byte_count} bytes")
+        }
+        Some(ObservedSize { row_count, byte_count, .. }) => {
+            format!("Sizing pass: it had {row_count} rows of {byte_count} bytes")
         }
     }
 }

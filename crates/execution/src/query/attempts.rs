@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_job::{
-    CostClass, Failure, Fault, Job, JobNode, JobResult, LoadGuard, PlanFeedback, Program,
+    CostClass, Failure, Fault, Job, JobNode, JobResult, LoadGuard, MeshView, PlanFeedback, Program,
     ProgramKind, ReplicaHosts, Retrier, RetryLimits, Stale,
 };
 use cutwise_metadata::{Metadata, NamedIndex, Subject, Version};
+use cutwise_planner::PlannedQuery;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
@@ -20,6 +21,7 @@ use super::feedback::{KnownSizes, ShapeFeedback};
 use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
+use super::sizing::AbortedAttempt;
 use super::{
     Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, ShapeCosts, SizeCheck,
 };
@@ -44,6 +46,10 @@ pub(crate) struct QueryRun<'a> {
     pub(super) hosts: ReplicaHosts,
     /// `None` until the first planning.
     pub(super) known_sizes: Mutex<Option<KnownSizes>>,
+    /// The previous attempt, until a sizing pass has gathered its sizes.
+    pub(super) aborted_attempt: Mutex<Option<AbortedAttempt>>,
+    /// The plan that superseded the previous attempt, and the mesh for which it is valid.
+    pub(super) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
     pub(super) shape_feedback: &'a ShapeFeedback,
     /// The duration and the description of each finished step.
     steps: Mutex<Vec<(Duration, String)>>,
@@ -101,6 +107,8 @@ impl<'a> QueryRun<'a> {
             route_seed: node.draw_random(),
             hosts: ReplicaHosts::new(),
             known_sizes: Mutex::default(),
+            aborted_attempt: Mutex::default(),
+            next_plan: Mutex::default(),
             shape_feedback: &executor.shape_feedback,
             steps: Mutex::default(),
             query_log: &executor.query_log,
@@ -227,15 +235,19 @@ impl<'a> QueryRun<'a> {
         let mut result = tokio::select! {
             biased;
             result = self.retrier.run_job(job) => result,
-            failure = self.refute_guesses(&attempt.catalog, &attempt.view.graph, &attempt.planned) => Err(failure),
+            planned = self.find_faster_plan(&attempt, self.choose_setup_policy(mode)) => {
+                *self.next_plan.lock() = Some((planned, attempt.view.clone()));
+                Err(Failure::Superseded)
+            }
         };
         if let Err(Failure::Error(error)) = &mut result
             && error.state == SqlState::TOO_MANY_PAIRS
         {
             error.message = attempt.planned.column_names.insert_qualified_names(&error.message);
         }
-        if let Err(Failure::Oversize(sizes)) = &result {
-            self.correct_joins(&attempt.planned, sizes);
+        if let Err(Failure::Oversize { fingerprint }) = result {
+            let (id, planned) = (self.get_attempt_id(), attempt.planned.clone());
+            *self.aborted_attempt.lock() = Some(AbortedAttempt { id, planned, fingerprint });
         }
         let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
         self.record_step(
@@ -266,6 +278,10 @@ impl<'a> QueryRun<'a> {
             batch: output.rows.batch,
             planned: attempt.planned,
         })
+    }
+
+    fn get_attempt_id(&self) -> u32 {
+        (self.route_seed as u32).wrapping_add(self.attempt_count)
     }
 
     fn build_job<'b>(
@@ -314,6 +330,7 @@ impl<'a> QueryRun<'a> {
                 _ if feedback.allows_replanning() => SizeCheck::On,
                 _ => SizeCheck::Off,
             },
+            attempt_id: self.get_attempt_id(),
             max_join_time: attempt.planned.max_join_time,
             cache_mode,
             is_first_attempt: self.attempt_count == 1,

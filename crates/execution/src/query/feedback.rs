@@ -1,17 +1,18 @@
 //! Keeps what a query measured for the later queries of its shape on this coordinator.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 
 use cutwise_algebra::ScanSize;
 use cutwise_job::PlanFeedback;
-use cutwise_planner::{MatchFactors, ObservedSize};
+use cutwise_planner::{FilteredScan, MatchFactors};
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use crate::exchange::ObservedSizes;
+
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
-/// Measurements describe another query only if its inputs differ in size by less than this factor.
-const MAX_SIZE_RATIO: f64 = 2.0;
+/// Sizes that differ by less than this factor are taken to need the same plan.
+pub(super) const MAX_SIZE_RATIO: f64 = 2.0;
 
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
@@ -20,13 +21,12 @@ pub(super) struct KnownSizes {
     pub assumed_row_counts: Vec<f64>,
     /// One for each filtered scan, or none before a sizing pass.
     pub scan_sizes: Vec<Option<ScanSize>>,
-    /// By `Exchange::fingerprint`.
-    pub exchange_sizes: BTreeMap<u32, ObservedSize>,
+    pub exchange_sizes: ObservedSizes,
     pub match_factors: MatchFactors,
     pub failed_prefix_count: u32,
     pub is_conservative: bool,
-    /// Whether the wrong size of a scan explains one failed attempt.
-    pub has_corrected_scans: bool,
+    /// Whether an earlier query measured some of `exchange_sizes`.
+    pub has_inherited_exchanges: bool,
     pub source: SizeSource,
 }
 
@@ -65,6 +65,11 @@ impl KnownSizes {
         (self.scan_sizes, self.source) = (scan_sizes, SizeSource::ThisQuery);
     }
 
+    pub fn list_measured_scans(&self, scans: &[FilteredScan]) -> Vec<(FilteredScan, ScanSize)> {
+        let pairs = scans.iter().zip(&self.scan_sizes);
+        pairs.filter_map(|(scan, size)| Some((scan.clone(), size.clone()?))).collect()
+    }
+
     /// Whether no measured scan is far from its estimate.
     pub fn confirms_assumptions(&self) -> bool {
         self.assumed_row_counts.iter().rev().zip(self.scan_sizes.iter().rev()).all(
@@ -76,20 +81,8 @@ impl KnownSizes {
 
     /// Adds what the failed attempts of this query found.
     pub fn add_feedback(mut self, feedback: &PlanFeedback) -> Self {
-        self.exchange_sizes.extend(feedback.observed_sizes.iter().map(|(&fingerprint, size)| {
-            let size = ObservedSize {
-                row_count: size.row_count,
-                byte_count: size.byte_count,
-                merged_byte_count: size.max_link_bytes,
-                is_complete: size.is_complete,
-            };
-            (fingerprint, size)
-        }));
         self.failed_prefix_count += feedback.failed_prefix_count;
-        // An oversize exchange that no scan explains is due to a join.
-        let explained_count = usize::from(self.has_corrected_scans);
-        self.is_conservative |=
-            !feedback.allows_optimistic_plan || feedback.replan_count > explained_count;
+        self.is_conservative |= !feedback.allows_optimistic_plan || feedback.replan_count > 1;
         self
     }
 }
@@ -121,7 +114,7 @@ impl ShapeFeedback {
                 shape,
                 KnownSizes {
                     source: SizeSource::EarlierQuery,
-                    has_corrected_scans: false,
+                    has_inherited_exchanges: !sizes.exchange_sizes.is_empty(),
                     ..sizes
                 },
             );

@@ -42,7 +42,11 @@ impl QueryRun<'_> {
                 &hosts,
             );
             let policy = self.choose_setup_policy(mode);
-            let mut planned = Arc::new(self.call_planner(&catalog, &view, policy).await?);
+            let next_plan = self.next_plan.lock().take();
+            let mut planned = Arc::new(match next_plan {
+                Some((planned, valid_view)) if Arc::ptr_eq(&valid_view, &view) => planned,
+                _ => self.call_planner(&catalog, &view, policy).await?,
+            });
             if let Mode::Setup { max_seconds, .. } = mode
                 && planned.prediction.get_later_seconds() > max_seconds
             {

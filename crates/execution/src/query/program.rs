@@ -45,6 +45,8 @@ pub(crate) struct QueryProgram {
     pub slice_fills: Vec<(u64, f32)>,
     pub max_pending_count: usize,
     pub size_check: SizeCheck,
+    /// Names the attempt in each node's `SizeLog`.
+    pub attempt_id: u32,
     /// See `LocalContext::max_join_time`.
     pub max_join_time: Option<Duration>,
     pub cache_mode: CacheMode,
@@ -60,7 +62,7 @@ pub(crate) struct QueryProgram {
 pub(crate) enum SizeCheck {
     Off,
     On,
-    /// For half of the exchanges, which `seed` selects, any row is too many.
+    /// For most exchanges, which `seed` selects, any row is too many.
     Forced {
         seed: u64,
     },
@@ -111,6 +113,8 @@ impl QueryProgram {
             routes,
             central_tree,
             profiler,
+            sizes: executor.size_log.open_sizes(self.attempt_id, rank.id()),
+            is_recursive: self.root.contains_operator(&|plan| matches!(plan, Plan::Recursive(_))),
             is_refusable: self.is_first_attempt.into(),
         };
         let graph = StageGraph::new(&self.root, rank.id(), rank.id() == rank.control_tree.root);

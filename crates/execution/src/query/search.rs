@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
-use cutwise_job::{ExchangeSize, Failure, JobResult, MeshView};
+use cutwise_job::{JobResult, MeshView};
 use cutwise_metadata::{SetupPolicy, StatisticsView};
 use cutwise_planner::{
     FilteredScan, PlannedQuery, PlanningContext, list_filtered_scans, plan_query,
@@ -18,9 +18,9 @@ use futures::future::maybe_done;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::QueryRun;
-use super::feedback::{KnownSizes, SizeSource};
-use super::planning::classify_error;
+use super::feedback::{KnownSizes, MAX_SIZE_RATIO, SizeSource};
+use super::planning::{PlannedAttempt, classify_error};
+use super::{QueryRun, compute_shape};
 
 /// The time of a sizing pass beyond its round trip.
 const SIZING_SECONDS: f64 = 0.015;
@@ -30,6 +30,14 @@ const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
 /// A plan that takes longer than this many waits for one, even if an earlier query has measured it.
 const MAX_UNMEASURED_COST_RATIO: f64 = 10.0;
 
+struct SearchInput<'a> {
+    catalog: &'a Arc<CatalogSnapshot>,
+    /// Has the current link loads.
+    graph: Arc<Graph>,
+    statistics: Arc<StatisticsView>,
+    scans: Vec<FilteredScan>,
+}
+
 impl QueryRun<'_> {
     pub(super) async fn call_planner(
         &self,
@@ -37,84 +45,108 @@ impl QueryRun<'_> {
         view: &MeshView,
         setup_policy: SetupPolicy,
     ) -> JobResult<PlannedQuery> {
-        let statistics = Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy });
-        let graph = Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state()));
-        let scans = self.list_filtered_scans();
-        let mut sizes = self.load_known_sizes(&scans);
-        let search = |sizes, max_seconds| {
-            self.search_plan(catalog, &graph, &statistics, &scans, sizes, max_seconds)
+        let input = SearchInput {
+            catalog,
+            graph: Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state())),
+            statistics: Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy }),
+            scans: self.list_filtered_scans(),
         };
-        let is_measurable = self.request.options.planner.sizing_pass && !scans.is_empty();
-        if sizes.source != SizeSource::ThisQuery {
-            let mut sizing = pin!(maybe_done(async {
-                match is_measurable {
-                    true => self.run_sizing_pass(&scans, catalog, &graph).await,
-                    false => Ok(Vec::new()),
-                }
-            }));
-            if !self.retrier.get_feedback().has_misestimate() {
-                let is_join = self.is_filtered_join(&scans);
-                let max_seconds = match is_join {
-                    true => MAX_UNMEASURED_COST_RATIO * self.estimate_sizing_seconds(&graph),
-                    false => f64::INFINITY,
-                };
-                // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
-                let start_sizing = async {
-                    sleep(Duration::from_secs_f64(SIZING_SECONDS / 2.0)).await;
-                    sizing.as_mut().await
-                };
-                tokio::select! {
-                                    biased;
-                                    planned = search(sizes.clone(), max_seconds) => {
-                                        let planned = planned?;
-                                        let is_suspect = is_join && sizes.source == SizeSource::RefutedStatistics && self.needs_check(&planned, &graph);
-                if !is_suspect && planned.refusal.is_none() && planned.prediction.seconds <= max_seconds {
-                                            return Ok(planned);
-                                        }
-                                    }
-                                    () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => {}
-                                }
-            }
-            sizing.as_mut().await;
-            let scan_sizes = sizing.take_output().expect("the sizing pass has finished")?;
-            sizes.set_scan_sizes(scan_sizes);
-            sizes.has_corrected_scans =
-                self.retrier.get_feedback().replan_count > 0 && !sizes.confirms_assumptions();
-            if sizes.has_corrected_scans {
-                sizes.match_factors = Default::default();
-            }
-            *self.known_sizes.lock() = Some(sizes.clone());
+        let mut sizes = self.load_known_sizes(&input.scans);
+        let aborted = self.aborted_attempt.lock().take();
+        let is_measured = sizes.source == SizeSource::ThisQuery;
+        let needs_scans = !is_measured && self.request.options.planner.sizing_pass;
+        let scans = if needs_scans { &input.scans[..] } else { &[] };
+        let mut sizing =
+            pin!(maybe_done(self.run_sizing_pass(scans, aborted.as_ref(), catalog, &input.graph)));
+        if !is_measured
+            && !self.retrier.get_feedback().has_misestimate()
+            && let Some(planned) = self.plan_on_guesses(&input, &sizes, sizing.as_mut()).await?
+        {
+            return Ok(planned);
         }
-        let planned = search(sizes.clone(), f64::INFINITY).await?;
-        if planned.refusal.is_none() || sizes.exchange_sizes.is_empty() {
+        sizing.as_mut().await;
+        let result = sizing.take_output().expect("the sizing pass has finished")?;
+        if !is_measured {
+            sizes.set_scan_sizes(result.scan_sizes);
+        }
+        if let Some(aborted) = &aborted {
+            let (estimates, scans) =
+                (&aborted.planned.exchange_estimates, sizes.list_measured_scans(&input.scans));
+            sizes.is_conservative |=
+                sizes.match_factors.correct_joins(estimates, &result.exchange_sizes, &scans)
+                    > MAX_SIZE_RATIO;
+            sizes.exchange_sizes.extend(result.exchange_sizes);
+        }
+        *self.known_sizes.lock() = Some(sizes.clone());
+        let planned = self.search_plan(&input, sizes.clone(), f64::INFINITY).await?;
+        if planned.refusal.is_none() || !sizes.has_inherited_exchanges {
             return Ok(planned);
         }
         // The sizes of an earlier query never justify a refusal.
-        sizes.exchange_sizes.clear();
+        (sizes.exchange_sizes, sizes.has_inherited_exchanges) = Default::default();
         *self.known_sizes.lock() = Some(sizes.clone());
-        search(sizes, f64::INFINITY).await
+        self.search_plan(&input, sizes, f64::INFINITY).await
     }
 
-    /// Runs the sizing pass beside the job of `planned`. Returns only if that job should be aborted.
-    pub(super) async fn refute_guesses(
+    /// Returns `None` if the plan is so slow that it should wait for `sizing`, which starts when it
+    /// is first polled.
+    async fn plan_on_guesses(
         &self,
-        catalog: &CatalogSnapshot,
-        graph: &Graph,
-        planned: &PlannedQuery,
-    ) -> Failure {
+        input: &SearchInput<'_>,
+        sizes: &KnownSizes,
+        sizing: impl Future<Output = ()>,
+    ) -> JobResult<Option<PlannedQuery>> {
+        let is_join = self.is_filtered_join(&input.scans);
+        let max_seconds = match is_join {
+            true => MAX_UNMEASURED_COST_RATIO * self.estimate_sizing_seconds(&input.graph),
+            false => f64::INFINITY,
+        };
+        // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
+        let start_sizing = async {
+            sleep(Duration::from_secs_f64(SIZING_SECONDS / 2.0)).await;
+            sizing.await
+        };
+        let planned = tokio::select! {
+            biased;
+            planned = self.search_plan(input, sizes.clone(), max_seconds) => planned?,
+            () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => return Ok(None),
+        };
+        let is_suspect = is_join
+            && sizes.source == SizeSource::RefutedStatistics
+            && self.needs_check(&planned, &input.graph);
+        let is_cheap = planned.refusal.is_none() && planned.prediction.seconds <= max_seconds;
+        Ok((is_cheap && !is_suspect).then_some(planned))
+    }
+
+    /// Runs the sizing pass beside the job of `attempt`. Returns only if a plan on the measured sizes
+    /// is faster than the rest of that job.
+    pub(super) async fn find_faster_plan(
+        &self,
+        attempt: &PlannedAttempt,
+        setup_policy: SetupPolicy,
+    ) -> PlannedQuery {
+        let PlannedAttempt { catalog, view, planned, .. } = attempt;
+        let start_time = Instant::now();
         let sizes =
             self.known_sizes.lock().clone().filter(|sizes| sizes.source == SizeSource::Statistics);
         if let Some(mut sizes) = sizes
-            && self.needs_check(planned, graph)
+            && self.needs_check(planned, &view.graph)
             && let scans = self.list_filtered_scans()
             && self.is_filtered_join(&scans)
-            && let Ok(scan_sizes) = self.run_sizing_pass(&scans, catalog, graph).await
+            && let Ok(result) = self.run_sizing_pass(&scans, None, catalog, &view.graph).await
         {
-            sizes.set_scan_sizes(scan_sizes);
-            let has_corrected_scans = !sizes.confirms_assumptions();
-            *self.known_sizes.lock() = Some(KnownSizes { has_corrected_scans, ..sizes });
-            if has_corrected_scans {
-                return Failure::Oversize(Vec::new());
+            sizes.set_scan_sizes(result.scan_sizes);
+            *self.known_sizes.lock() = Some(sizes.clone());
+            if !sizes.confirms_assumptions()
+                && let Ok(other) = self.call_planner(catalog, view, setup_policy).await
+            {
+                let seconds = planned.predict_seconds(&sizes.list_measured_scans(&scans));
+                let remaining_seconds = seconds - start_time.elapsed().as_secs_f64();
+                if other.prediction.seconds < remaining_seconds
+                    && compute_shape(&other.plan.root) != compute_shape(&planned.plan.root)
+                {
+                    return other;
+                }
             }
         }
         pending().await
@@ -159,16 +191,6 @@ impl QueryRun<'_> {
         self.known_sizes.lock().get_or_insert_with(find_sizes).clone()
     }
 
-    /// Corrects the joins below the exchange that ended the job of `planned`, the last of `sizes`.
-    pub(super) fn correct_joins(&self, planned: &PlannedQuery, sizes: &[(u32, ExchangeSize)]) {
-        if let (Some(known_sizes), Some((fingerprint, size))) =
-            (&mut *self.known_sizes.lock(), sizes.last())
-            && let Some(estimate) = planned.exchange_estimates.get(fingerprint)
-        {
-            known_sizes.match_factors.correct_estimate(estimate, size.row_count);
-        }
-    }
-
     /// Passes what this query measured to the later queries of its shape.
     pub(super) fn save_known_sizes(&self) {
         if let Some(sizes) =
@@ -181,15 +203,14 @@ impl QueryRun<'_> {
 
     async fn search_plan(
         &self,
-        catalog: &Arc<CatalogSnapshot>,
-        graph: &Arc<Graph>,
-        statistics: &Arc<StatisticsView>,
-        scans: &[FilteredScan],
+        input: &SearchInput<'_>,
         sizes: KnownSizes,
         max_useful_seconds: f64,
     ) -> JobResult<PlannedQuery> {
-        let (node, catalog, plan) = (self.node.clone(), catalog.clone(), self.request.plan.clone());
-        let (graph, statistics, seed) = (graph.clone(), statistics.clone(), self.route_seed);
+        let (node, catalog, plan) =
+            (self.node.clone(), input.catalog.clone(), self.request.plan.clone());
+        let (graph, statistics, seed) =
+            (input.graph.clone(), input.statistics.clone(), self.route_seed);
         let feedback = self.retrier.get_feedback();
         let sizes = sizes.add_feedback(feedback);
         let mut options = self.request.options.clone();
@@ -202,9 +223,7 @@ impl QueryRun<'_> {
         }
         options.planner.failed_prefix_count = sizes.failed_prefix_count;
         options.planner.is_conservative = sizes.is_conservative;
-        let measured_scans: Vec<_> = (scans.iter().zip(sizes.scan_sizes))
-            .filter_map(|(scan, size)| Some((scan.clone(), size?)))
-            .collect();
+        let measured_scans = sizes.list_measured_scans(&input.scans);
         let cancellation = CancellationToken::new();
         let (_guard, start_time) = (cancellation.clone().drop_guard(), Instant::now());
         let planned = run_compute(move || {

@@ -12,7 +12,7 @@ mod reuse;
 
 pub(crate) use self::backlog::{Backlog, BacklogEntry, MIN_TRACKED_ROW_COUNT, Work};
 pub(crate) use self::graph::{Stage, StageGraph, StageId};
-pub(crate) use self::pipeline::{Overflow, Pipeline, StageOutput, StageOutputs};
+pub(crate) use self::pipeline::{OutputSize, Overflow, Pipeline, StageOutput, StageOutputs};
 pub use self::profile::StageProfile;
 pub(crate) use self::profile::{Profiler, add_cpu_time, get_operator_profiler};
 pub use self::reuse::CacheMode;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Plan, RelationId};
 use cutwise_expression::Field;
-use cutwise_job::ExchangeSize;
 use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
 use cutwise_segment::TableSnapshot;
 use cutwise_types::{Batch, Result, TableId};
@@ -29,9 +28,16 @@ pub(crate) struct StageOutput {
     /// Becomes a part of each consumer's pipeline, so its rows are never held.
     pub deferred: Option<Arc<Pipeline>>,
     /// The size of an output that was discarded by [`Overflow::Measure`].
-    pub discarded: Option<ExchangeSize>,
+    pub discarded: Option<OutputSize>,
     /// When the rows arrived.
     pub logical_time: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OutputSize {
+    pub row_count: u64,
+    /// In a message.
+    pub byte_count: u64,
 }
 
 impl From<Relation> for StageOutput {
@@ -154,7 +160,7 @@ impl Pipeline {
             max_held_bytes *= HELD_AGGREGATE_FACTOR;
         }
         let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
-        let (mut size, mut measured_count) = (ExchangeSize::default(), 0);
+        let (mut size, mut measured_count) = (OutputSize::default(), 0);
         let (mut byte_count, mut is_discarded) = (0, false);
         let flow = stream_local(&self.plan, context, &mut |chunk| {
             byte_count += chunk.estimate_bytes().max(chunk.row_count);
@@ -184,7 +190,7 @@ impl Pipeline {
         if flow.is_break() {
             output.deferred = Some(self.clone());
         } else if is_discarded {
-            output.discarded = Some(ExchangeSize { max_link_bytes: size.byte_count, ..size });
+            output.discarded = Some(size);
         } else {
             output.rows.batch = Batch::concatenate(output.rows.fields.len(), &chunks);
             reservation.resize(byte_count)?;

@@ -46,8 +46,7 @@ impl Estimator<'_> {
     /// rows that `lineage` and `profile` describe.
     pub fn find_observed_row_count(&self, lineage: u64, profile: &Profile) -> f64 {
         let count_rows = |(_, size): (_, &ObservedSize)| {
-            size.row_count as f64
-                / if size.is_from_one_sender() { profile.largest_share } else { 1.0 }
+            size.row_count as f64 * size.get_scale(profile.node_count as usize)
         };
         let fingerprints = list_related_fingerprints(lineage, &profile.reductions);
         self.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
@@ -58,11 +57,10 @@ impl Estimator<'_> {
         if let Some(observed) = self.find_observed_size(&candidate) {
             let profile = &mut candidate.profile;
             let row_count = observed.row_count as f64;
-            let is_partial_report = observed.is_from_one_sender() && candidate.nodes.len() > 1;
-            profile.correct_row_count(if is_partial_report {
-                profile.row_count.max(row_count / profile.largest_share)
-            } else {
-                row_count
+            let sender_count = candidate.nodes.len();
+            profile.correct_row_count(match observed.sender_count as usize >= sender_count {
+                true => row_count,
+                false => profile.row_count.max(row_count * observed.get_scale(sender_count)),
             });
             profile.known_row_count = match &candidate.combine {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())

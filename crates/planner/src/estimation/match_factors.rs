@@ -1,14 +1,15 @@
-//! Corrects the joins below an exchange that proved too large.
+//! Traces the wrong size of an exchange to its source: a filter, an earlier exchange, or a join.
 //!
 //! The size of the exchange alone would not do: the next plan would send the same rows by another
 //! exchange, with the same wrong estimate.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{Plan, ScanSize};
 
-use crate::candidate::Candidate;
+use crate::candidate::{Candidate, compute_hash};
 use crate::estimation::profile::Profile;
+use crate::{FilteredScan, ObservedSize, PlannedQuery};
 
 /// By column signature, how many times more rows than estimated a join on that column matches.
 #[derive(Clone, Debug, Default)]
@@ -17,18 +18,74 @@ pub struct MatchFactors(BTreeMap<u64, f32>);
 /// The estimate for the input of one exchange.
 #[derive(Clone, Debug)]
 pub struct ExchangeEstimate {
+    fingerprint: u32,
     row_count: f64,
-    /// The signatures of the key columns of the joins below it.
+    sender_count: usize,
+    busy_seconds: f64,
+    sources: Sources,
+}
+
+/// What an estimate depends on.
+#[derive(Clone, Debug, Default)]
+struct Sources {
+    /// The estimated rows of each filtered scan below, by the scan's hash.
+    scan_row_counts: BTreeMap<u64, f64>,
+    /// The indexes of all exchanges below.
+    exchanges: BTreeSet<usize>,
+    /// The signatures of the key columns of the joins above those exchanges.
     key_signatures: BTreeSet<u64>,
 }
 
+impl ExchangeEstimate {
+    /// Returns the measured over the estimated rows of each scan below.
+    fn iterate_scan_errors(&self, scans: &[(FilteredScan, ScanSize)]) -> impl Iterator<Item = f64> {
+        scans.iter().filter_map(|(measured, size)| {
+            let estimate = *self.sources.scan_row_counts.get(&compute_hash(&measured.scan))?;
+            Some(size.correct_estimate(estimate) / estimate)
+        })
+    }
+}
+
+impl PlannedQuery {
+    /// Predicts the time on measured `scans`, if each exchange grows in proportion to each scan below.
+    pub fn predict_seconds(&self, scans: &[(FilteredScan, ScanSize)]) -> f64 {
+        let delays = self.exchange_estimates.iter().map(|estimate| {
+            estimate.busy_seconds * (estimate.iterate_scan_errors(scans).product::<f64>() - 1.0)
+        });
+        self.prediction.seconds + delays.sum::<f64>()
+    }
+}
+
 impl MatchFactors {
-    /// Any of the joins may be wrong, so each is corrected by the whole error.
-    pub fn correct_estimate(&mut self, estimate: &ExchangeEstimate, row_count: u64) {
-        for &signature in &estimate.key_signatures {
-            *self.0.entry(signature).or_insert(1.0) *=
-                (row_count as f64 / estimate.row_count).max(1.0) as f32;
+    /// Corrects the joins of each stage by the error of its exchange that its inputs do not explain.
+    /// Returns the greatest such error.
+    pub fn correct_joins(
+        &mut self,
+        estimates: &[ExchangeEstimate],
+        sizes: &BTreeMap<u32, ObservedSize>,
+        scans: &[(FilteredScan, ScanSize)],
+    ) -> f64 {
+        // `None` for an exchange that was not measured.
+        let mut errors: Vec<Option<f64>> = Vec::new();
+        for estimate @ ExchangeEstimate { sources, .. } in estimates {
+            let Some(size) = sizes.get(&estimate.fingerprint) else {
+                errors.push(None);
+                continue;
+            };
+            // A smaller input explains nothing, because an aggregate may keep all its groups.
+            let explained: f64 = (estimate.iterate_scan_errors(scans).map(|error| error.max(1.0)))
+                .chain(sources.exchanges.iter().filter_map(|&index| errors[index]))
+                .product();
+            let row_count = size.row_count as f64 * size.get_scale(estimate.sender_count);
+            let error = (row_count / estimate.row_count / explained).max(1.0);
+            let unmeasured = sources.exchanges.iter().filter(|&&index| errors[index].is_none());
+            let suspects = unmeasured.map(|&index| &estimates[index].sources).chain([sources]);
+            for signature in BTreeSet::from_iter(suspects.flat_map(|stage| &stage.key_signatures)) {
+                *self.0.entry(*signature).or_insert(1.0) *= error as f32;
+            }
+            errors.push(Some(error));
         }
+        errors.into_iter().flatten().fold(1.0, f64::max)
     }
 
     pub(crate) fn apply_to_scan(&self, profile: &mut Profile) {
@@ -38,49 +95,61 @@ impl MatchFactors {
     }
 }
 
-/// Returns the estimates of the exchanges of `root` by fingerprint. Its shared values must not be bound.
-pub(crate) fn list_exchange_estimates(root: &Candidate) -> BTreeMap<u32, ExchangeEstimate> {
+/// Lists the exchanges of `root`, each after those below it. Its shared values must not be bound.
+pub(crate) fn list_exchange_estimates(root: &Candidate) -> Vec<ExchangeEstimate> {
     let mut collector = Collector::default();
-    collector.collect_key_signatures(root);
+    collector.collect_sources(root);
     collector.estimates
 }
 
 #[derive(Default)]
 struct Collector {
-    estimates: BTreeMap<u32, ExchangeEstimate>,
+    estimates: Vec<ExchangeEstimate>,
     /// The result for each visited candidate, which may have many readers.
-    key_signatures: BTreeMap<*const Candidate, BTreeSet<u64>>,
+    sources: BTreeMap<*const Candidate, Sources>,
 }
 
 impl Collector {
-    fn collect_key_signatures(&mut self, candidate: &Candidate) -> BTreeSet<u64> {
-        if let Some(signatures) = self.key_signatures.get(&std::ptr::from_ref(candidate)) {
-            return signatures.clone();
+    fn collect_sources(&mut self, candidate: &Candidate) -> Sources {
+        if let Some(sources) = self.sources.get(&std::ptr::from_ref(candidate)) {
+            return sources.clone();
         }
-        let mut signatures: BTreeSet<_> =
-            candidate.inputs.iter().flat_map(|input| self.collect_key_signatures(input)).collect();
-        match (&candidate.operator, &candidate.inputs[..]) {
-            (Plan::Join(join), [left, right]) => {
+        let mut sources = Sources::default();
+        for input in &candidate.inputs {
+            let other = self.collect_sources(input);
+            sources.scan_row_counts.extend(other.scan_row_counts);
+            sources.exchanges.extend(other.exchanges);
+            sources.key_signatures.extend(other.key_signatures);
+        }
+        match (&candidate.operator, &candidate.inputs[..], &candidate.transfer) {
+            (Plan::Filter { .. }, [input], _) => {
+                if let Plan::Scan(scan) = &input.operator {
+                    sources.scan_row_counts.insert(compute_hash(scan), candidate.profile.row_count);
+                }
+            }
+            (Plan::Join(join), [left, right], _) => {
                 for (key, input) in
                     join.keys.iter().flat_map(|key| [(&key.left, left), (&key.right, right)])
                 {
-                    let columns = key
-                        .get_columns()
-                        .into_iter()
-                        .filter_map(|id| input.profile.find_column(id));
-                    signatures.extend(columns.map(|column| column.signature));
+                    let ids = key.get_columns().into_iter();
+                    let columns = ids.filter_map(|id| input.profile.find_column(id));
+                    sources.key_signatures.extend(columns.map(|column| column.signature));
                 }
             }
-            (Plan::Exchange(_), [input]) => {
-                let estimate = ExchangeEstimate {
+            (Plan::Exchange(_), [input], Some(transfer)) => {
+                self.estimates.push(ExchangeEstimate {
+                    fingerprint: input.get_fingerprint(),
                     row_count: input.profile.row_count,
-                    key_signatures: signatures.clone(),
-                };
-                self.estimates.insert(input.get_fingerprint(), estimate);
+                    sender_count: input.nodes.len(),
+                    busy_seconds: transfer.busy_seconds * transfer.get_time_share(),
+                    sources: sources.clone(),
+                });
+                sources.exchanges.insert(self.estimates.len() - 1);
+                sources.key_signatures.clear();
             }
             _ => {}
         }
-        self.key_signatures.insert(candidate, signatures.clone());
-        signatures
+        self.sources.insert(candidate, sources.clone());
+        sources
     }
 }

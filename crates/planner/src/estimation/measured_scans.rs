@@ -91,14 +91,8 @@ impl Estimator<'_> {
         else {
             return;
         };
-        // The assumption decides only within one standard error, or what is too rare for the sample.
-        let unsampled_weight = size.max_row_weight - 1.0;
-        let error = (size.row_count * unsampled_weight).sqrt();
-        let row_count = profile
-            .row_count
-            .min(size.row_count + error + unsampled_weight)
-            .max(size.row_count - error)
-            .max(1.0);
+        let (row_count, error) =
+            (size.correct_estimate(profile.row_count), size.get_standard_error());
         let assumed = std::mem::replace(profile, unfiltered.clone());
         profile.narrow_rows(&assumed, row_count / unfiltered.row_count);
         profile.known_row_count = (size.row_count - 3.0 * error).max(0.0);

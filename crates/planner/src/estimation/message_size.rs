@@ -8,8 +8,6 @@ pub struct MessageSize {
     /// The sum over the senders.
     pub sent_bytes: f64,
     pub combined_bytes: f64,
-    /// What an aborted attempt would have sent from one sender, or zero.
-    pub one_sender_bytes: f64,
     /// See [`Transfer::known_share`].
     pub known_share: f64,
 }
@@ -22,17 +20,13 @@ impl Estimator<'_> {
         let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
         let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
         let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
-        let mut one_sender_bytes = 0.0;
-        if let Some(observed) = self.find_observed_size(input) {
+        if let Some(observed) = self.find_observed_size(input).filter(|size| size.row_count > 0) {
             let merged_bytes = observed.merged_byte_count as f64;
             let row_bytes = observed.byte_count.max(1) as f64 / observed.row_count.max(1) as f64;
             combined_bytes = (row_bytes * combined_row_count).max(merged_bytes);
             sent_bytes = (row_bytes * profile.row_count).max(combined_bytes);
             known_share = known_share.max(merged_bytes / combined_bytes);
-            if observed.is_from_one_sender() {
-                one_sender_bytes = merged_bytes;
-            }
         }
-        MessageSize { sent_bytes, combined_bytes, one_sender_bytes, known_share }
+        MessageSize { sent_bytes, combined_bytes, known_share }
     }
 }

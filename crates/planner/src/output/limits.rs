@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cutwise_algebra::{ExchangeKind, Plan};
+use cutwise_algebra::{Plan, SizeLimit};
 use cutwise_types::{Error, Result, SqlState};
 
 use crate::candidate::Candidate;
@@ -31,38 +31,49 @@ fn round_limit(limit: f64) -> u64 {
     limit.next_multiple_of(1 << (limit.ilog2() - 2))
 }
 
-/// Returns the most bytes that one rank may send in `operator`, an exchange of `input`.
-pub fn choose_byte_limit(
+/// `operator` is an exchange of `input`, or a lookup whose `routed_bytes` are the estimate of its fill.
+pub fn choose_size_limit(
     planner: &Planner,
     plan_cost: Cost,
     operator: &Plan,
     transfer: &Transfer,
     input: &Candidate,
-) -> u64 {
+) -> SizeLimit {
+    let delay_seconds = compute_max_delay_seconds(planner, plan_cost);
+    if let (Plan::Lookup(lookup), Some(collective)) = (operator, &transfer.collective) {
+        let rate = planner.context.graph.get_cut_capacity(collective.root, &input.nodes);
+        let fill_bytes = (1.0 + MAX_DELAY_RATIO) * lookup.limit.routed_bytes as f64;
+        let limit = round_limit(fill_bytes + delay_seconds * rate);
+        return SizeLimit { sender_bytes: limit, routed_bytes: limit, ..lookup.limit };
+    }
     let budget_seconds = planner.context.time_budget.as_secs_f64();
-    let max_seconds = (transfer.busy_seconds + compute_max_delay_seconds(planner, plan_cost))
-        .min(budget_seconds / transfer.get_time_share());
-    let link_bytes = max_seconds * planner.network.link_rate;
+    let max_seconds =
+        (transfer.busy_seconds + delay_seconds).min(budget_seconds / transfer.get_time_share());
     let total_bytes = match transfer.busy_seconds > 0.0 {
         true => max_seconds * transfer.total_bytes / transfer.busy_seconds,
-        false => link_bytes,
+        false => max_seconds * planner.network.link_rate,
     };
     let is_affordable = transfer.busy_seconds <= max_seconds;
-    let limit = match transfer.collective {
+    let sender_bytes = match transfer.collective {
         // A single sender checks its size before it sends.
         _ if input.nodes.len() == 1 => total_bytes,
         Some(_) if is_affordable => total_bytes,
         // The senders report their true sizes instead of flooding a cut for the whole budget.
         Some(_) => 0.0,
-        // No rank sees the sum of routed messages, so each sender gets twice the largest share.
-        None if is_affordable => total_bytes * (2.0 * input.profile.largest_share).min(1.0),
+        // A sender is assumed to have two links.
+        None if is_affordable => total_bytes.min(2.0 * max_seconds * planner.network.link_rate),
         None => total_bytes / input.nodes.len() as f64,
     };
-    // Less does no harm from one sender. But if each row may move, many senders exceed it together.
-    let min_limit = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
-    let moves_any_row = matches!(operator, Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::Shuffle { .. } | ExchangeKind::ToNode { .. }));
-    let sender_count = if moves_any_row { input.nodes.len() as f64 } else { 1.0 };
-    round_limit(limit.max(min_limit / sender_count.sqrt()))
+    // Fewer bytes take less time than a new attempt.
+    let min_bytes = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
+    SizeLimit {
+        sender_bytes: round_limit(sender_bytes.max(min_bytes)),
+        routed_bytes: match transfer.collective {
+            Some(_) => 0,
+            None => round_limit(total_bytes.max(min_bytes)),
+        },
+        fingerprint: input.get_fingerprint(),
+    }
 }
 
 /// Returns the most CPU time that a join of `root`, lowered to `plan`, may take on one rank.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex};
+use cutwise_algebra::{DistributedPlan, ExchangeKind, Join, Plan, RouteIndex, SizeLimit};
 use cutwise_topology::{Cut, Direction, Route};
 use cutwise_types::{Error, NodeSet, Result, SqlState};
 
@@ -10,7 +10,7 @@ use crate::candidate::{Candidate, compute_hash};
 use crate::cost::Cost;
 use crate::cost::network::{Collective, Transfer};
 use crate::output::column_names::ColumnNames;
-use crate::output::limits::choose_byte_limit;
+use crate::output::limits::choose_size_limit;
 use crate::output::simplify::simplify_operator;
 use crate::planner::Planner;
 
@@ -123,18 +123,8 @@ impl Router<'_> {
         if let (Some(transfer), Some(input)) = (&candidate.transfer, candidate.inputs.first()) {
             input_nodes = &input.nodes;
             let route_index = self.add_exchange(transfer, input, &candidate.nodes)?;
-            fill_transfer(
-                &mut plan,
-                choose_byte_limit(
-                    self.planner,
-                    self.plan_cost,
-                    &candidate.operator,
-                    transfer,
-                    input,
-                ),
-                input,
-                route_index,
-            );
+            let limit = choose_size_limit(self.planner, self.plan_cost, &plan, transfer, input);
+            fill_transfer(&mut plan, limit, input, route_index);
         }
         let first_input_index = self.exchanges.len();
         for (child, input) in plan.list_children_mut().into_iter().zip(&candidate.inputs) {
@@ -175,13 +165,6 @@ impl Router<'_> {
             busiest_link_bytes: (transfer.busy_seconds * self.planner.network.link_rate)
                 .min(transfer.total_bytes),
         };
-        // Routed messages have no root that could add up their sizes, so one sender that exceeded
-        // its share confirms the prediction.
-        if transfer.collective.is_none()
-            && self.planner.estimator.find_observed_size(input).is_some()
-        {
-            exchange.transfer.known_share = 1.0;
-        }
         self.participants = self.participants.union(&input.nodes);
         let route_index = match &transfer.collective {
             Some(collective) => self.add_route(collective, &mut exchange)?,
@@ -234,19 +217,18 @@ impl Router<'_> {
     }
 }
 
-fn fill_transfer(plan: &mut Plan, byte_limit: u64, input: &Candidate, route_index: RouteIndex) {
+fn fill_transfer(plan: &mut Plan, limit: SizeLimit, input: &Candidate, route_index: RouteIndex) {
     match plan {
         Plan::Exchange(exchange) => {
-            exchange.byte_limit = byte_limit;
+            exchange.limit = limit;
             exchange.senders = NodeSet::clone(&input.nodes);
-            exchange.fingerprint = input.get_fingerprint();
             if let ExchangeKind::Reduce { route, .. } | ExchangeKind::Broadcast { route } =
                 &mut exchange.kind
             {
                 *route = route_index;
             }
         }
-        Plan::Lookup(lookup) => lookup.route = route_index,
+        Plan::Lookup(lookup) => (lookup.route, lookup.limit) = (route_index, limit),
         _ => {}
     }
 }

@@ -113,7 +113,9 @@ fn price_holder_exchange(
     };
     let size = planner.estimator.estimate_message_size(sender);
     let key_count = holders.key_count.max(1) as f64;
-    let shared_bytes = size.sent_bytes * holders.transfer_count as f64 / key_count;
+    let observed = planner.estimator.find_observed_size(sender).copied().unwrap_or_default();
+    let shared_bytes = (size.sent_bytes * holders.transfer_count as f64 / key_count)
+        .max(observed.routed_byte_count as f64);
     let routed_bytes = shared_bytes + holders.pair_count as f64 * MESSAGE_OVERHEAD_BYTES;
     let widespread_share = (holders.widespread_key_count as f64 / key_count).min(1.0);
     let widespread_bytes = size.sent_bytes * widespread_share;
@@ -121,7 +123,7 @@ fn price_holder_exchange(
     let busiest_bytes = (routed_bytes
         * network.estimate_busiest_share(max_hop_count / 2.0, node_count))
     .max(shared_bytes * sender.profile.largest_share)
-    .max(size.one_sender_bytes);
+    .max(observed.max_routed_byte_count as f64);
 
     let widespread_seconds = if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };
     let transfer = Transfer {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn};
+use cutwise_algebra::{Join, JoinKey, Lookup, Plan, Scan, ScanColumn, SizeLimit};
 use cutwise_expression::Expr;
 use cutwise_topology::Direction;
 use cutwise_types::{NodeId, TableId};
@@ -69,6 +69,10 @@ pub fn join_by_lookup(
         scan: scan.clone(),
         scan_keys,
         route: 0,
+        limit: SizeLimit {
+            fingerprint: name as u32 ^ requests.get_fingerprint(),
+            ..SizeLimit::default()
+        },
     };
     let join_slices = |slices| {
         let mut matches = replace_scan(planner, right, &slices);
@@ -84,7 +88,7 @@ pub fn join_by_lookup(
 /// Returns `None` if the first transfer of the slices would exceed the time budget.
 fn create_lookup(
     planner: &Planner,
-    lookup: Lookup,
+    mut lookup: Lookup,
     requester: &Rc<Candidate>,
     table: &Candidate,
     home: NodeId,
@@ -113,6 +117,9 @@ fn create_lookup(
             .sum();
         cold_bytes = cold_bytes.min(request_count * key_bytes + value_bytes * node_count);
     }
+    // An aborted fill has measured only its beginning.
+    let observed = planner.estimator.observed_sizes.get(&lookup.limit.fingerprint);
+    cold_bytes = cold_bytes.max(observed.map_or(0.0, |size| 2.0 * size.routed_byte_count as f64));
     let cold_seconds = cold_bytes / planner.context.graph.get_cut_capacity(home, &requester.nodes);
     if cold_seconds > planner.context.time_budget.as_secs_f64() {
         return None;
@@ -134,6 +141,7 @@ fn create_lookup(
     let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
     // A new key costs a request and its reply. With filtered keys, every query has one.
     let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
+    lookup.limit.routed_bytes = cold_bytes as u64;
     let operator = Plan::Lookup(Box::new(lookup));
     let mut candidate = planner.create_candidate(
         operator,

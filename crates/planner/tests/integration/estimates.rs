@@ -1,9 +1,13 @@
 //! Row estimates from the sizing pass.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cutwise_algebra::{Plan, ScanSize};
 use cutwise_operators::{LocalContext, measure_scan};
-use cutwise_planner::{FilteredScan, PlannerOptions, list_filtered_scans};
+use cutwise_planner::{
+    FilteredScan, ObservedSize, PlannedQuery, PlannerOptions, list_filtered_scans,
+};
 use cutwise_segment::{Part, PartRows, Segment, TableSnapshot};
 use cutwise_topology::TopologyKind;
 use cutwise_types::{Batch, ColumnData, NodeId, TableId};
@@ -124,6 +128,43 @@ fn no_directory_is_elected_for_a_key_that_every_node_has() {
     assert!(!root.contains("ToNode"), "{root}");
 }
 
+/// Corrects the joins as if the only exchange of `planned` had `row_count` rows. Returns their error.
+fn observe_rows(fixture: &mut Fixture, planned: &PlannedQuery, row_count: u64) -> f64 {
+    let mut sizes = BTreeMap::new();
+    planned.plan.root.visit_operators(&mut |operator| {
+        if let Plan::Exchange(exchange) = operator {
+            let size = ObservedSize { row_count, sender_count: 1, ..ObservedSize::default() };
+            sizes.insert(exchange.limit.fingerprint, size);
+        }
+    });
+    assert_eq!(sizes.len(), 1);
+    fixture.match_factors.correct_joins(
+        &planned.exchange_estimates,
+        &sizes,
+        &fixture.measured_scans,
+    )
+}
+
+#[test]
+fn error_that_a_measured_filter_explains_corrects_no_join() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    let columns = [("kind", 10_000, 1.0), ("status", 100, 1.0)];
+    fixture.model_table("events", Some(1), 1_000_000, &columns);
+    fixture.model_table("alarms", Some(1), 1000, &[("kind", 1000, 1.0)]);
+    let plan =
+        fixture.bind_query("SELECT kind FROM events JOIN alarms USING (kind) WHERE status = 1");
+    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    let scan =
+        list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone()).remove(0);
+    let row_count = 20.0 * scan.assumed_row_count;
+    fixture.measured_scans =
+        vec![(scan, ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() })];
+    for (row_count, expected_error) in [(20_000, 1.0), (60_000, 3.0)] {
+        let error = observe_rows(&mut fixture, &planned, row_count);
+        assert!((error - expected_error).abs() < 0.01, "{error}");
+    }
+}
+
 #[test]
 fn oversize_exchange_corrects_its_joins_for_every_other_plan() {
     let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
@@ -131,10 +172,7 @@ fn oversize_exchange_corrects_its_joins_for_every_other_plan() {
     fixture.model_table("alarms", Some(1), 10, &[("kind", 10, 1.0)]);
     let plan = fixture.bind_query("SELECT kind FROM events JOIN alarms USING (kind)");
     let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
-    let [estimate] = Vec::from_iter(planned.exchange_estimates.values())[..] else {
-        panic!("{planned:?}")
-    };
-    fixture.match_factors.correct_estimate(estimate, 200_000);
+    observe_rows(&mut fixture, &planned, 200_000);
     let semijoin =
         fixture.bind_query("SELECT kind FROM events WHERE kind IN (SELECT kind FROM alarms)");
     for plan in [plan, semijoin] {

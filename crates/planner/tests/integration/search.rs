@@ -152,15 +152,16 @@ fn plan_until_sizes_fit(
         let planned =
             fixture.plan_query(plan, PlannerOptions::default()).map_err(|error| error.state)?;
         let exchanges = list_exchanges(&planned.plan.root);
-        let is_oversize = |exchange: &&&Exchange| byte_count > exchange.byte_limit;
+        let is_oversize = |exchange: &&&Exchange| byte_count > exchange.limit.sender_bytes;
         let Some(exchange) = exchanges.iter().rfind(is_oversize) else { return Ok(()) };
         let size = ObservedSize {
-            is_complete: false,
+            sender_count: 1,
             row_count: byte_count / 5,
             byte_count,
             merged_byte_count: byte_count,
+            ..ObservedSize::default()
         };
-        fixture.observed_sizes.insert(exchange.fingerprint, size);
+        fixture.observed_sizes.insert(exchange.limit.fingerprint, size);
     }
     panic!("seven plans exceeded a limit");
 }
@@ -185,7 +186,7 @@ fn guessed_size_is_measured_before_it_is_refused() {
     for exchange in exchanges {
         // Each has one sender, which checks its size first. The cut carries 45 MB within the budget.
         assert_eq!(exchange.senders.len(), 1);
-        assert!((45_000_000..=56_000_000).contains(&exchange.byte_limit), "{root}");
+        assert!((45_000_000..=56_000_000).contains(&exchange.limit.sender_bytes), "{root}");
     }
     assert_eq!(plan_until_sizes_fit(&mut fixture, &plan, 1_000_000), Ok(()));
     assert_eq!(
