@@ -26,6 +26,7 @@ pub use plan::{
 pub use range_condition::RangeCondition;
 pub use representation::{build_representation_key, has_distinguishable_equal_values};
 pub use statistics::{
-    ColumnSize, ColumnStatistics, HolderStatistics, ScanSize, Statistics, TableStatistics,
+    ColumnSize, ColumnStatistics, HolderStatistics, MAX_LISTED_HOLDERS, MAX_PRIVATE_HOLDER_COUNT,
+    ScanSize, Statistics, TableStatistics,
 };
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::KeySource;
 
+/// A key with more holders is *widespread*: messages between each pair cost more than a tree.
+pub const MAX_LISTED_HOLDERS: usize = 16;
+/// This many holders of a value on average are one holder, within the error of the distinct counts.
+pub const MAX_PRIVATE_HOLDER_COUNT: f64 = 1.2;
+
 pub trait Statistics {
     fn get_table(&self, table: TableId) -> Option<Arc<TableStatistics>>;
 
@@ -39,14 +44,12 @@ impl TableStatistics {
     /// Whether the values of `column` have nearly as many holders as they would if rows were placed
     /// at random. Values with one row each give no evidence.
     pub fn is_scattered(&self, column: &ColumnStatistics) -> bool {
-        /// Fewer holders on average are within the error of the distinct counts.
-        const MIN_HOLDER_COUNT: f64 = 1.2;
         let fragment_count = self.fragment_row_counts.len().max(1) as f64;
         let distinct_count = column.distinct_count.max(1) as f64;
         let rows_per_key = self.row_count as f64 / distinct_count;
         let random_count = fragment_count * (1.0 - (1.0 - 1.0 / fragment_count).powf(rows_per_key));
         let holder_count = column.fragment_distinct_sum as f64 / distinct_count;
-        holder_count > random_count.midpoint(1.0).max(MIN_HOLDER_COUNT)
+        holder_count > random_count.midpoint(1.0).max(MAX_PRIVATE_HOLDER_COUNT)
     }
 }
 

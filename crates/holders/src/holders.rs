@@ -1,11 +1,9 @@
 //! The ranks that hold one key.
 
+use cutwise_algebra::MAX_LISTED_HOLDERS;
 use cutwise_types::{NodeId, NodeSet, mix_bits};
 
 use crate::{KeyCode, Side, Sides};
-
-/// Above this many holders, messages between each pair cost more than a trip through the tree.
-const MAX_LISTED_HOLDERS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Holders {

@@ -9,7 +9,7 @@ use cutwise_types::{NodeId, NodeSet};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
-use crate::cost::cpu::estimate_message_seconds;
+use crate::cost::cpu::{estimate_message_seconds, estimate_routing_seconds};
 use crate::cost::network::{Collective, Transfer};
 use crate::estimation::message_size::MessageSize;
 use crate::estimation::profile::Profile;
@@ -25,9 +25,6 @@ pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
 const NODE_OVERHEAD_SECONDS: f64 = 10e-6;
 /// Every sender of a shuffle messages every receiver, so more receivers mostly add headers.
 const MAX_SHUFFLE_RECEIVER_COUNT: usize = 24;
-
-/// Finding that a row stays on its node takes this share of the CPU time of sending it.
-const ROUTED_ROW_SHARE: f64 = 0.2;
 
 impl Planner<'_> {
     pub fn create_exchange(
@@ -51,8 +48,9 @@ impl Planner<'_> {
             self.create_candidate(operator, vec![input.clone()], receivers, profile);
         let moved_share = (transfer.total_bytes
             / input.profile.estimate_bytes(input.profile.row_count).max(1.0))
-        .clamp(ROUTED_ROW_SHARE, 1.0);
-        candidate.cost.add_compute(moved_share * estimate_message_seconds(&input.profile));
+        .min(1.0);
+        let message_seconds = moved_share * estimate_message_seconds(&input.profile);
+        candidate.cost.add_compute(message_seconds.max(estimate_routing_seconds(&input.profile)));
         self.charge_transfer(&mut candidate, transfer, salt);
         candidate
     }

@@ -43,6 +43,17 @@ pub fn estimate_message_seconds(profile: &Profile) -> f64 {
     profile.get_largest_row_count() * (MESSAGE_ROW_SECONDS + text_seconds)
 }
 
+/// The time to find the distinct keys of a fragment, and to sort and encode them.
+pub fn estimate_indexing_seconds((row_count, key_count): (f64, f64)) -> f64 {
+    row_count * (VALUE_SECONDS + estimate_lookup_seconds(key_count))
+        + key_count * (ENTRY_SECONDS + MESSAGE_ROW_SECONDS)
+}
+
+/// The time to find the node of each row of `profile`.
+pub fn estimate_routing_seconds(profile: &Profile) -> f64 {
+    profile.get_largest_row_count() * ENTRY_SECONDS
+}
+
 pub fn estimate_scan_seconds(profile: &Profile) -> f64 {
     let text_seconds = count_texts_without_dictionary(profile.columns.iter()) * TEXT_VALUE_SECONDS;
     estimate_output_seconds(profile) + profile.get_largest_row_count() * text_seconds

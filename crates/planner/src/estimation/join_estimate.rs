@@ -109,12 +109,16 @@ impl Profile {
         for count in &mut key_counts {
             *count = count.min(TupleCount { total: domain_size, local: domain_size });
         }
-        let skew_factor = match (&columns[0][..], &columns[1][..]) {
-            ([left], [right]) => {
-                1.0 + domain_size * (left.estimate.skew * right.estimate.skew).sqrt()
-            }
-            _ => 1.0,
-        };
+        // Rows that are equal in all keys are equal in each, so no key makes a match more probable.
+        let (skew_factor, max_probability) = (columns[0].iter().zip(&columns[1])).fold(
+            (1.0, 1.0),
+            |(factor, max_probability): (f64, f64), (left, right)| {
+                let probability = left.estimate.estimate_equality(&right.estimate);
+                let size = left.estimate.domain_size.max(right.estimate.domain_size);
+                (factor * probability * size, max_probability.min(probability))
+            },
+        );
+        let skew_factor = skew_factor.min(max_probability * domain_size).max(1.0);
         let domain_size = (domain_size * share).max(1.0);
         let get_factor = |(left, right): (&ColumnProfile, &ColumnProfile)| {
             left.estimate.match_factor.max(right.estimate.match_factor)

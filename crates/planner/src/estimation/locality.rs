@@ -1,26 +1,16 @@
 //! Estimates how the rows of a key are spread over the nodes.
 
-use cutwise_algebra::{HolderStatistics, KeySource};
+use cutwise_algebra::{HolderStatistics, KeySource, MAX_LISTED_HOLDERS, MAX_PRIVATE_HOLDER_COUNT};
 use cutwise_expression::{ColumnId, Expr};
 use itertools::Itertools;
 
 use crate::candidate::Candidate;
 use crate::estimation::Estimator;
 
-/// The assumed share of keys that a second node holds, when each key seems to have one holder.
-const MIN_SHARED_FRACTION: f64 = 0.03;
-/// A key with more holders than this is assumed to be widespread.
-const WIDESPREAD_HOLDER_COUNT: f64 = 16.0;
-/// Keys with at most this many holders on average are assumed to be shared between neighbours.
-const LOCAL_HOLDER_COUNT: f64 = 2.0;
-/// Rows whose key has at most this many holders on average gain less from merging than from streaming.
-const MAX_STREAMED_HOLDER_COUNT: f64 = 1.2;
 /// The bytes that building an index sends for each key, and in addition for each shared key.
 const INDEX_BYTES: (f64, f64) = (1.0, 10.0);
 /// The same for keys that are clustered by node, which are sent as ranges and small differences.
 const CLUSTERED_INDEX_BYTES: (f64, f64) = (1.0 / 32.0, 2.0);
-/// The CPU time of a build for each row, and in addition for each distinct key.
-const INDEXING_SECONDS: (f64, f64) = (5e-9, 150e-9);
 
 impl Estimator<'_> {
     /// Whether the statistics of a stored key column show that few rows of `input` can merge. The
@@ -31,7 +21,7 @@ impl Estimator<'_> {
             source.is_some_and(|source| {
                 source.keys[0].as_column().is_some()
                     && self.statistics.get_table(source.table).is_some()
-                    && self.count_stored_keys(&source).1 <= MAX_STREAMED_HOLDER_COUNT
+                    && self.count_stored_keys(&source).1 <= MAX_PRIVATE_HOLDER_COUNT
             })
         };
         input.nodes.len() > 1 && input.list_merge_keys().iter().any(is_local)
@@ -59,15 +49,16 @@ impl Estimator<'_> {
             overlap
         };
         let holder_count = source_holder_count.max(target_holder_count);
-        let transfer_count = key_count * (target_holder_count - overlap).max(MIN_SHARED_FRACTION);
-        let is_local = holder_count <= LOCAL_HOLDER_COUNT && overlap > 0.5 && !is_scattered;
-        let peer_count = if is_local { receiver_count.min(4.0) } else { receiver_count };
+        let transfer_count = key_count * (target_holder_count - overlap).max(0.0);
+        let is_local = overlap > 0.5 && !is_scattered;
+        let peer_count =
+            if is_local { receiver_count.min(4.0 * holder_count) } else { receiver_count };
         let mut holders =
             HolderStatistics { key_count: key_count as u64, ..HolderStatistics::default() };
         let is_clustered = self.is_clustered(source) && self.is_clustered(target);
         let index_bytes = if is_clustered { CLUSTERED_INDEX_BYTES } else { INDEX_BYTES };
         let mut build_bytes = (key_count + target_key_count) * index_bytes.0;
-        if holder_count > WIDESPREAD_HOLDER_COUNT {
+        if holder_count > MAX_LISTED_HOLDERS as f64 {
             holders.widespread_key_count = holders.key_count;
         } else {
             holders.transfer_count = transfer_count as u64;
@@ -82,12 +73,11 @@ impl Estimator<'_> {
         (holders, build_bytes)
     }
 
-    /// Returns the CPU time that the largest fragment takes to read and sort the keys of `source`.
-    pub fn estimate_indexing_seconds(&self, source: &KeySource) -> f64 {
-        let Some(table) = self.statistics.get_table(source.table) else { return 0.0 };
+    /// Returns the rows and the distinct keys of the largest fragment of `source`.
+    pub fn count_largest_keys(&self, source: &KeySource) -> (f64, f64) {
+        let Some(table) = self.statistics.get_table(source.table) else { return (0.0, 0.0) };
         let row_count = table.fragment_row_counts.first().map_or(0, |largest| largest.1) as f64;
-        let keys_per_row = self.count_stored_keys(source).0 / table.row_count.max(1) as f64;
-        row_count * (INDEXING_SECONDS.0 + keys_per_row * INDEXING_SECONDS.1)
+        (row_count, row_count * self.count_stored_keys(source).0 / table.row_count.max(1) as f64)
     }
 
     fn is_clustered(&self, source: &KeySource) -> bool {
@@ -114,7 +104,7 @@ impl Estimator<'_> {
         let fragment_count = table.fragment_row_counts.len().max(1) as f64;
         let (mut key_count, mut distinct_count) = (fragment_count, 1.0);
         // The columns of a composite key may be correlated, so it counts as local only if one does.
-        let mut min_holder_count = WIDESPREAD_HOLDER_COUNT / 2.0;
+        let mut min_holder_count = MAX_LISTED_HOLDERS as f64 / 2.0;
         for id in source.keys.iter().flat_map(Expr::get_columns) {
             if let Some(column) = table.columns.get(id.0 as usize) {
                 key_count *= (column.fragment_distinct_sum as f64 / fragment_count).max(1.0);

@@ -1,12 +1,10 @@
 //! The selectivity of a join condition that puts a value of one input in a period of the other.
 
 use cutwise_algebra::{Join, RangeCondition};
-use cutwise_expression::{Expr, Function, ZonedFunction};
-use cutwise_types::Value;
+use cutwise_expression::Expr;
 
 use crate::estimation::join_estimate::KeyMatch;
 use crate::estimation::profile::Profile;
-use crate::estimation::selectivity::convert_to_float;
 
 /// Returns the share of a key's pairs that are within the period, and `join` without the two
 /// conjuncts that test it.
@@ -24,38 +22,33 @@ pub fn estimate_period(
             itertools::iproduct!(&conditions, &conditions).find(|(start, end)| {
                 start.is_upper_bound && !end.is_upper_bound && start.bound == end.bound
             })?;
-        let estimate_band = || {
-            let [(base, low), (end_base, high)] = [start.value, end.value].map(split_offset);
-            let ranges = [
-                periods.estimate_expr(base).range,
-                inputs[1 - side].estimate_expr(start.bound).range,
-            ];
+        // The first period is probably a short one, and the last a long one.
+        let estimate_coverage = || {
+            let [starts, ends] = [start, end].map(|bound| periods.estimate_expr(bound.value));
+            let ((first_start, last_start), (first_end, last_end)) = (starts.range?, ends.range?);
+            let values = inputs[1 - side].estimate_expr(start.bound);
             let span =
-                ranges.into_iter().flatten().map(|(low, high)| high - low).reduce(f64::max)?;
-            (base == end_base && high > low).then(|| (high - low) / span)
+                (values.range.map_or(0.0, |(low, high)| high - low)).max(last_start - first_start);
+            // A remote end stands for an open period.
+            let length = (last_end - last_start <= span)
+                .then(|| (first_end - first_start).midpoint(last_end - last_start))?;
+            let closed_count = f64::from(!start.is_strict) + f64::from(!end.is_strict);
+            Some(length / span + (closed_count - 1.0) / values.domain_size)
+                .filter(|&share| share > 0.0)
         };
-        // Stored periods of one key seldom overlap.
-        let share = estimate_band().unwrap_or(key_match.key_counts[side].total / periods.row_count);
+        let [start_source, end_source] =
+            [start, end].map(|bound| periods.find_determinants(bound.value).source);
+        let is_band = start.value.get_columns() == end.value.get_columns()
+            || start_source.is_some() && start_source == end_source;
+        // The stored periods of a key usually leave no gap.
+        let consecutive_share = key_match.key_counts[side].total / periods.row_count;
+        let share = match estimate_coverage() {
+            Some(share) if is_band => share,
+            share => share.unwrap_or(0.0).max(consecutive_share),
+        };
         let mut conjuncts = residual.clone().split_conjuncts();
         conjuncts.retain(|conjunct| conjunct != start.conjunct && conjunct != end.conjunct);
         let residual = (!conjuncts.is_empty()).then(|| Expr::join_conjuncts(conjuncts));
         Some((share.min(1.0), Join { residual, ..join.clone() }))
     })
-}
-
-/// Returns `expr` as an expression plus a constant. An interval counts in microseconds.
-fn split_offset(expr: &Expr) -> (&Expr, f64) {
-    let split = || {
-        let (function, [base, offset, ..]) = expr.as_call()? else { return None };
-        let offset = match offset.as_literal()? {
-            Value::Interval(interval) => interval.get_total_microseconds() as f64,
-            number => convert_to_float(number)?,
-        };
-        match function {
-            Function::Add | Function::Zoned(ZonedFunction::Add) => Some((base, offset)),
-            Function::Subtract => Some((base, -offset)),
-            _ => None,
-        }
-    };
-    split().unwrap_or((expr, 0.0))
 }

@@ -114,6 +114,11 @@ impl ColumnEstimate {
         }
     }
 
+    /// Returns the probability that a random value equals a random value of `other`.
+    pub fn estimate_equality(&self, other: &Self) -> f64 {
+        1.0 / self.domain_size.max(other.domain_size) + (self.skew * other.skew).sqrt()
+    }
+
     /// Restricts the column to values that `other` also has.
     pub fn intersect(&mut self, other: &Self) {
         self.domain_size = self.domain_size.min(other.domain_size);

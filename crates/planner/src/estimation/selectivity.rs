@@ -1,7 +1,7 @@
-//! Estimates for scalar expressions and predicates. They assume independent, uniform columns, and the
+//! Estimates for scalar expressions and predicates. They assume uniform columns, and the
 //! sizing pass corrects them.
 
-use cutwise_expression::{DatetimeFunction, Expr, Function};
+use cutwise_expression::{DatetimeFunction, Expr, Function, ZonedFunction};
 use cutwise_types::{DataType, Value};
 use itertools::izip;
 
@@ -10,7 +10,6 @@ use crate::estimation::profile::{ColumnEstimate, Profile, UNIQUE_RATIO};
 const DEFAULT_SELECTIVITY: f64 = 1.0 / 3.0;
 /// A bound on a computed value usually selects exceptions.
 const THRESHOLD_SELECTIVITY: f64 = 0.1;
-const PATTERN_SELECTIVITY: f64 = 0.1;
 /// Statistics lag behind writes, so a range beyond the recorded one may still have rows.
 const MIN_RANGE_SELECTIVITY: f64 = 1e-5;
 
@@ -68,6 +67,9 @@ impl Profile {
             multiply(|input| input.distinct_count).min(estimate.domain_size).min(self.row_count);
         estimate.local_distinct_count =
             multiply(|input| input.local_distinct_count).min(estimate.distinct_count);
+        if let Some(offset) = find_offset(function, arguments) {
+            estimate.range = inputs[0].range.map(|(low, high)| (low + offset, high + offset));
+        }
         estimate.remote_share =
             inputs.iter().filter_map(|input| input.remote_share).reduce(f32::min);
         // Truncation to a unit that is as fine as the values merges none of them.
@@ -131,7 +133,20 @@ impl Profile {
         };
         match (function, arguments) {
             (Function::And, _) => {
-                arguments.iter().map(|argument| self.narrow_columns(argument)).product()
+                let (mut selectivity, mut equality_shares) = (1.0, Vec::new());
+                for argument in arguments {
+                    let share = self.narrow_columns(argument);
+                    match argument.as_call() {
+                        Some((Function::Equal | Function::InList, _)) => {
+                            equality_shares.push(share)
+                        }
+                        _ => selectivity *= share,
+                    }
+                }
+                // A query names values that occur together, so each further one counts half as much.
+                equality_shares.sort_by(f64::total_cmp);
+                selectivity
+                    * equality_shares.iter().rfold(1.0, |rest: f64, share| share * rest.sqrt())
             }
             (Function::Or, _) => {
                 let misses =
@@ -150,9 +165,8 @@ impl Profile {
                 [value, literal @ Expr::Literal { .. }] | [literal @ Expr::Literal { .. }, value],
             ) => self.narrow_to_values(value, std::slice::from_ref(literal)),
             (Function::Equal | Function::IsNotDistinctFrom | Function::NotEqual, [left, right]) => {
-                let (left, right) = (self.estimate_expr(left), self.estimate_expr(right));
                 let probability =
-                    1.0 / left.domain_size.max(right.domain_size) + (left.skew * right.skew).sqrt();
+                    self.estimate_expr(left).estimate_equality(&self.estimate_expr(right));
                 if function == Function::NotEqual {
                     (1.0 - probability).max(0.5)
                 } else {
@@ -165,7 +179,6 @@ impl Profile {
             (_, [Expr::Literal { value: bound, .. }, value]) => (function.commute_comparison())
                 .and_then(|commuted| self.narrow_range(value, commuted, bound))
                 .unwrap_or(THRESHOLD_SELECTIVITY),
-            (Function::Pattern(_) | Function::Any(_), _) => PATTERN_SELECTIVITY,
             _ => DEFAULT_SELECTIVITY,
         }
     }
@@ -198,6 +211,22 @@ impl Profile {
             estimate.range = range;
         }
     }
+}
+
+/// Returns the constant that a call adds to its first argument. An interval counts in microseconds.
+fn find_offset(function: Function, arguments: &[Expr]) -> Option<f64> {
+    let sign = match function {
+        Function::Add | Function::Zoned(ZonedFunction::Add) => 1.0,
+        Function::Subtract => -1.0,
+        _ => return None,
+    };
+    let offset = match arguments.get(1)?.as_literal()? {
+        // The sum of a date and an interval has another unit.
+        Value::Interval(_) if *arguments[0].get_type() == DataType::Date => return None,
+        Value::Interval(interval) => interval.get_total_microseconds() as f64,
+        number => convert_to_float(number)?,
+    };
+    Some(sign * offset)
 }
 
 /// Bounds the number of results of a call that maps many values to one.

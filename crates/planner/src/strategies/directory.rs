@@ -17,9 +17,6 @@ use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, has_large_message};
 use crate::strategies::partitioning::Partitioner;
 
-/// A directory is tried only if its keys have this many rows each.
-const MIN_ROWS_PER_KEY: f64 = 8.0;
-
 pub struct Directory {
     /// The keys, and the index of each key's node. These rows are on one node.
     entries: Rc<Candidate>,
@@ -43,7 +40,8 @@ pub fn partition_by_directory(
         return None;
     }
     let key_count = input.profile.count_keys(keys).total;
-    let is_promising = key_count * MIN_ROWS_PER_KEY <= input.count_combined_rows()
+    // Each key travels to the centre and back.
+    let is_promising = 2.0 * key_count < input.count_combined_rows()
         && 2.0 * key_count >= input.profile.node_count
         && input.profile.estimate_remote_share(keys).is_some_and(|share| share < 0.5)
         && has_large_message(planner, input);

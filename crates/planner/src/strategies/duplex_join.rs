@@ -14,10 +14,6 @@ use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::planner::Planner;
 use crate::strategies::join_placement::has_large_message;
 
-/// With inputs of more unequal size, an error in the estimates easily exceeds the gain.
-const MAX_SIZE_RATIO: f64 = 2.5;
-/// The least share of an input's estimated bytes that must rest on no guessed selectivity.
-const MIN_KNOWN_SHARE: f64 = 0.5;
 /// The key range is divided into this many periods. Unlike a hash, ranges keep the gaps between
 /// keys small, and many of them even out skew.
 const PERIOD_COUNT: f64 = 64.0;
@@ -85,16 +81,22 @@ fn divide_keys<'j>(
 ) -> Option<(&'j JoinKey, [(KeyPartition, NodeId); 2])> {
     let measure_input = |input: &Candidate| {
         let (home, size) = (input.get_only_node()?, planner.estimator.estimate_message_size(input));
-        let is_known = size.known_share >= MIN_KNOWN_SHARE || planner.policy.tries_all_strategies();
         // A partition does not inherit the measured size of its input's rows.
         let is_estimated = planner.estimator.find_observed_size(input).is_none();
-        (is_known && is_estimated && has_large_message(planner, input))
-            .then_some((size.combined_bytes, home))
+        (is_estimated && has_large_message(planner, input)).then_some((
+            size.combined_bytes,
+            size.known_share,
+            home,
+        ))
     };
     let mut sizes = [measure_input(left)?, measure_input(right)?];
     sizes.sort_by(|first, second| first.0.total_cmp(&second.0));
-    let [(smaller_bytes, smaller_home), (larger_bytes, larger_home)] = sizes;
-    if smaller_home == larger_home || larger_bytes > MAX_SIZE_RATIO * smaller_bytes {
+    let [(smaller_bytes, smaller_share, smaller_home), (larger_bytes, larger_share, larger_home)] =
+        sizes;
+    // An error in the guessed bytes unbalances the directions, so the gain must exceed them.
+    let gained_share = smaller_bytes / (smaller_bytes + larger_bytes);
+    let is_reliable = gained_share > 1.0 - smaller_share.min(larger_share);
+    if smaller_home == larger_home || !(is_reliable || planner.policy.tries_all_strategies()) {
         return None;
     }
     let estimate_key = |key: &'j JoinKey| {

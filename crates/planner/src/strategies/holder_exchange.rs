@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::context::Setup;
+use crate::cost::cpu::estimate_indexing_seconds;
 use crate::cost::network::Transfer;
 use crate::exchange::{MESSAGE_OVERHEAD_BYTES, profile_combined_rows};
 use crate::planner::Planner;
@@ -102,7 +103,9 @@ fn price_holder_exchange(
             let seconds = BUILD_PASS_COUNT * span.latency_seconds
                 + busiest_bytes / network.link_rate
                 + sources
-                    .map(|source| planner.estimator.estimate_indexing_seconds(source))
+                    .map(|source| {
+                        estimate_indexing_seconds(planner.estimator.count_largest_keys(source))
+                    })
                     .sum::<f64>();
             if seconds > planner.context.time_budget.as_secs_f64() {
                 return None;

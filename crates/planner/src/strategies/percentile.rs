@@ -23,8 +23,6 @@ use crate::planner::Planner;
 
 use cutwise_algebra::AggregateFunction::{Count, Max, Min, PercentileCont, PercentileDisc, Sum};
 
-/// With fewer distinct values in a group, its histogram costs less than a round.
-const MIN_VALUE_COUNT: f64 = 500.0;
 /// Each fraction costs a bucket number for each row and round.
 const MAX_FRACTION_COUNT: usize = 32;
 /// A bucket takes about 12 bytes on each link, but on one node only room in the cache.
@@ -96,9 +94,10 @@ pub fn narrow_percentiles<'a>(
     let count_distinct = |expr: &Expr| input.profile.estimate_expr(expr).distinct_count;
     let group_size = input.profile.row_count / keys.iter().map(count_distinct).product::<f64>();
     let value_count = count_distinct(value).min(group_size).max(4.0);
+    // A histogram with fewer values than a round has buckets costs less than that round.
     if input.nodes.is_empty()
         || fractions.len() > MAX_FRACTION_COUNT
-        || !planner.policy.make_choice(value_count >= MIN_VALUE_COUNT, input.lineage)
+        || !planner.policy.make_choice(value_count > MAX_SENT_BUCKET_COUNT, input.lineage)
     {
         return None;
     }

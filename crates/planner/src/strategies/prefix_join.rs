@@ -22,9 +22,6 @@ use crate::planner::Planner;
 
 /// A prefix join takes this many times the rows that are expected to suffice.
 const SAFETY_FACTOR: f64 = 4.0;
-/// The factor by which each failure enlarges the next prefix join.
-const GROWTH_FACTOR: f64 = 16.0;
-const MAX_PREFIX_COUNT: u32 = 3;
 /// Without an order, this many inputs are tried: those whose rows most probably have a result.
 const MAX_SITE_COUNT: usize = 2;
 
@@ -50,10 +47,10 @@ pub fn plan_prefix_join(
     limit: u64,
     full_plan: &Candidate,
 ) -> Result<Option<Rc<Candidate>>> {
-    let failure_count = planner.options.failed_prefix_count;
+    // A failure shows that the expectation was too low by more than the safety factor.
+    let growth = SAFETY_FACTOR.powi(2 * planner.options.failed_prefix_count as i32);
     // The last iteration of a recursion has no rows, so its prefix join would always fail.
     if !planner.options.early_stopping
-        || failure_count >= MAX_PREFIX_COUNT
         || !planner.has_search_budget()
         || !is_join_tree(input, false)
         || input.contains_operator(&|plan| matches!(plan, Plan::Reference { .. }))
@@ -61,10 +58,10 @@ pub fn plan_prefix_join(
     {
         return Ok(None);
     }
-    let prefix_joins = list_prefix_joins(planner, input, keys, limit);
+    let prefix_joins = list_prefix_joins(planner, input, keys, limit, growth);
     planner.search.is_in_prefix_join.set(false);
     let get_score = |prefix_join: &Candidate| prefix_join.cost.get_score();
-    let max_score = get_score(full_plan) / 2.0 / GROWTH_FACTOR.powi(failure_count as i32);
+    let max_score = get_score(full_plan) / 2.0 / growth;
     let prefix_joins = prefix_joins?.into_iter();
     Ok((prefix_joins.min_by(|left, right| get_score(left).total_cmp(&get_score(right)))).filter(
         |prefix_join| planner.policy.make_choice(get_score(prefix_join) < max_score, limit),
@@ -76,13 +73,13 @@ fn list_prefix_joins(
     input: &Plan,
     keys: &[SortKey],
     limit: u64,
+    growth: f64,
 ) -> Result<Vec<Rc<Candidate>>> {
     let (result, mut sites) = list_prefix_sites(planner, input, keys)?;
     sites.retain(|site| site.keys.is_empty() == keys.is_empty());
-    let growth = GROWTH_FACTOR.powi(planner.options.failed_prefix_count as i32);
     let size_prefix = |site: PrefixSite| {
         if let Some(row_count) = planner.policy.get_forced_prefix_size() {
-            return Some((site, row_count * growth));
+            return (growth <= site.row_count).then_some((site, row_count * growth));
         }
         let rows_per_result = site.row_count / result.row_count;
         let needed_count = limit as f64 * rows_per_result + 2.0 / site.surviving_share;
