@@ -7,7 +7,7 @@ use cutwise_types::NodeSet;
 use itertools::Itertools;
 
 use crate::{
-    AggregateCall, Combine, ExchangeKind, Join, JoinKey, Plan, Scan, ScanColumn, SortKey,
+    AggregateCall, Combine, ExchangeKind, Join, JoinKey, JoinKind, Plan, Scan, ScanColumn, SortKey,
     WindowCall, WindowFunction,
 };
 
@@ -123,7 +123,11 @@ impl Display for Scan {
 impl Display for Join {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
         let residual = format_option("residual", &self.residual);
-        write!(formatter, "Join {:?} {}{residual}", self.kind, format_list(&self.keys))
+        let kind = match self.kind {
+            JoinKind::Mark(id) => format!("Mark({id})"),
+            kind => format!("{kind:?}"),
+        };
+        write!(formatter, "Join {kind} {}{residual}", format_list(&self.keys))
     }
 }
 

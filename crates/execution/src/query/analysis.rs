@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cutwise_algebra::Plan;
+use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_job::{Failure, Fault, JobOutput, Stale};
 use cutwise_planner::{ObservedSize, PlannedQuery};
 use cutwise_topology::Topology;
@@ -19,9 +19,13 @@ pub(super) fn add_measurements(
     let measurements = &output.measurements;
     let first_operator =
         lines.iter().position(|line| line == "Operators:").map_or(lines.len(), |index| index + 1);
+    let mut operators = Vec::new();
+    output.planned.plan.root.visit_operators(&mut |operator| operators.push(operator));
     for stage in &measurements.stages {
-        if let Some(line) = lines.get_mut(first_operator + stage.operator_index) {
-            *line += &describe_profile(stage, topology);
+        if let Some(line) = lines.get_mut(first_operator + stage.operator_index)
+            && let Some(operator) = operators.get(stage.operator_index)
+        {
+            *line += &describe_profile(stage, operator, topology);
         }
     }
     let busiest_link =
@@ -48,6 +52,9 @@ pub(super) fn add_measurements(
     let describe_step =
         |(time, description): &_| format!("  {}: {description}", format_time(*time));
     lines.extend(measurements.steps.iter().map(describe_step));
+    if measurements.stages.iter().any(|stage| stage.is_second_run) {
+        lines.push("  The last attempt ran its plan twice, for new join values".to_owned());
+    }
     lines.extend([
         format!("Rows: {}", output.batch.row_count),
         format!("Time until every node finished: {}", format_time(elapsed)),
@@ -110,9 +117,16 @@ pub(super) fn describe_sizing_pass(size: Option<&ObservedSize>) -> String {
     }
 }
 
-fn describe_profile(stage: &StageProfile, topology: &Topology) -> String {
+fn describe_profile(stage: &StageProfile, plan: &Plan, topology: &Topology) -> String {
     let operator = stage.operator.unwrap_or_default();
-    let mut parts = vec![format!("rows={}", stage.row_count.max(operator.row_count))];
+    let row_count = match plan {
+        // As in the estimate, the copies of a row count once.
+        Plan::Exchange(exchange) if matches!(exchange.kind, ExchangeKind::Broadcast { .. }) => {
+            stage.max_row_count
+        }
+        _ => stage.row_count.max(operator.row_count),
+    };
+    let mut parts = vec![format!("rows={row_count}")];
     if stage.streamed_count > 0 && stage.operator.is_none() {
         parts.push("and streamed local rows".to_owned());
     }

@@ -1,6 +1,7 @@
 //! Runs attempts of a query until one succeeds or the query is refused.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use cutwise_planner::PlannedQuery;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -30,6 +32,9 @@ use crate::executor::ExecutorState;
 
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
+
+/// The duration and the description of each finished step.
+type Steps = Vec<(Duration, String)>;
 
 pub(crate) struct QueryRun<'a> {
     pub(super) node: &'a Arc<JobNode>,
@@ -51,8 +56,7 @@ pub(crate) struct QueryRun<'a> {
     /// The plan that superseded the previous attempt, and the mesh for which it is valid.
     pub(super) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
     pub(super) shape_feedback: &'a ShapeFeedback,
-    /// The duration and the description of each finished step.
-    steps: Mutex<Vec<(Duration, String)>>,
+    steps: Mutex<Steps>,
     query_log: &'a QueryLog,
     shape_costs: &'a ShapeCosts,
     /// The holder indexes of the latest job.
@@ -73,6 +77,17 @@ pub(crate) enum Mode {
         query_count: u32,
         max_seconds: f64,
     },
+}
+
+/// Adds a step unless `future` is ready at once.
+async fn record_wait<T>(steps: &Mutex<Steps>, subject: &str, future: impl Future<Output = T>) -> T {
+    let (start_time, mut future) = (Instant::now(), pin!(future));
+    if let Some(output) = future.as_mut().now_or_never() {
+        return output;
+    }
+    let output = future.await;
+    steps.lock().push((start_time.elapsed(), format!("Wait for {subject}")));
+    output
 }
 
 impl<'a> QueryRun<'a> {
@@ -153,7 +168,10 @@ impl<'a> QueryRun<'a> {
             loop {
                 match self.run_attempt(mode, stale).await {
                     Ok(output) => return Ok(output),
-                    Err(failure) => stale = self.retrier.prepare_retry(failure).await?,
+                    Err(failure) => {
+                        let delay = self.retrier.prepare_retry(failure);
+                        stale = record_wait(&self.steps, "the next attempt", delay).await?
+                    }
                 }
             }
         };
@@ -184,7 +202,10 @@ impl<'a> QueryRun<'a> {
         if let Some(stale) = stale {
             let (subject, version) = self.find_stale_subject(stale)?;
             match subject {
-                Subject::Table(_) => self.refresh_subject(&subject, version, mode).await?,
+                Subject::Table(_) => {
+                    let refresh = self.refresh_subject(&subject, version, mode);
+                    record_wait(&self.steps, "statistics", refresh).await?
+                }
                 Subject::Index(_) => stale_index = Some((subject, version)),
             }
         }
@@ -224,7 +245,8 @@ impl<'a> QueryRun<'a> {
         let cost = self.shape_costs.estimate_cost(self.shape, &attempt.planned.prediction);
         if self.attempt_count == 0 {
             let name = attempt.catalog.topology.get_name(self.node.id);
-            let permit = self.node.admission.admit_query(cost).await;
+            let permit =
+                record_wait(&self.steps, "admission", self.node.admission.admit_query(cost)).await;
             self.excess_load = permit
                 .map_err(|error| error.add_context(format_args!("node {name} is overloaded")))?;
         }

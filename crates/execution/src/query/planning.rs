@@ -33,7 +33,10 @@ impl QueryRun<'_> {
     ) -> JobResult<PlannedAttempt> {
         if self.needs_statistics() {
             let tables: Vec<Subject> = self.tables.iter().copied().map(Subject::Table).collect();
-            self.request_missing_subjects(&tables, mode).await?;
+            let start_time = Instant::now();
+            if self.request_missing_subjects(&tables, mode).await? {
+                self.record_step(start_time, "Wait for statistics".to_owned());
+            }
         }
         for _ in 0..MAX_PLANNING_COUNT {
             let view = self.node.mesh_views.get_view(
@@ -70,7 +73,7 @@ impl QueryRun<'_> {
                     self.record_step(start_time, "Wait for holder indexes".to_owned());
                     continue;
                 },
-                other = self.plan_without_builds(&catalog, &view, stale), if mode == Mode::Run => {
+                other = self.plan_without_builds(&catalog, &view, stale), if matches!(mode, Mode::Run | Mode::ExplainAnalyze) => {
                     self.record_step(start_time, "Abandoned wait for holder indexes".to_owned());
                     planned = Arc::new(other);
                 }

@@ -150,6 +150,7 @@ impl QueryProgram {
             }
             views
         };
+        profiler.start_second_run();
         let channel = communicator.open_channel(SECOND_RUN_CHANNEL);
         views.iter().for_each(|view| channel.advance_clock(view.logical_time));
         let views = views.into_iter().map(|view| create_ready_receiver(view).shared()).collect();

@@ -28,6 +28,10 @@ pub struct StageProfile {
     pub operator_index: usize,
     /// The output rows, except those that were streamed into the next pipeline.
     pub row_count: u64,
+    /// The most output rows on one rank.
+    pub max_row_count: u64,
+    /// Whether a first run of the plan was discarded. The other fields leave it out.
+    pub is_second_run: bool,
     /// The number of ranks that streamed rows into the next pipeline.
     pub streamed_count: u32,
     /// The number of ranks that reused an earlier output.
@@ -45,6 +49,8 @@ impl StageProfile {
     fn merge(&mut self, other: Self) {
         self.operator_index = other.operator_index;
         self.row_count += other.row_count;
+        self.max_row_count = self.max_row_count.max(other.max_row_count);
+        self.is_second_run |= other.is_second_run;
         self.streamed_count += other.streamed_count;
         self.reused_count += other.reused_count;
         self.sent_bytes += other.sent_bytes;
@@ -96,6 +102,11 @@ impl Profiler {
         }
     }
 
+    pub fn start_second_run(&self) {
+        self.profiles.lock().clear();
+        self.update_profile(StageId(0), |profile| profile.is_second_run = true);
+    }
+
     pub fn update_profile(&self, id: StageId, update: impl FnOnce(&mut StageProfile)) {
         let profile = StageProfile { operator_index: id.0, ..StageProfile::default() };
         update(self.profiles.lock().entry(id.0).or_insert(profile));
@@ -130,6 +141,7 @@ impl Profiler {
     ) -> Result<Option<Vec<StageProfile>>> {
         let mut profiles = self.profiles.into_inner();
         for profile in profiles.values_mut() {
+            profile.max_row_count = profile.row_count;
             profile.slowest = Some((profile.cpu_time, channel.rank()));
         }
         let merge = |total: &mut BTreeMap<usize, StageProfile>, other: BTreeMap<_, _>| {
