@@ -65,9 +65,9 @@ impl Retrier {
         async move { run_job(&node, job, priority, pins_first).await }
     }
 
-    /// Runs a `job` that is not the attempt's own, and so does not count as its start.
-    pub async fn run_auxiliary_job(&self, job: Job<'_>) -> JobResult<JobOutput> {
-        run_job(&self.node, job, self.priority, false).await
+    /// Returns a retrier with the same priority, for a job that is not the attempt's own.
+    pub fn fork(&self) -> Self {
+        Self::new(self.node.clone(), self.priority, self.limits, PlanFeedback::default())
     }
 
     /// Waits until the next attempt may start, or returns the final error. Returns the statistics

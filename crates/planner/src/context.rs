@@ -22,8 +22,6 @@ pub struct PlanningContext<'a> {
     pub get_schema: &'a dyn Fn(TableId) -> Option<Arc<TableSchema>>,
     /// A plan whose known sizes need more time than this is refused with SQLSTATE 54000.
     pub time_budget: Duration,
-    /// A slower plan will be discarded, so the search spends no more time than on a plan this slow.
-    pub max_useful_seconds: f64,
     /// The query memory of a node.
     pub memory_bytes: usize,
     /// Breaks ties between routes, so that concurrent coordinators choose different links.

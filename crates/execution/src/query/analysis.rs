@@ -105,16 +105,16 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
 }
 
 /// `size` is that of the exchange that aborted the previous attempt.
-pub(super) fn describe_sizing_pass(size: Option<&ObservedSize>) -> String {
-    match size {
-        None => "Sizing pass".to_owned(),
-        Some(ObservedSize { row_count: 0, routed_byte_count, .. }) => {
-            format!("Sizing pass: it had at least {routed_byte_count} bytes")
+pub(super) fn describe_gathered_size(size: Option<&ObservedSize>) -> String {
+    let amount = match size.copied().unwrap_or_default() {
+        ObservedSize { row_count: 0, routed_byte_count, .. } => {
+            format!("{routed_byte_count} bytes")
         }
-        Some(ObservedSize { row_count, byte_count, .. }) => {
-            format!("Sizing pass: it had {row_count} rows of {byte_count} bytes")
+        ObservedSize { row_count, byte_count, .. } => {
+            format!("{row_count} rows of {byte_count} bytes")
         }
-    }
+    };
+    format!("Gathering the attempt's sizes: that exchange had {amount}")
 }
 
 fn describe_profile(stage: &StageProfile, plan: &Plan, topology: &Topology) -> String {

@@ -15,6 +15,7 @@ use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -23,7 +24,7 @@ use super::feedback::{KnownSizes, ShapeFeedback};
 use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
-use super::sizing::AbortedAttempt;
+use super::sizing::{AbortedAttempt, SizingPass};
 use super::{
     Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, ShapeCosts, SizeCheck,
 };
@@ -51,6 +52,8 @@ pub(crate) struct QueryRun<'a> {
     pub(super) hosts: ReplicaHosts,
     /// `None` until the first planning.
     pub(super) known_sizes: Mutex<Option<KnownSizes>>,
+    /// The pass that is measuring the scans, and when it started.
+    pub(super) scan_sizing: Mutex<Option<(Instant, Shared<SizingPass>)>>,
     /// The previous attempt, until a sizing pass has gathered its sizes.
     pub(super) aborted_attempt: Mutex<Option<AbortedAttempt>>,
     /// The plan that superseded the previous attempt, and the mesh for which it is valid.
@@ -122,6 +125,7 @@ impl<'a> QueryRun<'a> {
             route_seed: node.draw_random(),
             hosts: ReplicaHosts::new(),
             known_sizes: Mutex::default(),
+            scan_sizing: Mutex::default(),
             aborted_attempt: Mutex::default(),
             next_plan: Mutex::default(),
             shape_feedback: &executor.shape_feedback,

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use cutwise_algebra::ScanSize;
 use cutwise_job::PlanFeedback;
-use cutwise_planner::{FilteredScan, MatchFactors};
+use cutwise_planner::{FilteredScan, MatchFactors, PlannedQuery};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -12,7 +12,7 @@ use crate::exchange::ObservedSizes;
 
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Sizes that differ by less than this factor are taken to need the same plan.
-pub(super) const MAX_SIZE_RATIO: f64 = 2.0;
+const MAX_SIZE_RATIO: f64 = 2.0;
 
 /// What the planner knows about a query beyond the statistics.
 #[derive(Clone, Default)]
@@ -63,6 +63,19 @@ impl KnownSizes {
             *self = Self::new(std::mem::take(&mut self.assumed_row_counts));
         }
         (self.scan_sizes, self.source) = (scan_sizes, SizeSource::ThisQuery);
+    }
+
+    /// Adds what an aborted attempt of `planned` measured.
+    pub fn add_exchange_sizes(
+        &mut self,
+        sizes: ObservedSizes,
+        planned: &PlannedQuery,
+        scans: &[FilteredScan],
+    ) {
+        let scans = self.list_measured_scans(scans);
+        let error = self.match_factors.correct_joins(&planned.exchange_estimates, &sizes, &scans);
+        self.is_conservative |= error > MAX_SIZE_RATIO;
+        self.exchange_sizes.extend(sizes);
     }
 
     pub fn list_measured_scans(&self, scans: &[FilteredScan]) -> Vec<(FilteredScan, ScanSize)> {

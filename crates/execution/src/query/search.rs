@@ -1,7 +1,6 @@
 //! Calls the planner, and decides whether its input is worth a sizing pass.
 
 use std::future::pending;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +13,11 @@ use cutwise_planner::{
 use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_topology::Graph;
 use cutwise_types::{Error, SqlState, TableId};
-use futures::future::maybe_done;
+use futures::future::try_join;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::feedback::{KnownSizes, MAX_SIZE_RATIO, SizeSource};
+use super::feedback::{KnownSizes, SizeSource};
 use super::planning::{PlannedAttempt, classify_error};
 use super::{QueryRun, compute_shape};
 
@@ -27,15 +26,15 @@ const SIZING_SECONDS: f64 = 0.015;
 /// A plan on guessed sizes whose network time exceeds this many sizing passes has one run beside it.
 /// CPU time does not count, because most of it is in scans, which every plan has.
 const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
-/// A plan that takes longer than this many waits for one, even if an earlier query has measured it.
+/// A plan that takes longer than this many does not rely on the sizes of an earlier query.
 const MAX_UNMEASURED_COST_RATIO: f64 = 10.0;
 
-struct SearchInput<'a> {
-    catalog: &'a Arc<CatalogSnapshot>,
+pub(super) struct SearchInput<'a> {
+    pub catalog: &'a Arc<CatalogSnapshot>,
     /// Has the current link loads.
-    graph: Arc<Graph>,
+    pub graph: Arc<Graph>,
     statistics: Arc<StatisticsView>,
-    scans: Vec<FilteredScan>,
+    pub scans: Vec<FilteredScan>,
 }
 
 impl QueryRun<'_> {
@@ -45,77 +44,60 @@ impl QueryRun<'_> {
         view: &MeshView,
         setup_policy: SetupPolicy,
     ) -> JobResult<PlannedQuery> {
-        let input = SearchInput {
-            catalog,
-            graph: Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state())),
-            statistics: Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy }),
-            scans: self.list_filtered_scans(),
-        };
-        let mut sizes = self.load_known_sizes(&input.scans);
-        let aborted = self.aborted_attempt.lock().take();
-        let is_measured = sizes.source == SizeSource::ThisQuery;
-        let needs_scans = !is_measured && self.request.options.planner.sizing_pass;
-        let scans = if needs_scans { &input.scans[..] } else { &[] };
-        let mut sizing =
-            pin!(maybe_done(self.run_sizing_pass(scans, aborted.as_ref(), catalog, &input.graph)));
-        if !is_measured
-            && !self.retrier.get_feedback().has_misestimate()
-            && let Some(planned) = self.plan_on_guesses(&input, &sizes, sizing.as_mut()).await?
+        let input = self.create_search_input(catalog, view, setup_policy);
+        if !self.retrier.get_feedback().has_misestimate()
+            && let Some(planned) = self.plan_on_guesses(&input).await?
         {
             return Ok(planned);
         }
-        sizing.as_mut().await;
-        let result = sizing.take_output().expect("the sizing pass has finished")?;
-        if !is_measured {
-            sizes.set_scan_sizes(result.scan_sizes);
-        }
-        if let Some(aborted) = &aborted {
-            let (estimates, scans) =
-                (&aborted.planned.exchange_estimates, sizes.list_measured_scans(&input.scans));
-            sizes.is_conservative |=
-                sizes.match_factors.correct_joins(estimates, &result.exchange_sizes, &scans)
-                    > MAX_SIZE_RATIO;
-            sizes.exchange_sizes.extend(result.exchange_sizes);
-        }
-        *self.known_sizes.lock() = Some(sizes.clone());
-        let planned = self.search_plan(&input, sizes.clone(), f64::INFINITY).await?;
+        let aborted = self.aborted_attempt.lock().take();
+        let mut sizes = match aborted {
+            None => self.measure_scans(&input).await?,
+            Some(aborted) => {
+                let (mut sizes, exchange_sizes) = try_join(
+                    self.measure_scans(&input),
+                    self.gather_exchange_sizes(&aborted, &input),
+                )
+                .await?;
+                sizes.add_exchange_sizes(exchange_sizes, &aborted.planned, &input.scans);
+                self.known_sizes.lock().insert(sizes).clone()
+            }
+        };
+        let planned = self.search_plan(&input, sizes.clone()).await?;
         if planned.refusal.is_none() || !sizes.has_inherited_exchanges {
             return Ok(planned);
         }
         // The sizes of an earlier query never justify a refusal.
         (sizes.exchange_sizes, sizes.has_inherited_exchanges) = Default::default();
         *self.known_sizes.lock() = Some(sizes.clone());
-        self.search_plan(&input, sizes, f64::INFINITY).await
+        self.search_plan(&input, sizes).await
     }
 
-    /// Returns `None` if the plan is so slow that it should wait for `sizing`, which starts when it
-    /// is first polled.
-    async fn plan_on_guesses(
-        &self,
-        input: &SearchInput<'_>,
-        sizes: &KnownSizes,
-        sizing: impl Future<Output = ()>,
-    ) -> JobResult<Option<PlannedQuery>> {
-        let is_join = self.is_filtered_join(&input.scans);
-        let max_seconds = match is_join {
-            true => MAX_UNMEASURED_COST_RATIO * self.estimate_sizing_seconds(&input.graph),
-            false => f64::INFINITY,
-        };
+    /// Returns `None` if the query should be planned on the results of a sizing pass instead.
+    async fn plan_on_guesses(&self, input: &SearchInput<'_>) -> JobResult<Option<PlannedQuery>> {
+        let sizes = self.load_known_sizes(&input.scans);
+        let (source, is_join) = (sizes.source, self.is_filtered_join(&input.scans));
+        if source == SizeSource::ThisQuery {
+            return Ok(None);
+        }
         // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
-        let start_sizing = async {
+        let refute_guesses = async {
             sleep(Duration::from_secs_f64(SIZING_SECONDS / 2.0)).await;
-            sizing.await
+            self.measure_scans(input).await.is_ok_and(|sizes| !sizes.confirms_assumptions())
         };
         let planned = tokio::select! {
             biased;
-            planned = self.search_plan(input, sizes.clone(), max_seconds) => planned?,
-            () = start_sizing, if is_join && sizes.source == SizeSource::Statistics => return Ok(None),
+            planned = self.search_plan(input, sizes) => planned?,
+            true = refute_guesses, if is_join && source != SizeSource::EarlierQuery => return Ok(None),
         };
-        let is_suspect = is_join
-            && sizes.source == SizeSource::RefutedStatistics
-            && self.needs_check(&planned, &input.graph);
-        let is_cheap = planned.refusal.is_none() && planned.prediction.seconds <= max_seconds;
-        Ok((is_cheap && !is_suspect).then_some(planned))
+        let max_ratio = match source {
+            SizeSource::EarlierQuery => MAX_UNMEASURED_COST_RATIO,
+            SizeSource::RefutedStatistics => MAX_UNCHECKED_COST_RATIO,
+            _ => f64::INFINITY,
+        };
+        let needs_sizing = planned.refusal.is_some()
+            || is_join && self.compute_cost_ratio(&planned, &input.graph) > max_ratio;
+        Ok((!needs_sizing).then_some(planned))
     }
 
     /// Runs the sizing pass beside the job of `attempt`. Returns only if a plan on the measured sizes
@@ -126,55 +108,58 @@ impl QueryRun<'_> {
         setup_policy: SetupPolicy,
     ) -> PlannedQuery {
         let PlannedAttempt { catalog, view, planned, .. } = attempt;
-        let start_time = Instant::now();
-        let sizes =
-            self.known_sizes.lock().clone().filter(|sizes| sizes.source == SizeSource::Statistics);
-        if let Some(mut sizes) = sizes
-            && self.needs_check(planned, &view.graph)
-            && let scans = self.list_filtered_scans()
-            && self.is_filtered_join(&scans)
-            && let Ok(result) = self.run_sizing_pass(&scans, None, catalog, &view.graph).await
+        let (start_time, has_started) = (Instant::now(), self.scan_sizing.lock().is_some());
+        let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
+        if source == Some(SizeSource::Statistics)
+            && (has_started
+                || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO)
+            && let input = self.create_search_input(catalog, view, setup_policy)
+            && self.is_filtered_join(&input.scans)
+            && let Ok(sizes) = self.measure_scans(&input).await
+            && !sizes.confirms_assumptions()
+            && let seconds = planned.predict_seconds(&sizes.list_measured_scans(&input.scans))
+            && let Ok(other) = self.search_plan(&input, sizes).await
         {
-            sizes.set_scan_sizes(result.scan_sizes);
-            *self.known_sizes.lock() = Some(sizes.clone());
-            if !sizes.confirms_assumptions()
-                && let Ok(other) = self.call_planner(catalog, view, setup_policy).await
-            {
-                let seconds = planned.predict_seconds(&sizes.list_measured_scans(&scans));
-                let remaining_seconds = seconds - start_time.elapsed().as_secs_f64();
-                if other.prediction.seconds < remaining_seconds
-                    && compute_shape(&other.plan.root) != compute_shape(&planned.plan.root)
-                {
-                    return other;
-                }
+            let is_faster = other.prediction.seconds < seconds - start_time.elapsed().as_secs_f64()
+                && compute_shape(&other.plan.root) != compute_shape(&planned.plan.root);
+            if is_faster || other.refusal.is_some() {
+                return other;
             }
         }
         pending().await
     }
 
-    fn list_filtered_scans(&self) -> Vec<FilteredScan> {
-        list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table))
+    fn create_search_input<'a>(
+        &self,
+        catalog: &'a Arc<CatalogSnapshot>,
+        view: &MeshView,
+        setup_policy: SetupPolicy,
+    ) -> SearchInput<'a> {
+        SearchInput {
+            catalog,
+            graph: Arc::new(view.build_loaded_graph(&self.node.mesh.get_link_state())),
+            statistics: Arc::new(StatisticsView { metadata: self.metadata.clone(), setup_policy }),
+            scans: list_filtered_scans(&self.request.plan, &|table| self.metadata.get_table(table)),
+        }
     }
 
     fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
         self.request.options.planner.sizing_pass
-            && !scans.is_empty()
+            && scans.iter().any(|scan| scan.is_guessed)
             && self.request.plan.list_scans().len() > 1
     }
 
-    fn needs_check(&self, planned: &PlannedQuery, graph: &Graph) -> bool {
-        planned.prediction.rounds * graph.get_round_seconds()
-            > MAX_UNCHECKED_COST_RATIO * self.estimate_sizing_seconds(graph)
-    }
-
-    fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
+    /// Returns the network time of `planned` over that of a sizing pass.
+    fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
         let latencies = graph.get_latencies(self.node.id);
         let latency_seconds =
             self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
-        2.0 * f64::from(latency_seconds) + SIZING_SECONDS
+        let seconds = planned.prediction.rounds * graph.get_round_seconds()
+            + planned.prediction.setup_seconds;
+        seconds / (2.0 * f64::from(latency_seconds) + SIZING_SECONDS)
     }
 
-    fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
+    pub(super) fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {
         let find_sizes = || {
             let count_rows =
                 |&table| self.metadata.get_table(table).map_or(0.0, |table| table.row_count as f64);
@@ -205,7 +190,6 @@ impl QueryRun<'_> {
         &self,
         input: &SearchInput<'_>,
         sizes: KnownSizes,
-        max_useful_seconds: f64,
     ) -> JobResult<PlannedQuery> {
         let (node, catalog, plan) =
             (self.node.clone(), input.catalog.clone(), self.request.plan.clone());
@@ -242,7 +226,6 @@ impl QueryRun<'_> {
                 statistics: &*statistics,
                 get_schema: &get_schema,
                 time_budget: options.max_query_time,
-                max_useful_seconds,
                 memory_bytes: node.resources.memory.get_limit_bytes(),
                 seed,
                 observed_sizes: &sizes.exchange_sizes,

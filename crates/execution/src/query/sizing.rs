@@ -6,20 +6,21 @@
 use std::sync::Arc;
 
 use cutwise_algebra::{Plan, ScanSize};
-use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::Communicator;
 use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Rank};
 use cutwise_operators::{ScanSummary, measure_scan};
 use cutwise_planner::{FilteredScan, PlannedQuery};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
-use cutwise_topology::Graph;
 use cutwise_types::NodeSet;
-use futures::future::{try_join, try_join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::QueryRun;
-use super::analysis::describe_sizing_pass;
+use super::analysis::describe_gathered_size;
+use super::feedback::{KnownSizes, SizeSource};
+use super::search::SearchInput;
 use crate::exchange::ObservedSizes;
 use crate::executor::ExecutorState;
 
@@ -29,11 +30,13 @@ pub(crate) struct SizingProgram {
     aborted_attempt_id: Option<u32>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+pub(super) type SizingPass = BoxFuture<'static, JobResult<SizingResult>>;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct SizingResult {
     /// The size of each scan, or `None` if its predicate failed.
-    pub scan_sizes: Vec<Option<ScanSize>>,
-    pub exchange_sizes: ObservedSizes,
+    scan_sizes: Vec<Option<ScanSize>>,
+    exchange_sizes: ObservedSizes,
 }
 
 /// An attempt in which the exchange or lookup with `fingerprint` exceeded its limit.
@@ -51,6 +54,7 @@ impl SizingProgram {
         communicator: &Communicator,
     ) -> JobResult<()> {
         // Each scan has its own message, so that a relay forwards one while it receives the next.
+        // The messages overtake the rows of an attempt that runs meanwhile.
         let measure_plan = async |(index, plan): (usize, Plan)| {
             let is_relay = !plan.list_scans().iter().any(|scan| scan.homes.contains(rank.id()));
             let context = rank.local.clone();
@@ -62,7 +66,7 @@ impl SizingProgram {
                     (Some(total), Some(other)) => total.merge(other),
                     _ => *total = None,
                 };
-            let channel = communicator.open_channel(index);
+            let channel = communicator.open_channel(index).open_control_channel();
             let total = channel.reduce(&rank.control_tree, summary, merge_summaries).await?;
             JobResult::Ok(total.flatten().map(ScanSummary::finish))
         };
@@ -85,49 +89,83 @@ impl SizingProgram {
 }
 
 impl QueryRun<'_> {
-    pub(super) async fn run_sizing_pass(
-        &self,
-        scans: &[FilteredScan],
-        aborted: Option<&AbortedAttempt>,
-        catalog: &CatalogSnapshot,
-        graph: &Graph,
-    ) -> JobResult<SizingResult> {
-        if scans.is_empty() && aborted.is_none() {
-            return Ok(SizingResult::default());
+    /// Adds the sizes of the guessed scans to the known sizes, and returns those. If the future is
+    /// dropped, the next call continues the same pass.
+    pub(super) async fn measure_scans(&self, input: &SearchInput<'_>) -> JobResult<KnownSizes> {
+        let mut sizes = self.load_known_sizes(&input.scans);
+        if sizes.source == SizeSource::ThisQuery {
+            return Ok(sizes);
         }
-        let homes = scans.iter().fold(NodeSet::new(), |homes, scan| homes.union(&scan.scan.homes));
-        let list_ranks =
-            |aborted: &AbortedAttempt| aborted.planned.plan.routes[0].trees[0].0.list_members();
-        let ranks = aborted.map(list_ranks).unwrap_or_default().union(&homes);
-        let tree = graph
-            .build_shallow_tree(self.node.id, &ranks, self.route_seed)
-            .ok_or(Failure::DISCONNECTED)?;
-        let program = SizingProgram {
-            plans: scans.iter().map(FilteredScan::build_plan).collect(),
-            aborted_attempt_id: aborted.map(|aborted| aborted.id),
-        };
-        let job = Job {
-            catalog,
-            trees: vec![&tree],
-            hosts: self.hosts.clone(),
-            homes,
-            tables: self.tables.iter().map(|&table| (table, u64::MAX)).collect(),
-            view_names: &[],
-            is_fenced: false,
-            is_new_query: false,
-            caches_messages: false,
-            cost: Default::default(),
-            program: Program { kind: ProgramKind::Sizing, bytes: encode_message(&program) },
-            shape: !self.shape,
-            overlay: self.request.overlay.clone(),
-            timeout: self.get_time_limit(),
-            waits_for_completion: false,
-        };
-        let start_time = Instant::now();
-        let output = self.retrier.run_auxiliary_job(job).await?;
-        let result: SizingResult = decode_message(&output.profile.unwrap_or_default())?;
-        let size = aborted.and_then(|aborted| result.exchange_sizes.get(&aborted.fingerprint));
-        self.record_step(start_time, describe_sizing_pass(size));
-        Ok(result)
+        let is_measured =
+            |scan: &&FilteredScan| scan.is_guessed && self.request.options.planner.sizing_pass;
+        let plans =
+            Vec::from_iter(input.scans.iter().filter(is_measured).map(FilteredScan::build_plan));
+        let mut scan_sizes = Vec::new().into_iter();
+        if !plans.is_empty() {
+            let program = SizingProgram { plans, aborted_attempt_id: None };
+            let start_pass =
+                || (Instant::now(), self.create_pass(program, NodeSet::new(), input).shared());
+            let (start_time, pass) = self.scan_sizing.lock().get_or_insert_with(start_pass).clone();
+            let result = pass.await;
+            *self.scan_sizing.lock() = None;
+            scan_sizes = result?.scan_sizes.into_iter();
+            self.record_step(start_time, "Sizing pass".to_owned());
+        }
+        let find_size = |scan| is_measured(&scan).then(|| scan_sizes.next())??;
+        sizes.set_scan_sizes(input.scans.iter().map(find_size).collect());
+        *self.known_sizes.lock() = Some(sizes.clone());
+        Ok(sizes)
+    }
+
+    /// Returns what the ranks of `aborted` measured.
+    pub(super) async fn gather_exchange_sizes(
+        &self,
+        aborted: &AbortedAttempt,
+        input: &SearchInput<'_>,
+    ) -> JobResult<ObservedSizes> {
+        let program = SizingProgram { plans: Vec::new(), aborted_attempt_id: Some(aborted.id) };
+        let (ranks, start_time) =
+            (aborted.planned.plan.routes[0].trees[0].0.list_members(), Instant::now());
+        let sizes = self.create_pass(program, ranks, input).await?.exchange_sizes;
+        self.record_step(start_time, describe_gathered_size(sizes.get(&aborted.fingerprint)));
+        Ok(sizes)
+    }
+
+    /// The pass reaches `ranks` and the homes of the program's scans.
+    fn create_pass(
+        &self,
+        program: SizingProgram,
+        ranks: NodeSet,
+        input: &SearchInput<'_>,
+    ) -> SizingPass {
+        let scans = program.plans.iter().flat_map(Plan::list_scans);
+        let homes = scans.fold(NodeSet::new(), |homes, scan| homes.union(&scan.homes));
+        let tree =
+            input.graph.build_shallow_tree(self.node.id, &ranks.union(&homes), self.route_seed);
+        let tables = self.tables.iter().map(|&table| (table, u64::MAX)).collect();
+        let (catalog, hosts) = (input.catalog.clone(), self.hosts.clone());
+        let (overlay, timeout) = (self.request.overlay.clone(), self.get_time_limit());
+        let (shape, mut retrier) = (!self.shape, self.retrier.fork());
+        Box::pin(async move {
+            let tree = tree.ok_or(Failure::DISCONNECTED)?;
+            let job = Job {
+                catalog: &catalog,
+                trees: vec![&tree],
+                hosts,
+                homes,
+                tables,
+                view_names: &[],
+                is_fenced: false,
+                is_new_query: false,
+                caches_messages: false,
+                cost: Default::default(),
+                program: Program { kind: ProgramKind::Sizing, bytes: encode_message(&program) },
+                shape,
+                overlay,
+                timeout,
+                waits_for_completion: false,
+            };
+            Ok(decode_message(&retrier.run_job(job).await?.profile.unwrap_or_default())?)
+        })
     }
 }

@@ -19,6 +19,8 @@ pub struct FilteredScan {
     pub keys: Vec<Field>,
     /// The estimate from the statistics alone.
     pub assumed_row_count: f64,
+    /// False if the ranges and the NULL counts of the statistics decide the predicate.
+    pub is_guessed: bool,
 }
 
 impl FilteredScan {
@@ -47,6 +49,7 @@ pub fn list_filtered_scans(
             && !scan.homes.is_empty()
         {
             let mut profile = profile_scan(scan, get_statistics(scan.table).as_deref(), 0);
+            let is_guessed = !profile.decides_predicate(predicate);
             profile.apply_filter(predicate);
             let keys = (profile.columns.iter())
                 .filter(|column| {
@@ -58,6 +61,7 @@ pub fn list_filtered_scans(
                 predicate: predicate.clone(),
                 keys: keys.collect(),
                 assumed_row_count: profile.row_count,
+                is_guessed,
             });
         }
     });

@@ -122,6 +122,27 @@ impl Profile {
         self.clone().narrow_columns(predicate).clamp(0.0, 1.0)
     }
 
+    /// Whether `predicate` tests only for NULLs, and bounds that all other values satisfy.
+    pub fn decides_predicate(&self, predicate: &Expr) -> bool {
+        match predicate.as_call() {
+            Some((Function::And, conjuncts)) => {
+                conjuncts.iter().all(|conjunct| self.decides_predicate(conjunct))
+            }
+            Some((Function::IsNotNull, [Expr::Column(_)])) => true,
+            Some((function, [value @ Expr::Column(_), Expr::Literal { value: bound, .. }])) => {
+                let operands = self.estimate_expr(value).range.zip(convert_to_float(bound));
+                operands.is_some_and(|((low, high), bound)| match function {
+                    Function::Less => high < bound,
+                    Function::LessOrEqual => high <= bound,
+                    Function::Greater => low > bound,
+                    Function::GreaterOrEqual => low >= bound,
+                    _ => false,
+                })
+            }
+            _ => false,
+        }
+    }
+
     /// Returns the selectivity of `predicate`, and narrows the columns that it compares with
     /// literals, so that the two bounds of a range are not taken as independent.
     fn narrow_columns(&mut self, predicate: &Expr) -> f64 {

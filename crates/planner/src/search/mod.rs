@@ -54,8 +54,7 @@ impl Planner<'_> {
         let mut best = self.run_pass(plan, shared_form.as_ref())?;
         for frontier_width in FRONTIER_WIDTHS {
             let score = best.cost.get_score();
-            let search_seconds = SEARCH_TIME_SHARE
-                * (score.min(self.context.max_useful_seconds) - 2.0 * span.latency_seconds);
+            let search_seconds = SEARCH_TIME_SHARE * (score - 2.0 * span.latency_seconds);
             let search = &mut self.search;
             search.candidate_budget = self.policy.get_later_pass_budget(search_seconds);
             let has_untried_joins = search.has_untried_joins.take();

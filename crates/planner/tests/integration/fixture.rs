@@ -84,7 +84,6 @@ impl Fixture {
             memory_bytes: 1536 << 20,
             seed: 1,
             match_factors: &self.match_factors,
-            max_useful_seconds: f64::INFINITY,
             measured_scans: &self.measured_scans,
             observed_sizes: &self.observed_sizes,
             options,
