@@ -39,6 +39,8 @@ pub struct SizeLimit {
     pub sender_bytes: u64,
     /// The most bytes that all ranks together may send in individually routed messages.
     pub routed_bytes: u64,
+    /// Whether the senders of a `Merge` sketch their keys, because it is expected to exceed the limit.
+    pub counts_keys: bool,
     /// Identifies the rows across plans of one query, for reporting their true size.
     pub fingerprint: u32,
 }

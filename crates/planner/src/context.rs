@@ -47,6 +47,8 @@ pub struct ObservedSize {
     pub byte_count: u64,
     /// The largest encoded size on one node, after merging.
     pub merged_byte_count: u64,
+    /// The distinct keys of all those rows, or zero unless `SizeLimit::counts_keys` was set.
+    pub key_count: u64,
     /// The senders that measured their whole input.
     pub sender_count: u32,
     /// The size of the individually routed messages of all ranks, and the most from one rank.

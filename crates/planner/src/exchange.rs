@@ -188,7 +188,7 @@ impl Planner<'_> {
         Transfer {
             collective: None,
             total_bytes,
-            known_share: size.known_share,
+            known_share: size.known_sent_share,
             latency_seconds: span.latency_seconds,
             busy_seconds: total_bytes * busiest_share / self.network.link_rate,
             is_duplex: false,

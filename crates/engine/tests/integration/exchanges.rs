@@ -323,6 +323,8 @@ async fn guessed_size_above_the_budget_is_measured_before_it_is_sent_or_refused(
     let error = pair.mesh.run_sql(COORDINATOR, query).await.err().unwrap();
     assert_eq!(error.state, SqlState::LIMIT_EXCEEDED, "{error}");
     assert!(error.message.contains("-link cut"), "{error}");
+    let records = pair.mesh.get_node(COORDINATOR).unwrap().executor.list_queries();
+    assert!(records[0].measurements.attempt_count <= 2, "{:?}", records[0].measurements);
     let selective_query = format!("{query} WHERE length(amount::text) < 0");
     let result = pair.mesh.run_sql(COORDINATOR, &selective_query).await.unwrap();
     assert_eq!(result.format_rows(), ["0"]);

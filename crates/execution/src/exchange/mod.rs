@@ -18,13 +18,14 @@ use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::JobResult;
 use cutwise_operators::combine_batches;
-use cutwise_types::{Batch, NodeSet, Result};
+use cutwise_segment::DistinctSketch;
+use cutwise_types::{Batch, ColumnData, NodeSet, Result, hash_rows};
 
 pub(crate) use self::chunks::estimate_encoded_bytes;
 use self::chunks::refine_encoded_bytes;
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
-pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, wait_for_oversize};
+pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, wait_for_oversize};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
 
@@ -80,6 +81,15 @@ impl Interpreter<'_> {
             let max_bytes = if sends_all_rows { byte_limit } else { u64::MAX };
             let size = self.measure_input(&input, max_bytes).await?;
             meter.record_input(size, is_complete);
+            if let ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } =
+                exchange.kind
+                && meter.limit.counts_keys
+            {
+                let rows = input.rows.batch.clone();
+                let sketch =
+                    self.compute_rows(rows.row_count, move |_| Ok(sketch_keys(&rows, key_count)));
+                meter.record_keys(sketch.await?);
+            }
             is_oversize = size.byte_count > max_bytes || input.discarded.is_some();
         }
         let run = ExchangeRun {
@@ -155,6 +165,11 @@ impl ExchangeRun<'_> {
             })
             .await
     }
+}
+
+fn sketch_keys(rows: &Batch, key_count: usize) -> DistinctSketch {
+    let hashes = hash_rows(&rows.columns[..key_count], rows.row_count).into_iter();
+    DistinctSketch::from_column(&ColumnData::Integer(hashes.map(u64::cast_signed).collect()).into())
 }
 
 fn evaluate_keys(keys: &[Expr], fields: &[Field], rows: &Batch) -> Result<Batch> {

@@ -11,6 +11,7 @@ use cutwise_algebra::SizeLimit;
 use cutwise_collective::Communicator;
 use cutwise_job::{Failure, JobResult};
 use cutwise_planner::ObservedSize;
+use cutwise_segment::DistinctSketch;
 use cutwise_types::{NodeId, mix_bits};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -24,7 +25,33 @@ const ATTEMPT_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// By [`SizeLimit::fingerprint`].
 pub(crate) type ObservedSizes = BTreeMap<u32, ObservedSize>;
-pub(crate) type RankSizes = Arc<Mutex<ObservedSizes>>;
+pub(crate) type RankSizes = Arc<Mutex<SizeSummary>>;
+
+/// The measurements of one attempt on a set of ranks.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SizeSummary {
+    exchanges: ObservedSizes,
+    keys: BTreeMap<u32, DistinctSketch>,
+}
+
+impl SizeSummary {
+    pub fn merge(&mut self, other: Self) {
+        for (fingerprint, size) in other.exchanges {
+            self.exchanges.entry(fingerprint).or_default().merge(size);
+        }
+        for (fingerprint, sketch) in other.keys {
+            self.keys.entry(fingerprint).or_default().merge(&sketch);
+        }
+    }
+
+    pub fn finish(mut self) -> ObservedSizes {
+        for (fingerprint, sketch) in self.keys {
+            let size = self.exchanges.entry(fingerprint).or_default();
+            size.key_count = sketch.estimate_count().min(size.row_count);
+        }
+        self.exchanges
+    }
+}
 
 /// What the ranks on this node measured in their latest attempts. It outlives an aborted job, so that
 /// the sizing pass that follows can gather it.
@@ -109,7 +136,7 @@ impl SizeMeter {
     pub fn record_input(&self, input: OutputSize, is_complete: bool) {
         let OutputSize { row_count, byte_count } = input;
         let mut sizes = self.sizes.lock();
-        let size = sizes.entry(self.limit.fingerprint).or_default();
+        let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.row_count = size.row_count.max(row_count);
         size.byte_count = size.byte_count.max(byte_count);
         size.merged_byte_count = size.merged_byte_count.max(byte_count);
@@ -119,8 +146,12 @@ impl SizeMeter {
     /// Records the bytes that the rank sends, or would send, after merging its children's rows.
     pub fn record_merged_bytes(&self, byte_count: u64) {
         let mut sizes = self.sizes.lock();
-        let size = sizes.entry(self.limit.fingerprint).or_default();
+        let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.merged_byte_count = size.merged_byte_count.max(byte_count);
+    }
+
+    pub fn record_keys(&self, sketch: DistinctSketch) {
+        self.sizes.lock().keys.insert(self.limit.fingerprint, sketch);
     }
 
     pub fn check_sender_bytes(&self, byte_count: u64) -> JobResult<()> {
@@ -133,7 +164,7 @@ impl SizeMeter {
         let reported_bytes = if *total > self.max_unreported_bytes { *total } else { 0 };
         *total += byte_count as u64;
         let mut sizes = self.sizes.lock();
-        let size = sizes.entry(self.limit.fingerprint).or_default();
+        let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.routed_byte_count = size.routed_byte_count.max(*total);
         size.max_routed_byte_count = size.routed_byte_count;
         drop(sizes);
@@ -156,7 +187,8 @@ mod tests {
 
     #[test]
     fn senders_within_their_own_limit_fail_by_their_sum() {
-        let limit = SizeLimit { sender_bytes: 500, routed_bytes: 1000, fingerprint: 7 };
+        let limit =
+            SizeLimit { sender_bytes: 500, routed_bytes: 1000, counts_keys: false, fingerprint: 7 };
         let failure = Failure::Oversize { fingerprint: 7 };
         for (byte_counts, expected) in [
             (&[100; 10][..], None),

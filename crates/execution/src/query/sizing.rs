@@ -21,7 +21,7 @@ use super::QueryRun;
 use super::analysis::describe_gathered_size;
 use super::feedback::{KnownSizes, SizeSource};
 use super::search::SearchInput;
-use crate::exchange::ObservedSizes;
+use crate::exchange::{ObservedSizes, SizeSummary};
 use crate::executor::ExecutorState;
 
 #[derive(Serialize, Deserialize)]
@@ -74,10 +74,8 @@ impl SizingProgram {
         let gather_exchange_sizes = async {
             let Some(id) = self.aborted_attempt_id else { return Ok(ObservedSizes::new()) };
             let sizes = executor.size_log.open_sizes(id, rank.id()).lock().clone();
-            let merge_sizes = |total: &mut ObservedSizes, other: ObservedSizes| {
-                other.into_iter().for_each(|(key, size)| total.entry(key).or_default().merge(size));
-            };
-            Ok(channel.reduce(&rank.control_tree, sizes, merge_sizes).await?.unwrap_or_default())
+            let total = channel.reduce(&rank.control_tree, sizes, SizeSummary::merge).await?;
+            Ok(total.unwrap_or_default().finish())
         };
         let runs: Vec<_> = self.plans.into_iter().enumerate().map(measure_plan).collect();
         let (scan_sizes, exchange_sizes) =

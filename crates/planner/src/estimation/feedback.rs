@@ -66,7 +66,8 @@ impl Estimator<'_> {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
                     .filter(|key| key.origin.is_stored_column())
                     .map(|key| key.estimate.distinct_count.min(row_count))
-                    .fold(row_count / candidate.nodes.len() as f64, f64::max),
+                    .fold(row_count / candidate.nodes.len() as f64, f64::max)
+                    .max(observed.key_count as f64),
                 _ => row_count,
             };
         } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))

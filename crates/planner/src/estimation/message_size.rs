@@ -10,6 +10,8 @@ pub struct MessageSize {
     pub combined_bytes: f64,
     /// See [`Transfer::known_share`].
     pub known_share: f64,
+    /// The same for `sent_bytes`.
+    pub known_sent_share: f64,
 }
 
 impl Estimator<'_> {
@@ -20,13 +22,15 @@ impl Estimator<'_> {
         let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
         let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
         let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
+        let mut known_sent_share = known_share;
         if let Some(observed) = self.find_observed_size(input).filter(|size| size.row_count > 0) {
             let merged_bytes = observed.merged_byte_count as f64;
             let row_bytes = observed.byte_count.max(1) as f64 / observed.row_count.max(1) as f64;
             combined_bytes = (row_bytes * combined_row_count).max(merged_bytes);
             sent_bytes = (row_bytes * profile.row_count).max(combined_bytes);
             known_share = known_share.max(merged_bytes / combined_bytes);
+            known_sent_share = (observed.byte_count as f64 / sent_bytes).min(1.0);
         }
-        MessageSize { sent_bytes, combined_bytes, known_share }
+        MessageSize { sent_bytes, combined_bytes, known_share, known_sent_share }
     }
 }

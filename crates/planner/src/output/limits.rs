@@ -54,12 +54,14 @@ pub fn choose_size_limit(
         false => max_seconds * planner.network.link_rate,
     };
     let is_affordable = transfer.busy_seconds <= max_seconds;
+    let counts_keys = !is_affordable
+        && planner.estimator.find_observed_size(input).is_none_or(|size| size.key_count == 0);
     let sender_bytes = match transfer.collective {
         // A single sender checks its size before it sends.
         _ if input.nodes.len() == 1 => total_bytes,
-        Some(_) if is_affordable => total_bytes,
         // The senders report their true sizes instead of flooding a cut for the whole budget.
-        Some(_) => 0.0,
+        Some(_) if counts_keys => 0.0,
+        Some(_) => total_bytes,
         // A sender is assumed to have two links.
         None if is_affordable => total_bytes.min(2.0 * max_seconds * planner.network.link_rate),
         None => total_bytes / input.nodes.len() as f64,
@@ -72,6 +74,7 @@ pub fn choose_size_limit(
             Some(_) => 0,
             None => round_limit(total_bytes.max(min_bytes)),
         },
+        counts_keys,
         fingerprint: input.get_fingerprint(),
     }
 }

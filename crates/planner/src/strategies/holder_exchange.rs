@@ -132,7 +132,7 @@ fn price_holder_exchange(
     let transfer = Transfer {
         collective: None,
         total_bytes: (routed_bytes + widespread_bytes).max(busiest_bytes),
-        known_share: size.known_share,
+        known_share: size.known_sent_share,
         latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
         busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
         is_duplex: false,

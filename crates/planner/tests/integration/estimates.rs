@@ -181,3 +181,32 @@ fn oversize_exchange_corrects_its_joins_for_every_other_plan() {
         assert!(text.contains("from s001 (estimated rows=200000 "), "{text}");
     }
 }
+
+#[test]
+fn periods_bands_and_skewed_composite_keys_have_their_sizes() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 2, 1);
+    let columns = [("feeder", 50), ("part", 1000), ("day", 1000), ("last_day", 1060)];
+    for (name, row_count) in [("permits", 10_000), ("visits", 100_000)] {
+        fixture.model_table(
+            name,
+            Some(1),
+            row_count,
+            &columns.map(|(name, count)| (name, count, 1.0)),
+        );
+    }
+    // One part has a tenth of the visits.
+    Arc::make_mut(fixture.statistics[1].as_mut().unwrap()).columns[1].collision_probability =
+        0.0108;
+    for (source, expected) in [
+        ("permits p JOIN visits v USING (feeder) WHERE v.day >= p.day AND v.day < p.last_day", 6e5),
+        ("permits p JOIN visits v USING (feeder) WHERE v.day BETWEEN p.day AND p.day + 1", 4e4),
+        ("visits JOIN visits v USING (feeder, part)", 2.16e6),
+    ] {
+        let plan = fixture.bind_query(&format!("SELECT v.day FROM {source}"));
+        let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+        let text = planned.explanation.unwrap().lines.join("\n");
+        let (_, estimate) = text.split_once("estimated rows=").unwrap();
+        let actual: f64 = estimate.split([' ', ')']).next().unwrap().parse().unwrap();
+        assert!((actual / expected - 1.0).abs() < 0.1, "{source}: {text}");
+    }
+}
