@@ -1,6 +1,6 @@
 //! The uncommitted changes of a transaction.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,8 +8,9 @@ use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
-    Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_row,
+    Batch, Error, Result, SqlState, TableId, TableSchema, Value, compare_rows, hash_rows,
 };
+use hashbrown::HashTable;
 use roaring::RoaringTreemap;
 
 #[derive(Clone, Default)]
@@ -60,9 +61,9 @@ pub struct TableWrites {
     pub inserted_bytes: usize,
     inserted: TableSnapshot,
     deleted_row_ids: Arc<RoaringTreemap>,
-    /// The ids of the rows in the first `indexed_part_count` parts, by the hash of their key. A clone
-    /// shares these maps, and adds its own rows to a further one.
-    key_indexes: Vec<Arc<HashMap<u64, Vec<u64>>>>,
+    /// The hash of the key and the id of each row in the first `indexed_part_count` parts. A clone
+    /// shares these tables, and adds its own rows to a further one.
+    key_indexes: Vec<Arc<HashTable<(u64, u64)>>>,
     indexed_part_count: usize,
 }
 
@@ -139,19 +140,13 @@ impl TableWrites {
         let keys = rows.select_columns(key_columns);
         let is_live = |row_id: &u64| !self.deleted_row_ids.contains(*row_id);
         let mut row_ids = find_rows_by_key(committed, key_columns, &keys)?;
-        for (row, row_id) in row_ids.iter_mut().enumerate() {
+        let hashes = hash_rows(&keys.columns, keys.row_count);
+        for (row, (row_id, hash)) in row_ids.iter_mut().zip(hashes).enumerate() {
             *row_id = row_id.filter(is_live);
-            let key = keys.get_row(row);
-            let hash = hash_row(&key);
-            for candidate in self
-                .key_indexes
-                .iter()
-                .filter_map(|index| index.get(&hash))
-                .flatten()
-                .copied()
-                .filter(is_live)
-            {
-                if compare_rows(&read_row(&self.inserted, candidate, key_columns)?, &key).is_eq() {
+            let entries = self.key_indexes.iter().flat_map(|index| index.iter_hash(hash));
+            for &(_, candidate) in entries.filter(|entry| entry.0 == hash && is_live(&entry.1)) {
+                let key = read_row(&self.inserted, candidate, key_columns)?;
+                if compare_rows(&key, &keys.get_row(row)).is_eq() {
                     *row_id = Some(candidate);
                 }
             }
@@ -176,8 +171,10 @@ impl TableWrites {
                 self.key_indexes.push(Arc::default());
             }
             let index = Arc::make_mut(self.key_indexes.last_mut().expect("there is an index"));
-            for (row, row_id) in (0..keys.row_count).zip(part.first_row_id..) {
-                index.entry(hash_row(&keys.get_row(row))).or_default().push(row_id);
+            index.reserve(keys.row_count, |entry| entry.0);
+            let hashes = hash_rows(&keys.columns, keys.row_count);
+            for entry in hashes.into_iter().zip(part.first_row_id..) {
+                index.insert_unique(entry.0, entry, |entry| entry.0);
             }
         }
         self.indexed_part_count = self.inserted.parts.len();
@@ -204,7 +201,7 @@ impl TableWrites {
 
     pub fn estimate_bytes(&self) -> usize {
         const COLUMN_OVERHEAD_BYTES: usize = 128;
-        const KEY_ENTRY_BYTES: usize = 80;
+        const KEY_ENTRY_BYTES: usize = 40;
         self.inserted_bytes
             + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
             + size_of::<Range<u64>>() * self.deleted_row_ids.len() as usize
