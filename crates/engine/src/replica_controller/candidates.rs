@@ -1,11 +1,16 @@
 //! Keeps two live neighbours in the candidate list of a running home.
 
+use std::time::Duration;
+
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, MAX_CANDIDATE_COUNT};
 use cutwise_storage::CopyStatus;
 use cutwise_topology::Graph;
 use cutwise_types::{NodeId, Result};
 
 use super::{Controller, IsWaiting, OUTAGE_DELAY, REPLACEMENT_DELAY, is_lost};
+
+/// A seal that takes longer lacks another candidate.
+const MAX_SEAL_TIME: Duration = Duration::from_secs(2);
 
 impl Controller {
     /// A dropped candidate only stops confirming entries. It keeps and supplies its rows until its
@@ -58,7 +63,7 @@ impl Controller {
         let mut candidates = catalog.get_candidates(status.home).to_vec();
         candidates.retain(|&node| {
             catalog.topology.get_neighbours(status.home).contains(&node)
-                && !self.is_down(catalog, node, OUTAGE_DELAY)
+                && !self.is_down(catalog, node, self.choose_drop_delay(catalog, node))
         });
         let is_complete = |node| {
             let mut replicas = status.replicas.iter();
@@ -81,6 +86,14 @@ impl Controller {
             candidates.extend(returned.or_else(|| is_due.then(choose_spare)?));
         }
         candidates
+    }
+
+    /// A node that also holds a replica of `candidate` lets its seal finish first. Once the list has
+    /// changed, a failure of this node therefore leaves both fragments readable.
+    fn choose_drop_delay(&self, catalog: &CatalogSnapshot, candidate: NodeId) -> Duration {
+        let awaits_seal = catalog.get_candidates(candidate).contains(&self.node.get_id())
+            && catalog.seals.get(&candidate).is_none_or(|seal| seal.position.is_none());
+        if awaits_seal { OUTAGE_DELAY + MAX_SEAL_TIME } else { OUTAGE_DELAY }
     }
 
     /// Chooses the node nearest to `partner` without this node, since they are read together.

@@ -10,7 +10,7 @@ use crate::lost_nodes::plan_final_seal;
 use crate::membership::finish_joining;
 
 /// A seal takes two changes of the catalog. It begins this much earlier than a change of a candidate
-/// list, so that no fragment depends on the dead node once the lists have changed.
+/// list, which waits for it.
 const SEAL_LEAD_TIME: Duration = Duration::from_millis(500);
 
 impl Controller {
