@@ -62,3 +62,20 @@ against a bound of 28, and 82 right after writes have added shared meters.
 | Stream whenever the estimated groups hardly merge | Correlated keys inflate that estimate, and a wrong guess costs a factor of the node count. |
 | Read a table behind a bridge from its replica, on the near side | A replica delays a read until 0.5 s after the last write (`journal/monotonic-reads.md`). Rounds do not count that wait, so the ratio would improve and the latency at peak would not. |
 | A star join by position | No shape sends one large key set to several homes. |
+
+## A line of 640 nodes
+
+`cutwise-experiments rounds 1 640` on `5ea1b92` puts the two tables of 2 million keys 506 hops apart. Simulating one such query takes
+about two minutes. The bound of each is the cut's 1,251 rounds.
+
+| Query | Predicted rounds | First run | Second run |
+| --- | --- | --- | --- |
+| Star | 3,840 | 4,264 | 4,157 |
+| Paths of 3, 5 and 7 tables | 3,869; 3,726; 3,439 | 4,322; 4,128; 3,732 | 4,220; 4,039; 3,660 |
+| Snowflake | 3,849 | 4,321 | 4,189 |
+| Triangle | 3,721 | 3,547 | 3,466 |
+
+A first run costs at most 3% more than a second, so the miss is not one of first runs. The star takes one attempt, with a duplex join that sends 2.19 MB each way. That is
+1,753 rounds, and the round trip to the far home adds 1,030, so their sum is already 2.2 times the bound. From reading the code, the rest is headers, and 506
+relays that each receive a chunk of at least 800 bytes before they forward it. Neither smaller chunks nor a split of the keys that favours
+the home that gets the plan first has been tried.
