@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cutwise_types::{Column, ColumnData, DictionaryRecycler, NULL_INDEX, Result, hash_text};
+use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, hash_text};
 
 use crate::bits::create_malformed_error;
 use crate::column::{TEXT_TAG, read_null_flags};
@@ -67,19 +67,20 @@ impl LazyTexts {
     }
 
     pub fn take_rows(&self, rows: &[u32]) -> Column {
-        let (mut texts, mut buffer) = (DictionaryRecycler::new(rows.len()), Vec::new());
+        let (mut texts, mut buffer) = (Vec::with_capacity(rows.len()), Vec::new());
         let mut new_codes = vec![NULL_INDEX; self.codes.len()];
         let nulls = Vec::from_iter(rows.iter().map(|&row| self.codes[row as usize] == NULL_INDEX));
         let codes = rows.iter().zip(&nulls).map(|(&row, &is_null)| {
             let code = if is_null { 0 } else { self.codes[row as usize] };
             let new_code = &mut new_codes[code as usize];
             if *new_code == NULL_INDEX {
-                *new_code = texts.add_text(self.get_entry(code, &mut buffer));
+                *new_code = texts.len() as u32;
+                texts.push(self.get_entry(code, &mut buffer).into());
             }
             *new_code
         });
         let codes = codes.collect();
-        Column::new(ColumnData::Text { dictionary: texts.finish(), codes }, Some(nulls))
+        Column::new(ColumnData::Text { dictionary: texts.into(), codes }, Some(nulls))
     }
 
     #[inline]

@@ -1,9 +1,7 @@
 //! Lossless mappings from columns to integers, shared by the link and segment formats.
 
-use std::sync::Arc;
-
 use cutwise_types::simd::{find_min_max, map_slice, test_any};
-use cutwise_types::{Column, ColumnData};
+use cutwise_types::{Column, ColumnData, Text};
 use serde::{Deserialize, Serialize};
 
 /// The powers of ten that are tried as denominators of floats. Each is an exact double.
@@ -122,19 +120,19 @@ fn fill_nulls<T: Copy + Default>(values: &[T], nulls: Option<&[bool]>) -> Vec<T>
 /// Returns the distinct strings of a text column in ascending order, and each row's index into
 /// them. NULL rows are filled as in [`IntegerMapping::map_column`].
 pub fn sort_dictionary(
-    dictionary: &[Arc<str>],
+    dictionary: &[Text],
     codes: &[u32],
     nulls: Option<&[bool]>,
-) -> (Vec<Arc<str>>, Vec<i64>) {
+) -> (Vec<Text>, Vec<i64>) {
     sort_dictionary_by_key(dictionary, &fill_nulls(codes, nulls), |text| text)
 }
 
 /// As [`sort_dictionary`], in the order of the injective function `get_key`.
 pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
-    dictionary: &'a [Arc<str>],
+    dictionary: &'a [Text],
     codes: &[u32],
     get_key: impl Fn(&'a str) -> Key,
-) -> (Vec<Arc<str>>, Vec<i64>) {
+) -> (Vec<Text>, Vec<i64>) {
     let codes: Vec<i64> = codes.iter().map(|&code| code.into()).collect();
     let (used_codes, mut indexes) =
         rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_types::{ColumnData, DictionaryRecycler, Result, write_digits};
+use cutwise_types::{ColumnData, Result, Text, write_digits};
 
 use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
 use crate::integers::{read_integers, write_collected, write_integers};
@@ -43,11 +43,11 @@ pub(crate) fn split_number(text: &str) -> NumberedText<'_> {
 }
 
 /// Returns the distinct strings by stem and then number, and each row's index into them.
-pub(crate) fn sort_naturally(dictionary: &[Arc<str>], codes: &[u32]) -> (Vec<Arc<str>>, Vec<i64>) {
+pub(crate) fn sort_naturally(dictionary: &[Text], codes: &[u32]) -> (Vec<Text>, Vec<i64>) {
     sort_dictionary_by_key(dictionary, codes, split_number)
 }
 
-pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Arc<str>], codes: &[u32]) {
+pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Text], codes: &[u32]) {
     let (texts, indexes) = sort_naturally(dictionary, codes);
     writer.write_length(codes.len() - texts.len());
     let numbered: Vec<NumberedText<'_>> = texts.iter().map(|text| split_number(text)).collect();
@@ -62,7 +62,7 @@ pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Arc<str>], codes
         write_collected(writer, numbered.iter().map(|text| text.padded_width as i64));
         writer.charge_values(numbered.iter().map(|text| text.stem.len()).sum());
     } else {
-        write_front_coded(writer, texts.iter().map(Arc::as_ref));
+        write_front_coded(writer, texts.iter().map(Text::as_ref));
     }
     write_integers(writer, &indexes);
 }
@@ -93,7 +93,7 @@ pub(crate) fn read_indexes(
 
 /// The entries of a dictionary whose texts are split into stems and numbers.
 pub(crate) struct NumberedTexts {
-    stems: Arc<Vec<Arc<str>>>,
+    stems: Arc<Vec<Text>>,
     /// The entries of each stem.
     runs: Vec<Range<usize>>,
     numbers: Vec<i64>,
@@ -128,9 +128,7 @@ impl NumberedTexts {
     }
 
     /// Yields each stem with the number and the padded width of each of its texts.
-    pub fn iterate_stems(
-        &self,
-    ) -> impl Iterator<Item = (&Arc<str>, impl Iterator<Item = (i64, u32)>)> {
+    pub fn iterate_stems(&self) -> impl Iterator<Item = (&Text, impl Iterator<Item = (i64, u32)>)> {
         self.stems.iter().zip(self.runs.iter().map(|run| {
             let pairs = self.numbers[run.clone()].iter().zip(&self.padded_widths[run.clone()]);
             pairs.map(|(&number, &width)| (number, width as u32))
@@ -154,15 +152,15 @@ pub(crate) fn format_numbered<'a>(
     unsafe { std::str::from_utf8_unchecked(buffer) }
 }
 
-fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
+fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Text>>> {
     let entries = NumberedTexts::read(reader, count)?;
-    let (mut texts, mut buffer) = (DictionaryRecycler::new(count), Vec::new());
+    let (mut texts, mut buffer) = (Vec::with_capacity(count), Vec::new());
     for (stem, numbers) in entries.iterate_stems() {
         for (number, padded_width) in numbers {
-            texts.add_text(format_numbered(&mut buffer, stem, number, padded_width));
+            texts.push(format_numbered(&mut buffer, stem, number, padded_width).into());
         }
     }
-    Ok(texts.finish())
+    Ok(Arc::new(texts))
 }
 
 /// Writes each string as the length of the prefix that it shares with the last, and the rest.
@@ -189,13 +187,14 @@ fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a
     writer.write_bytes(&compressed);
 }
 
-fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Arc<str>>>> {
-    // `count` is validated before the first text is visited.
-    let mut texts = None;
+fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Text>>> {
+    let mut texts = Vec::new();
     visit_front_coded(reader, count, |text| {
-        texts.get_or_insert_with(|| DictionaryRecycler::new(count)).add_text(text);
+        // `count` is validated before the first text is visited.
+        texts.reserve_exact(count - texts.len());
+        texts.push(text.into());
     })?;
-    Ok(texts.map(DictionaryRecycler::finish).unwrap_or_default())
+    Ok(Arc::new(texts))
 }
 
 pub(crate) fn visit_front_coded(

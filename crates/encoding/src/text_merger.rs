@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use cutwise_types::Result;
+use cutwise_types::{Result, Text};
 use hashbrown::HashMap;
 
 use crate::bits::{BitReader, create_malformed_error};
@@ -17,16 +17,16 @@ use crate::{VALUES_PER_COLUMN, start_reading};
 /// A text has two entries if one column numbers it and another does not.
 #[derive(Default)]
 pub struct TextMerger {
-    texts: Arc<Vec<Arc<str>>>,
+    texts: Arc<Vec<Text>>,
     /// By stem: the number, the padded width and the code of each text, in ascending order.
-    numbered: HashMap<Arc<str>, Vec<(i64, u32, u32)>>,
+    numbered: HashMap<Text, Vec<(i64, u32, u32)>>,
     /// The codes of the other texts, in the order of [`split_number`].
     unnumbered: Vec<u32>,
 }
 
 impl TextMerger {
     /// Every earlier result is a prefix of this one.
-    pub fn get_dictionary(&self) -> &Arc<Vec<Arc<str>>> {
+    pub fn get_dictionary(&self) -> &Arc<Vec<Text>> {
         &self.texts
     }
 
@@ -80,7 +80,7 @@ impl TextMerger {
     }
 }
 
-fn append_text(texts: &mut Arc<Vec<Arc<str>>>, text: &str) -> u32 {
+fn append_text(texts: &mut Arc<Vec<Text>>, text: &str) -> u32 {
     Arc::make_mut(texts).push(text.into());
     texts.len() as u32 - 1
 }

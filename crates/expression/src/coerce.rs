@@ -2,9 +2,9 @@
 //!
 //! The rules are those of the chapter "Type Conversion" of the PostgreSQL manual.
 
-use std::sync::Arc;
-
-use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value_in_zone};
+use cutwise_types::{
+    DataType, Error, Result, SqlState, Text, TimeZone, Value, parse_value_in_zone,
+};
 
 use crate::scalar::cast_value;
 use crate::zoned::build_cast;
@@ -18,7 +18,7 @@ use crate::{Expr, Function};
 pub enum Operand {
     Typed(Expr),
     /// A string literal, or NULL.
-    Unknown(Option<Arc<str>>),
+    Unknown(Option<Text>),
 }
 
 impl From<Expr> for Operand {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use cutwise_runtime::{Reservation, create_scratch_reservation, replace_computation_state};
 use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
-use cutwise_types::{Column, ColumnData, DataType, Result, find_set_indexes};
+use cutwise_types::{Column, ColumnData, DataType, Result, Text, find_set_indexes};
 use foldhash::HashMap;
 
 use crate::scalar::pattern::PatternCache;
@@ -135,7 +135,7 @@ fn find_long_runs(column: &Column) -> Option<Vec<u32>> {
 enum Keys {
     Unknown,
     /// The weak reference keeps the address from identifying another dictionary.
-    Codes(Weak<Vec<Arc<str>>>),
+    Codes(Weak<Vec<Text>>),
     Integers,
     Floats,
     Decimals(u16),
@@ -152,7 +152,7 @@ struct Memo {
     null_index: u32,
     results: Column,
     /// The codes of text results.
-    codes: HashMap<Arc<str>, u32>,
+    codes: HashMap<Text, u32>,
     result_bytes: usize,
     reservation: Reservation,
 }

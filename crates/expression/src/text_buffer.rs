@@ -1,6 +1,6 @@
 //! The texts that one function passes to the next, without an allocation for each.
 
-use cutwise_types::{Column, ColumnData, DictionaryRecycler, Result};
+use cutwise_types::{Column, ColumnData, Result};
 use foldhash::{HashMap, HashMapExt};
 
 use crate::splitting::check_result_size;
@@ -90,13 +90,16 @@ impl TextBuffer {
         known_codes.extend(self.iter().take(SAMPLE_ROW_COUNT).map(|text| (text, 0)));
         let has_duplicates = known_codes.len() < SAMPLE_ROW_COUNT * 15 / 16;
         known_codes.clear();
-        let mut dictionary =
-            DictionaryRecycler::new(if has_duplicates { 0 } else { self.ends.len() });
+        let mut dictionary = Vec::with_capacity(if has_duplicates { 0 } else { self.ends.len() });
+        let mut add_text = |text: &str| {
+            dictionary.push(text.into());
+            dictionary.len() as u32 - 1
+        };
         let codes = self.iter().map(|text| match has_duplicates {
-            true => *known_codes.entry(text).or_insert_with(|| dictionary.add_text(text)),
-            false => dictionary.add_text(text),
+            true => *known_codes.entry(text).or_insert_with(|| add_text(text)),
+            false => add_text(text),
         });
         let codes = codes.collect();
-        Column::new(ColumnData::Text { dictionary: dictionary.finish(), codes }, self.nulls)
+        Column::new(ColumnData::Text { dictionary: dictionary.into(), codes }, self.nulls)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, Result, SqlState, Text};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
@@ -13,7 +13,7 @@ use crate::weight::Weight;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Variable {
-    pub name: Arc<str>,
+    pub name: Text,
     /// In ascending order. Every other state has probability zero.
     pub states: SmallVec<[i32; 4]>,
     /// The lowest rank of the tree whose subtree has all holders. `None` in the local stage.
@@ -23,7 +23,7 @@ pub struct Variable {
 #[derive(Default)]
 pub struct Variables {
     pub list: Vec<Variable>,
-    indexes: HashMap<Arc<str>, u32>,
+    indexes: HashMap<Text, u32>,
 }
 
 pub struct Model<W> {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{Batch, Column, ColumnData, Result};
+use cutwise_types::{Batch, Column, ColumnData, Result, Text};
 
 use crate::stream::{Flow, Producer};
 use crate::{LocalContext, Reservation};
 
 const COLUMN_OVERHEAD_BYTES: usize = 64;
-const TEXT_OVERHEAD_BYTES: usize = 32;
 
 pub(crate) struct Collector<'a> {
     context: &'a LocalContext,
@@ -23,7 +22,7 @@ pub(crate) struct Collector<'a> {
 /// The last chunks of a text column, which share one dictionary.
 #[derive(Clone, Default)]
 struct DictionaryUse {
-    dictionary: Option<Arc<Vec<Arc<str>>>>,
+    dictionary: Option<Arc<Vec<Text>>>,
     first_chunk: usize,
     row_count: usize,
 }
@@ -97,8 +96,7 @@ impl<'a> Collector<'a> {
         }
         let entries = dictionary.iter().skip(last.row_count).take(codes.len());
         last.row_count += codes.len();
-        size_of_val(codes.as_slice())
-            + entries.map(|text| TEXT_OVERHEAD_BYTES + text.len()).sum::<usize>()
+        size_of_val(codes.as_slice()) + entries.map(Text::estimate_bytes).sum::<usize>()
     }
 
     /// Empties the buffer, and returns its chunks with a reservation that covers them.

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use cutwise_encoding::IntegerMapping;
-use cutwise_types::{Error, Result};
+use cutwise_types::{Error, Result, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::packing::Packing;
@@ -46,7 +46,7 @@ pub(crate) enum ColumnFormat {
 #[derive(Clone, Debug)]
 pub(crate) enum Dictionary {
     Integers(Arc<Vec<i64>>),
-    Texts(Arc<Vec<Arc<str>>>),
+    Texts(Arc<Vec<Text>>),
     /// The ids that a reader outputs instead of the entries.
     Ids {
         ids: Vec<u32>,
@@ -54,7 +54,7 @@ pub(crate) enum Dictionary {
     },
     /// Entry `i` is `texts[codes[i]]`.
     CommonTexts {
-        texts: Arc<Vec<Arc<str>>>,
+        texts: Arc<Vec<Text>>,
         codes: Arc<Vec<u32>>,
     },
 }

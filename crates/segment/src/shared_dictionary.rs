@@ -6,10 +6,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 
-use cutwise_types::Result;
+use cutwise_types::{Result, Text};
 use xxhash_rust::xxh3::xxh3_128;
 
-type Texts = Vec<Arc<str>>;
+type Texts = Vec<Text>;
 
 /// By the hash of the encoded dictionary. An entry keeps no text alive.
 static DICTIONARIES: LazyLock<Mutex<HashMap<u128, Weak<Texts>>>> = LazyLock::new(Mutex::default);

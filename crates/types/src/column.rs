@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Numeric, Value, find_set_indexes};
+use crate::{Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Column {
@@ -29,7 +29,7 @@ pub enum ColumnData {
     },
     /// `dictionary` may be unsorted, and may have duplicate or unused entries.
     Text {
-        dictionary: Arc<Vec<Arc<str>>>,
+        dictionary: Arc<Vec<Text>>,
         codes: Vec<u32>,
     },
     Generic(Vec<Value>),
@@ -170,7 +170,7 @@ impl Column {
             ColumnData::Boolean(values) => values.len(),
             ColumnData::Text { dictionary, codes } => {
                 let entries = dictionary.iter().take(codes.len());
-                4 * codes.len() + entries.map(|text| 32 + text.len()).sum::<usize>()
+                4 * codes.len() + entries.map(Text::estimate_bytes).sum::<usize>()
             }
             ColumnData::Generic(values) => values.iter().map(Value::estimate_bytes).sum(),
             _ => 8 * self.len(),

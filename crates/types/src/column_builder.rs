@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::{Column, ColumnData, Value};
+use crate::{Column, ColumnData, Text, Value};
 
 impl FromIterator<Value> for Column {
     fn from_iter<I: IntoIterator<Item = Value>>(values: I) -> Self {
@@ -133,7 +133,7 @@ fn concatenate_rows<'a, T: Default + Clone>(
 /// Once this many texts have hardly repeated, those of small dictionaries are appended unhashed.
 const MAX_INTERNED_COUNT: usize = 1 << 15;
 
-fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Arc<str>>>) -> Option<ColumnData> {
+fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Text>>) -> Option<ColumnData> {
     let is_shared = columns.iter().all(|column| match &column.data {
         ColumnData::Text { dictionary, .. } => Arc::ptr_eq(dictionary, first),
         _ => true,
@@ -165,11 +165,11 @@ fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Arc<str>>>) -> Option<C
 #[derive(Default)]
 struct DictionaryBuilder<'a> {
     codes: HashMap<&'a str, u32>,
-    entries: Vec<Arc<str>>,
+    entries: Vec<Text>,
 }
 
 impl<'a> DictionaryBuilder<'a> {
-    fn intern_text(&mut self, text: &'a Arc<str>) -> u32 {
+    fn intern_text(&mut self, text: &'a Text) -> u32 {
         *self.codes.entry(text).or_insert_with(|| {
             self.entries.push(text.clone());
             self.entries.len() as u32 - 1

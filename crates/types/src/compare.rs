@@ -39,7 +39,7 @@ impl Value {
         match (self, other) {
             (Self::Integer(left), Self::Integer(right)) => left.cmp(right),
             (Self::Float(left), Self::Float(right)) => compare_floats(*left, *right),
-            (Self::Text(left), Self::Text(right)) => compare_texts(left, right),
+            (Self::Text(left), Self::Text(right)) => left.cmp(right),
             (Self::Boolean(left), Self::Boolean(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.compare(right),
             (Self::Numeric(left), Self::Integer(right)) => left.compare(&Numeric::from(*right)),

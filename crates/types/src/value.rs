@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ExactFloat, Numeric};
+use crate::{ExactFloat, Numeric, Text};
 
 /// The physical form of a value. Its [`DataType`](crate::DataType) is known from the plan.
 ///
@@ -19,7 +19,7 @@ pub enum Value {
     /// `DOUBLE PRECISION`, or a `REAL` widened without loss.
     Float(f64),
     Numeric(Numeric),
-    Text(Arc<str>),
+    Text(Text),
     Interval(Interval),
     Array(Arc<[Value]>),
     ExactFloat(ExactFloat),
@@ -92,7 +92,7 @@ impl Value {
     pub fn estimate_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Text(text) => 16 + text.len(),
+                Self::Text(text) => text.estimate_heap_bytes(),
                 Self::Numeric(numeric) => match numeric.mantissa.as_sign_words().1 {
                     // Two words are stored inline.
                     words @ [_, _, _, ..] => size_of_val(words),

@@ -2,9 +2,8 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use cutwise_types::{Error, Result, SqlState, Value};
+use cutwise_types::{Error, Result, SqlState, Text, Value};
 use foldhash::HashMap;
 
 use super::Call;
@@ -21,7 +20,7 @@ const MAX_CACHED_PATTERNS: usize = 32;
 const MAX_CACHED_PATTERN_BYTES: usize = 4096;
 
 /// The function, the pattern, and its escape or flags.
-type PatternKey = (PatternFunction, Arc<str>, Option<Value>);
+type PatternKey = (PatternFunction, Text, Option<Value>);
 
 #[derive(Default)]
 pub struct PatternCache(RefCell<HashMap<PatternKey, Rc<Matcher>>>);

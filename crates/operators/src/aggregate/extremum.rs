@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use cutwise_types::simd::{fold_slice, test_any};
-use cutwise_types::{Column, ColumnData, Value, compare_floats, compare_texts};
+use cutwise_types::{Column, ColumnData, Text, Value, compare_floats};
 
 use crate::keys::{ABSENT, compare_representations};
 
@@ -22,7 +22,7 @@ pub(super) struct ExtremumAccumulator {
 /// For each entry of a dictionary that several chunks share, the group that it was last compared in.
 #[derive(Default)]
 struct ComparedTexts {
-    dictionary: Option<Arc<Vec<Arc<str>>>>,
+    dictionary: Option<Arc<Vec<Text>>>,
     last_groups: Vec<u32>,
 }
 
@@ -127,7 +127,7 @@ impl ExtremumAccumulator {
             let is_better = match (&values.data, &*extremum) {
                 (_, Value::Null) => true,
                 (ColumnData::Text { dictionary, codes }, Value::Text(text)) => {
-                    compare_texts(&dictionary[codes[row] as usize], text) == self.direction
+                    dictionary[codes[row] as usize].cmp(text) == self.direction
                 }
                 (ColumnData::Generic(values), _) => {
                     is_further(&values[row], extremum, self.direction)

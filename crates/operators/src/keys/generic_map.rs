@@ -8,7 +8,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use cutwise_types::simd::map_slice;
-use cutwise_types::{Column, ColumnData, Value, hash_text, hash_value};
+use cutwise_types::{Column, ColumnData, Text, Value, hash_text, hash_value};
 
 use super::integer_map::IntegerMap;
 use super::{ABSENT, Access, contains_absent};
@@ -26,12 +26,12 @@ pub(super) struct GenericMap {
     value_bytes: usize,
     translation: Option<Translation>,
     /// `values` as a dictionary, if they are texts. Outputs share it until a value is added.
-    dictionary: OnceCell<Option<Arc<Vec<Arc<str>>>>>,
+    dictionary: OnceCell<Option<Arc<Vec<Text>>>>,
 }
 
 /// The ids of the entries of the most recent text dictionary, so that each is hashed once.
 struct Translation {
-    dictionary: Arc<Vec<Arc<str>>>,
+    dictionary: Arc<Vec<Text>>,
     access: Access,
     /// `ABSENT` for an entry that is not translated yet, and `NOT_FOUND` for one without an id.
     ids: Vec<u32>,
@@ -57,17 +57,17 @@ impl Key for Value {
     }
 }
 
-impl Key for &Arc<str> {
+impl Key for &Text {
     fn compute_hash(&self) -> u64 {
         hash_text(self)
     }
 
     fn is_equal(&self, value: &Value) -> bool {
-        value.as_text() == Some(self)
+        matches!(value, Value::Text(text) if text == *self)
     }
 
     fn to_value(&self) -> Value {
-        Value::Text(Arc::clone(self))
+        Value::Text(Text::clone(self))
     }
 }
 
@@ -95,7 +95,7 @@ impl GenericMap {
 
     pub fn map_texts(
         &mut self,
-        dictionary: &Arc<Vec<Arc<str>>>,
+        dictionary: &Arc<Vec<Text>>,
         codes: &[u32],
         access: Access,
     ) -> Vec<u32> {
@@ -133,7 +133,7 @@ impl GenericMap {
         }
     }
 
-    fn map_entries(&mut self, dictionary: &[Arc<str>], codes: &[u32], access: Access) -> Vec<u32> {
+    fn map_entries(&mut self, dictionary: &[Text], codes: &[u32], access: Access) -> Vec<u32> {
         let mut ids = Vec::with_capacity(codes.len());
         for codes in codes.chunks(CHUNK_ROW_COUNT) {
             let texts = Vec::from_iter(codes.iter().map(|&code| &dictionary[code as usize]));
@@ -188,7 +188,7 @@ impl GenericMap {
     pub fn take_values(&self, ids: &[u32], nulls: Option<Vec<bool>>) -> Column {
         let to_text = |value: &Value| match value {
             Value::Text(text) => Some(text.clone()),
-            Value::Null => Some(Arc::default()),
+            Value::Null => Some(Text::default()),
             _ => None,
         };
         let build_dictionary =
@@ -203,11 +203,9 @@ impl GenericMap {
     }
 }
 
-/// The dictionary of a scan grows from segment to segment, and keeps its allocations.
-fn is_prefix(prefix: &Arc<Vec<Arc<str>>>, texts: &Arc<Vec<Arc<str>>>) -> bool {
-    Arc::ptr_eq(prefix, texts)
-        || prefix.len() <= texts.len()
-            && prefix.iter().zip(texts.iter()).all(|(old, new)| Arc::ptr_eq(old, new))
+/// The dictionary of a scan grows from segment to segment.
+fn is_prefix(prefix: &Arc<Vec<Text>>, texts: &Arc<Vec<Text>>) -> bool {
+    Arc::ptr_eq(prefix, texts) || texts.starts_with(prefix)
 }
 
 /// Loads the first byte of each text, in a loop that is short enough for the loads to overlap.

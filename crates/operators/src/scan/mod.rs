@@ -106,9 +106,7 @@ impl<'a> ScanPipeline<'a> {
             let expr = match column {
                 ScanColumn::Stored(index) => Expr::column(ColumnId(*index as u32), data_type),
                 ScanColumn::RowId => Expr::column(ROW_ID_COLUMN, data_type),
-                ScanColumn::HomeName => {
-                    Expr::literal(Value::Text(context.rank_name.clone()), data_type)
-                }
+                ScanColumn::HomeName => Expr::literal(Value::from(&*context.rank_name), data_type),
             };
             (field.id, expr)
         });

@@ -2,10 +2,9 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use cutwise_types::simd::{map_pairs, map_slice};
-use cutwise_types::{Column, ColumnData, Value, canonicalize_float, find_set_indexes};
+use cutwise_types::{Column, ColumnData, Text, Value, canonicalize_float, find_set_indexes};
 
 /// Up to this many dictionary entries per row, the used entries are found with a table.
 const MAX_ENTRIES_PER_ROW: usize = 32;
@@ -43,7 +42,7 @@ pub(crate) fn rank_prefix(bytes: &[u8]) -> i64 {
     i64::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(pad)) ^ i64::MIN
 }
 
-fn rank_codes(dictionary: &[Arc<str>], codes: &[u32]) -> Vec<i64> {
+fn rank_codes(dictionary: &[Text], codes: &[u32]) -> Vec<i64> {
     if dictionary.len() > MAX_ENTRIES_PER_ROW * codes.len() {
         return rank_texts(dictionary, codes);
     }
@@ -58,7 +57,7 @@ fn rank_codes(dictionary: &[Arc<str>], codes: &[u32]) -> Vec<i64> {
 }
 
 /// Most comparisons read only the eight bytes that follow the common prefix of all texts.
-fn rank_texts(dictionary: &[Arc<str>], codes: &[u32]) -> Vec<i64> {
+fn rank_texts(dictionary: &[Text], codes: &[u32]) -> Vec<i64> {
     let get_bytes = |code: u32| dictionary[code as usize].as_bytes();
     let common_prefix = codes.iter().map(|&code| get_bytes(code)).reduce(|prefix, text| {
         &prefix[..prefix.iter().zip(text).take_while(|(left, right)| left == right).count()]

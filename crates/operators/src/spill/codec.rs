@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cutwise_encoding::{Frame, IntegerMapping, find_frame};
 use cutwise_types::simd::{extend_mapped, map_slice};
-use cutwise_types::{Column, ColumnData, Error, Result, Value};
+use cutwise_types::{Column, ColumnData, Error, Result, Text, Value};
 
 use crate::keys::{Access, ValueMap};
 
@@ -216,7 +216,7 @@ pub(super) struct ColumnDecoder {
     pub format: Format,
     row_count: usize,
     integers: Vec<i64>,
-    texts: Vec<Arc<str>>,
+    texts: Vec<Text>,
     values: Vec<Value>,
     nulls: Vec<bool>,
 }

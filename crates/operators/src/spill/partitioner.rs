@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cutwise_types::simd::{map_pairs, map_slice};
 use cutwise_types::{
-    Batch, Column, ColumnData, Result, Value, combine_hashes, hash_column, hash_text, hash_value,
-    mix_bits,
+    Batch, Column, ColumnData, Result, Text, Value, combine_hashes, hash_column, hash_text,
+    hash_value, mix_bits,
 };
 
 use super::{RowStore, RowWriter};
@@ -19,7 +19,7 @@ pub(crate) struct KeyHasher(Vec<DictionaryHashes>);
 
 #[derive(Default)]
 struct DictionaryHashes {
-    dictionary: Arc<Vec<Arc<str>>>,
+    dictionary: Arc<Vec<Text>>,
     /// The rows that have used `dictionary`.
     row_count: usize,
     hashes: Vec<u64>,

@@ -4,10 +4,8 @@
 //! in a `VARCHAR` whose length identifies the type and is too large for a declaration. The binder
 //! converts a name to its OID where a cast, a comparison or a function needs that.
 
-use std::sync::Arc;
-
 use cutwise_expression::{Coercion, Expr, Operand, Resolver, evaluate_constant};
-use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Value};
+use cutwise_types::{DataType, Error, POSTGRES_TYPES, Result, SqlState, Text, Value};
 use sqlparser::ast;
 
 use super::Binder;
@@ -285,7 +283,7 @@ impl Binder<'_> {
     }
 }
 
-fn create_missing_object_error(kind: ObjectKind, name: Arc<str>) -> Error {
+fn create_missing_object_error(kind: ObjectKind, name: Text) -> Error {
     let (state, noun) = match kind {
         ObjectKind::Relation => (SqlState::UNDEFINED_TABLE, "relation"),
         ObjectKind::Type if super::unsupported::is_postgresql_type(&name) => {

@@ -1,0 +1,236 @@
+//! An immutable string that needs no allocation while it is short.
+//!
+//! Keys and codes are mostly short. They are copied, compared and hashed as three words, without
+//! following a pointer. journal/text-keys.md has the measurements.
+
+use std::borrow::{Borrow, Cow};
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::num::NonZeroU64;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const MAX_INLINE_LENGTH: usize = 23;
+/// The reference counts of an `Arc`.
+const SHARED_HEADER_BYTES: usize = 16;
+
+/// Cloning copies at most 24 bytes. It compares, hashes and serializes as a `str` does.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Text(Representation);
+
+/// A text of up to [`MAX_INLINE_LENGTH`] bytes is always inline.
+#[derive(Clone, PartialEq, Eq)]
+enum Representation {
+    Inline(InlineText),
+    Shared(Arc<str>),
+}
+
+/// In memory order: the text, zeros, and a last byte that is the length plus one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C)]
+struct InlineText(u64, u64, NonZeroU64);
+
+impl InlineText {
+    /// Reads `text` with overlapping loads, which is faster than a call of `memcpy`.
+    #[inline(always)]
+    fn new(text: &str) -> Option<Self> {
+        let (bytes, length) = (text.as_bytes(), text.len());
+        let read_end =
+            |end: usize| read_word::<8>(bytes, length - 8).unbounded_shr(8 * (end - length) as u32);
+        let words = match length {
+            0..4 => [bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)), 0, 0],
+            4..8 => {
+                let end = read_word::<4>(bytes, length - 4) << (8 * (length - 4));
+                [read_word::<4>(bytes, 0) | end, 0, 0]
+            }
+            8..16 => [read_word::<8>(bytes, 0), read_end(16), 0],
+            16..=MAX_INLINE_LENGTH => {
+                [read_word::<8>(bytes, 0), read_word::<8>(bytes, 8), read_end(24)]
+            }
+            _ => return None,
+        };
+        let last_word = NonZeroU64::new((words[2] | (length as u64 + 1) << 56).to_le())?;
+        Some(Self(words[0].to_le(), words[1].to_le(), last_word))
+    }
+
+    #[inline(always)]
+    fn as_str(&self) -> &str {
+        let length = (u64::from_le(self.2.get()) >> 56) as usize - 1;
+        // SAFETY: `self` has 24 initialized bytes, and `new` copied the first `length` from a `str`.
+        unsafe {
+            let bytes = std::slice::from_raw_parts(std::ptr::from_ref(self).cast(), length);
+            std::str::from_utf8_unchecked(bytes)
+        }
+    }
+
+    /// Returns integers in the order of the texts. The length orders texts that end in zeros.
+    #[inline(always)]
+    fn get_sort_key(self) -> (u64, u64, u64) {
+        (u64::from_be(self.0), u64::from_be(self.1), u64::from_be(self.2.get()))
+    }
+}
+
+/// Returns the `WIDTH` bytes from `start` on as a little-endian integer.
+#[inline(always)]
+fn read_word<const WIDTH: usize>(bytes: &[u8], start: usize) -> u64 {
+    let mut word = [0; 8];
+    word[..WIDTH].copy_from_slice(&bytes[start..start + WIDTH]);
+    u64::from_le_bytes(word)
+}
+
+impl Text {
+    /// The approximate size in memory.
+    #[inline]
+    pub fn estimate_bytes(&self) -> usize {
+        size_of::<Self>() + self.estimate_heap_bytes()
+    }
+
+    #[inline]
+    pub(crate) fn estimate_heap_bytes(&self) -> usize {
+        match &self.0 {
+            Representation::Inline(_) => 0,
+            Representation::Shared(text) => SHARED_HEADER_BYTES + text.len(),
+        }
+    }
+
+    /// A hash for tables in memory. Unlike [`crate::hash_text`], it is no part of any format.
+    #[inline]
+    pub fn compute_local_hash(&self) -> u64 {
+        match &self.0 {
+            Representation::Inline(InlineText(first, second, third)) => {
+                crate::mix_bits(crate::mix_bits(*first) ^ second).wrapping_add(third.get())
+            }
+            Representation::Shared(text) => crate::hash_text(text),
+        }
+    }
+}
+
+impl Deref for Text {
+    type Target = str;
+
+    #[inline(always)]
+    fn deref(&self) -> &str {
+        match &self.0 {
+            Representation::Inline(text) => text.as_str(),
+            Representation::Shared(text) => text,
+        }
+    }
+}
+
+impl AsRef<str> for Text {
+    #[inline]
+    fn as_ref(&self) -> &str {
+        self
+    }
+}
+
+impl Borrow<str> for Text {
+    #[inline]
+    fn borrow(&self) -> &str {
+        self
+    }
+}
+
+impl Default for Text {
+    fn default() -> Self {
+        "".into()
+    }
+}
+
+impl From<&str> for Text {
+    #[inline]
+    fn from(text: &str) -> Self {
+        Self(match InlineText::new(text) {
+            Some(text) => Representation::Inline(text),
+            None => Representation::Shared(text.into()),
+        })
+    }
+}
+
+impl From<String> for Text {
+    fn from(text: String) -> Self {
+        text.as_str().into()
+    }
+}
+
+impl From<Cow<'_, str>> for Text {
+    fn from(text: Cow<'_, str>) -> Self {
+        text.as_ref().into()
+    }
+}
+
+impl Ord for Text {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (&self.0, &other.0) {
+            (Representation::Inline(left), Representation::Inline(right)) => {
+                left.get_sort_key().cmp(&right.get_sort_key())
+            }
+            _ => str::cmp(self, other),
+        }
+    }
+}
+
+impl PartialOrd for Text {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Text {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        str::hash(self, hasher);
+    }
+}
+
+impl fmt::Debug for Text {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&**self, formatter)
+    }
+}
+
+impl fmt::Display for Text {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&**self, formatter)
+    }
+}
+
+impl Serialize for Text {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Text {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer).map(Self::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_of_every_length_keep_their_bytes_and_their_order() {
+        let alphabet = "abcdefghijklmnopqrstuvwxyz";
+        let prefixes = (0..=alphabet.len()).map(|length| &alphabet[..length]);
+        let strings = Vec::from_iter(prefixes.flat_map(|prefix| {
+            ["", "\0", "\0\0", "é", "A", "Az"].map(|suffix| format!("{prefix}{suffix}"))
+        }));
+        for left in &strings {
+            let text = Text::from(left.as_str());
+            assert_eq!(&*text, left);
+            for right in &strings {
+                let other = Text::from(right.as_str());
+                assert_eq!((text.cmp(&other), text == other), (left.cmp(right), left == right));
+            }
+        }
+        assert_eq!(size_of::<Text>(), 24);
+    }
+}
