@@ -8,6 +8,7 @@ mod filter;
 mod generic_map;
 mod integer_map;
 mod packer;
+mod text_map;
 mod value_map;
 
 use std::cmp::Ordering;

@@ -5,10 +5,11 @@
 
 use std::borrow::Cow;
 
-use cutwise_types::{Column, ColumnData, canonicalize_float};
+use cutwise_types::{Column, ColumnData, Text, Value, canonicalize_float};
 
 use super::generic_map::GenericMap;
 use super::integer_map::IntegerMap;
+use super::text_map::TextMap;
 use super::{ABSENT, Access};
 use crate::relation::find_non_null_rows;
 
@@ -20,7 +21,8 @@ pub(crate) struct ValueMap {
 
 enum Entries {
     Fixed(FixedWidthKind, IntegerMap),
-    Generic(GenericMap),
+    Texts(TextMap),
+    Generic(GenericMap<Value>),
 }
 
 impl Default for Entries {
@@ -41,6 +43,7 @@ impl ValueMap {
     pub fn len(&self) -> usize {
         match &self.entries {
             Entries::Fixed(_, map) => map.keys().len(),
+            Entries::Texts(map) => map.texts.len(),
             Entries::Generic(map) => map.len(),
         }
     }
@@ -48,20 +51,21 @@ impl ValueMap {
     pub fn estimate_bytes(&self) -> usize {
         match &self.entries {
             Entries::Fixed(_, map) => map.estimate_bytes(),
+            Entries::Texts(map) => map.texts.estimate_bytes(),
             Entries::Generic(map) => map.estimate_bytes(),
         }
     }
 
     /// Whether the values are texts, and no more than the last dictionary has.
     pub fn has_one_dictionary(&self) -> bool {
-        matches!(&self.entries, Entries::Generic(map) if map.has_one_dictionary())
+        matches!(&self.entries, Entries::Texts(map) if map.has_one_dictionary())
     }
 
     pub fn clear(&mut self) {
         self.null_id = None;
         match &mut self.entries {
             Entries::Fixed(_, map) => map.clear(),
-            Entries::Generic(_) => self.entries = Entries::default(),
+            _ => self.entries = Entries::default(),
         }
     }
 
@@ -89,7 +93,10 @@ impl ValueMap {
         let nulls = self.null_id.map(|null_id| ids.iter().map(|&id| id == null_id).collect());
         let data = match &self.entries {
             _ if self.has_only_null() => return Column::nulls(ids.len()),
-            Entries::Generic(map) => return map.take_values(ids, nulls),
+            Entries::Texts(map) => map.take_texts(ids),
+            Entries::Generic(map) => {
+                return ids.iter().map(|&id| map.get_values()[id as usize].clone()).collect();
+            }
             Entries::Fixed(kind, map) => {
                 let keys = ids.iter().map(|&id| map.keys()[id as usize]);
                 match *kind {
@@ -123,41 +130,56 @@ impl ValueMap {
         self.null_id = Some(self.len() as u32);
         match &mut self.entries {
             Entries::Fixed(_, map) => map.allocate_null_id(),
-            Entries::Generic(map) => map.allocate_null_id(),
+            Entries::Texts(map) => map.texts.allocate_null_id(Text::default()),
+            Entries::Generic(map) => map.allocate_null_id(Value::Null),
         }
     }
 
     fn map_non_null_values(&mut self, data: &ColumnData, access: Access) -> Vec<u32> {
         let is_unspecialized = self.has_only_null();
-        if let Entries::Fixed(kind, map) = &mut self.entries {
-            let specialized = match data {
-                ColumnData::Generic(values) if values.is_empty() => return Vec::new(),
-                ColumnData::Generic(values) => Some(Column::from_values(values.clone()).data),
-                _ => None,
-            };
-            if let Some((data_kind, keys)) = convert_to_keys(specialized.as_ref().unwrap_or(data))
-                && (is_unspecialized || data_kind == *kind)
-            {
-                *kind = data_kind;
-                return match access {
-                    Access::Find => map.find_ids(&keys),
-                    Access::Insert => map.insert_keys(&keys),
-                };
+        let specialized = match data {
+            ColumnData::Generic(values) if values.is_empty() => return Vec::new(),
+            ColumnData::Generic(values) if !matches!(self.entries, Entries::Generic(_)) => {
+                &Column::from_values(values.clone()).data
             }
+            _ => data,
+        };
+        match (&mut self.entries, specialized) {
+            (Entries::Texts(map), ColumnData::Text { dictionary, codes }) => {
+                return map.map_texts(dictionary, codes, access);
+            }
+            (Entries::Fixed(..), ColumnData::Text { .. }) if is_unspecialized => {
+                self.entries = Entries::Texts(TextMap::default());
+                if self.null_id.is_some() {
+                    self.allocate_null_id();
+                }
+                return self.map_non_null_values(specialized, access);
+            }
+            (Entries::Fixed(kind, map), _) => {
+                if let Some((data_kind, keys)) = convert_to_keys(specialized)
+                    && (is_unspecialized || data_kind == *kind)
+                {
+                    *kind = data_kind;
+                    return match access {
+                        Access::Find => map.find_ids(&keys),
+                        Access::Insert => map.insert_keys(&keys),
+                    };
+                }
+            }
+            _ => {}
         }
-        let map = self.convert_to_generic();
-        match data {
-            ColumnData::Text { dictionary, codes } => map.map_texts(dictionary, codes, access),
-            ColumnData::Generic(values) => map.map_values(values, access),
-            _ => map.map_values(&Column::from(data.clone()).to_values(), access),
-        }
+        let values = match data {
+            ColumnData::Generic(values) => values,
+            _ => &Column::from(data.clone()).to_values(),
+        };
+        self.convert_to_generic().map_keys(&Vec::from_iter(values), access)
     }
 
-    fn convert_to_generic(&mut self) -> &mut GenericMap {
-        if let Entries::Fixed(..) = self.entries {
+    fn convert_to_generic(&mut self) -> &mut GenericMap<Value> {
+        if !matches!(self.entries, Entries::Generic(_)) {
             let mut map = GenericMap::default();
             for value in self.take_values(&(0..self.len() as u32).collect::<Vec<_>>()).iter() {
-                map.map_values(&[value], Access::Insert);
+                map.map_keys(&[&value], Access::Insert);
             }
             self.entries = Entries::Generic(map);
         }
