@@ -177,6 +177,43 @@ impl<'a> BitReader<'a> {
         keep_low_bits(value, bit_count)
     }
 
+    /// Reads `count` codes. `decode` returns the value and the length of the code at the start of a
+    /// word. A code that may exceed the word is read with `read_long_code` instead.
+    #[inline]
+    pub fn read_codes(
+        &mut self,
+        count: usize,
+        decode: impl Fn(u64) -> (u64, u32),
+        read_long_code: impl Fn(&mut Self) -> u64,
+    ) -> Vec<u64> {
+        let mut values = vec![0; count];
+        // Local variables stay in registers, and two codes share a load where they fit.
+        let (bytes, mut position, mut index) = (self.bytes, self.position, 0);
+        while index < count {
+            if let Some(word) = bytes.get(position / 8..).and_then(<[u8]>::first_chunk) {
+                let word = u64::from_le_bytes(*word) >> (position % 8);
+                let (first, first_length) = decode(word);
+                let (second, second_length) = decode(word.wrapping_shr(first_length));
+                values[index] = first;
+                if first_length + second_length <= PEEK_BITS && index + 1 < count {
+                    values[index + 1] = second;
+                    position += (first_length + second_length) as usize;
+                    index += 2;
+                    continue;
+                } else if first_length <= PEEK_BITS {
+                    position += first_length as usize;
+                    index += 1;
+                    continue;
+                }
+            }
+            self.position = position;
+            values[index] = read_long_code(self);
+            (position, index) = (self.position, index + 1);
+        }
+        self.position = position;
+        values
+    }
+
     pub fn read_flag(&mut self) -> bool {
         self.read_bits(1) == 1
     }

@@ -1,12 +1,13 @@
-//! Decodes a text column without allocating its texts, so that a scan pays only for selected rows.
+//! Decodes a text column without building its texts, so that a scan pays only for selected rows.
 
 use std::ops::Range;
 
-use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, hash_text};
+use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, Text, hash_key_text};
 
 use crate::bits::create_malformed_error;
 use crate::column::{TEXT_TAG, read_null_flags};
-use crate::text::{NumberedTexts, read_indexes, visit_front_coded};
+use crate::numbered_texts::{NumberedTexts, Stem};
+use crate::text::{read_indexes, visit_front_coded};
 use crate::{VALUES_PER_COLUMN, start_reading};
 
 pub struct LazyTexts {
@@ -56,38 +57,42 @@ impl LazyTexts {
         self.codes.len()
     }
 
-    /// Returns the [`hash_text`] of each of `rows`, and zero for NULL.
+    /// Returns the [`hash_key_text`] of each of `rows`, and zero for NULL.
     pub fn hash_rows(&self, rows: &[u32]) -> Vec<u64> {
-        let mut buffer = Vec::new();
-        let hash_row = |&row: &u32| match self.codes[row as usize] {
-            NULL_INDEX => 0,
-            code => hash_text(self.get_entry(code, &mut buffer)),
-        };
-        rows.iter().map(hash_row).collect()
+        let codes = rows.iter().map(|&row| self.codes[row as usize] as usize);
+        match &self.entries {
+            Entries::Numbered(texts) => {
+                let hashes = texts.map_entries(Stem::hash_text);
+                codes.map(|code| hashes.get(code).copied().unwrap_or(0)).collect()
+            }
+            Entries::Concatenated(texts, ranges) => {
+                let hash_range = |range: &Range<usize>| hash_key_text(&texts[range.clone()]);
+                codes.map(|code| ranges.get(code).map_or(0, hash_range)).collect()
+            }
+        }
     }
 
     pub fn take_rows(&self, rows: &[u32]) -> Column {
-        let (mut texts, mut buffer) = (Vec::with_capacity(rows.len()), Vec::new());
+        let mut texts = Vec::with_capacity(rows.len());
         let mut new_codes = vec![NULL_INDEX; self.codes.len()];
         let nulls = Vec::from_iter(rows.iter().map(|&row| self.codes[row as usize] == NULL_INDEX));
         let codes = rows.iter().zip(&nulls).map(|(&row, &is_null)| {
-            let code = if is_null { 0 } else { self.codes[row as usize] };
-            let new_code = &mut new_codes[code as usize];
-            if *new_code == NULL_INDEX {
-                *new_code = texts.len() as u32;
-                texts.push(self.get_entry(code, &mut buffer).into());
+            let code = if is_null { 0 } else { self.codes[row as usize] as usize };
+            if new_codes[code] == NULL_INDEX {
+                new_codes[code] = texts.len() as u32;
+                texts.push(self.build_text(code));
             }
-            *new_code
+            new_codes[code]
         });
         let codes = codes.collect();
         Column::new(ColumnData::Text { dictionary: texts.into(), codes }, Some(nulls))
     }
 
     #[inline]
-    fn get_entry<'a>(&'a self, code: u32, buffer: &'a mut Vec<u8>) -> &'a str {
+    fn build_text(&self, code: usize) -> Text {
         match &self.entries {
-            Entries::Numbered(texts) => texts.format_entry(code as usize, buffer),
-            Entries::Concatenated(texts, ranges) => &texts[ranges[code as usize].clone()],
+            Entries::Numbered(texts) => texts.build_text(code),
+            Entries::Concatenated(texts, ranges) => texts[ranges[code].clone()].into(),
         }
     }
 }
@@ -101,8 +106,12 @@ mod tests {
 
     #[test]
     fn selected_rows_equal_those_of_the_whole_column() {
-        let formats: [fn(u64) -> String; 2] =
-            [|key| format!("{}é{:03}", key % 3, key / 3), |key| format!("{:x}", mix_bits(key))];
+        let formats: [fn(u64) -> String; 4] = [
+            |key| format!("m{:01$}", key.pow(4), key as usize % 12),
+            |key| format!("the_meter_of_substation_{key}"),
+            |key| format!("{}é{:03}", key % 3, key / 3),
+            |key| format!("{:x}", mix_bits(key)),
+        ];
         for (format_key, null_limit) in formats.into_iter().flat_map(|f| [(f, 0), (f, 30)]) {
             let keys = (0..300).map(|row| mix_bits(row) % 200);
             let rows = Vec::from_iter(keys.map(|key| {
@@ -112,7 +121,7 @@ mod tests {
             let texts = LazyTexts::decode(&encode_batch(&batch)).unwrap().unwrap();
             let expected = batch.columns[0].take(&selection).to_values();
             assert_eq!(texts.take_rows(&selection).to_values(), expected);
-            let hashes = expected.iter().map(|value| value.as_text().map_or(0, hash_text));
+            let hashes = expected.iter().map(|value| value.as_text().map_or(0, hash_key_text));
             assert!(hashes.eq(texts.hash_rows(&selection)));
         }
         for value in [Value::Null, Value::Integer(1)] {

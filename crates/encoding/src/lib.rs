@@ -10,6 +10,7 @@ mod generic;
 mod integers;
 mod lazy_texts;
 mod mapping;
+mod numbered_texts;
 mod offsets;
 mod text;
 mod text_merger;

@@ -1,7 +1,7 @@
 //! Lossless mappings from columns to integers, shared by the link and segment formats.
 
 use cutwise_types::simd::{find_min_max, map_slice, test_any};
-use cutwise_types::{Column, ColumnData, Text};
+use cutwise_types::{Column, ColumnData, Text, find_set_indexes};
 use serde::{Deserialize, Serialize};
 
 /// The powers of ten that are tried as denominators of floats. Each is an exact double.
@@ -133,9 +133,7 @@ pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
     codes: &[u32],
     get_key: impl Fn(&'a str) -> Key,
 ) -> (Vec<Text>, Vec<i64>) {
-    let codes: Vec<i64> = codes.iter().map(|&code| code.into()).collect();
-    let (used_codes, mut indexes) =
-        rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");
+    let (used_codes, mut indexes) = rank_codes(codes);
     let get_text = |index: usize| &dictionary[used_codes[index] as usize];
     let mut order: Vec<(Key, usize)> =
         (0..used_codes.len()).map(|index| (get_key(get_text(index)), index)).collect();
@@ -148,6 +146,23 @@ pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
     }
     indexes.iter_mut().for_each(|index| *index = ranks[*index as usize]);
     (texts, indexes)
+}
+
+/// As [`rank_integers`], with a table instead of hashing if the codes are in a narrow range.
+fn rank_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
+    const MAX_SPAN_PER_ROW: usize = 16;
+    let mut codes = map_slice(codes, i64::from);
+    let (min, max) = find_min_max(&codes).unwrap_or_default();
+    let span = (max - min) as usize;
+    if span > MAX_SPAN_PER_ROW * codes.len() {
+        return rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");
+    }
+    let mut is_used = vec![false; span + 1];
+    codes.iter().for_each(|code| is_used[(code - min) as usize] = true);
+    let (offsets, mut ranks) = (find_set_indexes(&is_used), vec![0u32; span + 1]);
+    (0..).zip(&offsets).for_each(|(rank, &offset)| ranks[offset as usize] = rank);
+    codes.iter_mut().for_each(|code| *code = ranks[(*code - min) as usize].into());
+    (map_slice(&offsets, move |offset| min + i64::from(offset)), codes)
 }
 
 /// Returns the distinct `values` in ascending order and each value's index into them, or `None`

@@ -76,25 +76,34 @@ pub(crate) fn read_offsets(reader: &mut BitReader<'_>, count: usize) -> Vec<i64>
     let (base, step) = (reader.read_signed(), reader.read_unsigned().wrapping_add(1));
     let (tag, parameter) = (reader.read_unary(), reader.read_unsigned());
     let low_bit_count = parameter.min(63) as u32;
-    let restore = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
-    let rows = 0..count;
-    match tag {
-        0 if parameter == 0 => vec![base; count],
+    let offsets = match tag {
+        0 if parameter == 0 => return vec![base; count],
         0 => {
             let code = TruncatedBinary::new(parameter);
-            rows.map(|_| restore(code.read_offset(reader))).collect()
+            reader.read_codes(
+                count,
+                |word| code.decode_word(word),
+                |reader| code.read_offset(reader),
+            )
         }
-        1 => rows
-            .map(|_| {
-                restore(reader.read_unary() << low_bit_count | reader.read_bits(low_bit_count))
+        1 => {
+            let decode_word = |word: u64| {
+                let high_bits = word.trailing_zeros();
+                let low_bits = word.wrapping_shr(high_bits + 1) & ((1 << low_bit_count) - 1);
+                (u64::from(high_bits) << low_bit_count | low_bits, high_bits + 1 + low_bit_count)
+            };
+            reader.read_codes(count, decode_word, |reader| {
+                reader.read_unary() << low_bit_count | reader.read_bits(low_bit_count)
             })
+        }
+        _ => (0..count)
+            .map(|_| reader.read_gamma() << low_bit_count | reader.read_bits(low_bit_count))
             .collect(),
-        _ => rows
-            .map(|_| {
-                restore(reader.read_gamma() << low_bit_count | reader.read_bits(low_bit_count))
-            })
-            .collect(),
-    }
+    };
+    offsets
+        .into_iter()
+        .map(|offset| base.wrapping_add_unsigned(offset.wrapping_mul(step)))
+        .collect()
 }
 
 /// Plain binary, without the top bit wherever the lower bits imply that it is zero.
@@ -113,6 +122,16 @@ impl TruncatedBinary {
     #[inline]
     fn get_length(self, offset: u64) -> u32 {
         self.top_bit_index + u32::from(offset | 1 << self.top_bit_index <= self.max_offset)
+    }
+
+    /// Returns the offset at the start of `word`, and its length.
+    #[inline]
+    fn decode_word(self, word: u64) -> (u64, u32) {
+        let top_bit = 1 << self.top_bit_index;
+        let low_bits = word & (top_bit - 1);
+        let has_top_bit = low_bits | top_bit <= self.max_offset;
+        let offset = low_bits | word & top_bit & u64::from(has_top_bit).wrapping_neg();
+        (offset, self.top_bit_index + u32::from(has_top_bit))
     }
 
     #[inline]

@@ -4,17 +4,17 @@
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
 use std::cell::RefCell;
-use std::ops::Range;
-use std::sync::Arc;
 
-use cutwise_types::{ColumnData, Result, Text, write_digits};
+use cutwise_types::simd::{map_slice, test_any};
+use cutwise_types::{ColumnData, Result, Text};
 
 use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
 use crate::integers::{read_integers, write_collected, write_integers};
 use crate::mapping::sort_dictionary_by_key;
+use crate::numbered_texts::{NumberedTexts, Stem};
 
 /// Every number with this many digits fits an `i64`.
-const MAX_DIGIT_COUNT: usize = 18;
+pub(crate) const MAX_DIGIT_COUNT: usize = 18;
 /// Fewer bytes do not repay the header and the start-up time of zstd.
 const MIN_ZSTD_BYTES: usize = 160;
 const ZSTD_LEVEL: i32 = 1;
@@ -70,12 +70,12 @@ pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Text], codes: &[
 pub(crate) fn read_texts(reader: &mut BitReader<'_>, row_count: usize) -> Result<ColumnData> {
     let entry_count = row_count.saturating_sub(reader.read_length());
     let texts = if reader.read_flag() {
-        read_numbered(reader, entry_count)?
+        NumberedTexts::read(reader, entry_count)?.map_entries(Stem::build_text)
     } else {
         read_front_coded(reader, entry_count)?
     };
     let codes = read_indexes(reader, row_count, texts.len())?;
-    Ok(ColumnData::Text { dictionary: texts, codes })
+    Ok(ColumnData::Text { dictionary: texts.into(), codes })
 }
 
 /// Reads `count` indexes into a dictionary of `entry_count` entries.
@@ -85,82 +85,10 @@ pub(crate) fn read_indexes(
     entry_count: usize,
 ) -> Result<Vec<u32>> {
     let indexes = read_integers(reader, count)?;
-    if indexes.iter().any(|&index| index as usize >= entry_count) {
+    if test_any(&indexes, move |index| index as usize >= entry_count) {
         return Err(create_malformed_error("a dictionary index is out of range"));
     }
-    Ok(indexes.iter().map(|&index| index as u32).collect())
-}
-
-/// The entries of a dictionary whose texts are split into stems and numbers.
-pub(crate) struct NumberedTexts {
-    stems: Arc<Vec<Text>>,
-    /// The entries of each stem.
-    runs: Vec<Range<usize>>,
-    numbers: Vec<i64>,
-    padded_widths: Vec<i64>,
-}
-
-impl NumberedTexts {
-    pub fn read(reader: &mut BitReader<'_>, count: usize) -> Result<Self> {
-        let stem_count = reader.read_length();
-        let stems = read_front_coded(reader, stem_count)?;
-        let run_lengths = read_integers(reader, stem_count)?;
-        let (numbers, padded_widths) =
-            (read_integers(reader, count)?, read_integers(reader, count)?);
-        let (mut runs, mut start) = (Vec::with_capacity(stem_count), 0);
-        for (stem, length) in stems.iter().zip(run_lengths) {
-            let length = (length as usize).min(count - start);
-            reader.charge_values(stem.len().saturating_mul(length))?;
-            runs.push(start..start + length);
-            start += length;
-        }
-        Ok(Self { stems, runs, numbers, padded_widths })
-    }
-
-    pub fn count_entries(&self) -> usize {
-        self.runs.last().map_or(0, |run| run.end)
-    }
-
-    #[inline]
-    pub fn format_entry<'a>(&self, index: usize, buffer: &'a mut Vec<u8>) -> &'a str {
-        let stem = &self.stems[self.runs.partition_point(|run| run.end <= index)];
-        format_numbered(buffer, stem, self.numbers[index], self.padded_widths[index] as u32)
-    }
-
-    /// Yields each stem with the number and the padded width of each of its texts.
-    pub fn iterate_stems(&self) -> impl Iterator<Item = (&Text, impl Iterator<Item = (i64, u32)>)> {
-        self.stems.iter().zip(self.runs.iter().map(|run| {
-            let pairs = self.numbers[run.clone()].iter().zip(&self.padded_widths[run.clone()]);
-            pairs.map(|(&number, &width)| (number, width as u32))
-        }))
-    }
-}
-
-#[inline]
-pub(crate) fn format_numbered<'a>(
-    buffer: &'a mut Vec<u8>,
-    stem: &str,
-    number: i64,
-    padded_width: u32,
-) -> &'a str {
-    buffer.clear();
-    buffer.extend_from_slice(stem.as_bytes());
-    if number >= 0 {
-        write_digits(buffer, number as u64, (padded_width as usize).min(MAX_DIGIT_COUNT));
-    }
-    // SAFETY: `buffer` is a string followed by ASCII digits.
-    unsafe { std::str::from_utf8_unchecked(buffer) }
-}
-
-fn read_numbered(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Text>>> {
-    let entries = NumberedTexts::read(reader, count)?;
-    let (mut texts, mut buffer) = (Vec::with_capacity(count), Vec::new());
-    for (stem, numbers) in entries.iterate_stems() {
-        for (number, padded_width) in numbers {
-            texts.push(format_numbered(&mut buffer, stem, number, padded_width).into());
-        }
-    }
-    Ok(Arc::new(texts))
+    Ok(map_slice(&indexes, |index| index as u32))
 }
 
 /// Writes each string as the length of the prefix that it shares with the last, and the rest.
@@ -187,14 +115,14 @@ fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a
     writer.write_bytes(&compressed);
 }
 
-fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Arc<Vec<Text>>> {
+pub(crate) fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Text>> {
     let mut texts = Vec::new();
     visit_front_coded(reader, count, |text| {
         // `count` is validated before the first text is visited.
         texts.reserve_exact(count - texts.len());
         texts.push(text.into());
     })?;
-    Ok(Arc::new(texts))
+    Ok(texts)
 }
 
 pub(crate) fn visit_front_coded(

@@ -1,7 +1,7 @@
 //! Decodes successive text columns into one dictionary that only grows.
 //!
 //! The entries of an encoded dictionary are sorted, so they are merged with the known ones without
-//! hashing. Only a new text is allocated, and a numbered one is compared by its number.
+//! hashing. Only a new text is built, and a numbered one is compared by its number.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -11,7 +11,8 @@ use hashbrown::HashMap;
 
 use crate::bits::{BitReader, create_malformed_error};
 use crate::column::TEXT_TAG;
-use crate::text::{NumberedTexts, format_numbered, read_indexes, split_number, visit_front_coded};
+use crate::numbered_texts::NumberedTexts;
+use crate::text::{read_indexes, split_number, visit_front_coded};
 use crate::{VALUES_PER_COLUMN, start_reading};
 
 /// A text has two entries if one column numbers it and another does not.
@@ -48,13 +49,13 @@ impl TextMerger {
     }
 
     fn merge_numbered(&mut self, entries: &NumberedTexts) -> Vec<u32> {
-        let (mut codes, mut buffer) = (Vec::new(), Vec::new());
+        let mut codes = Vec::with_capacity(entries.count_entries());
         for (stem, numbers) in entries.iterate_stems() {
-            let mut merge = Merge::new(self.numbered.entry(stem.clone()).or_default());
+            let mut merge = Merge::new(self.numbered.entry(stem.text.clone()).or_default());
             codes.extend(numbers.map(|(number, width)| {
                 let compare = |entry: (i64, u32, u32)| (entry.0, entry.1).cmp(&(number, width));
                 let entry = merge.find_next(compare).unwrap_or_else(|| {
-                    let text = format_numbered(&mut buffer, stem, number, width);
+                    let text = stem.build_text(number, width);
                     merge.insert_entry((number, width, append_text(&mut self.texts, text)))
                 });
                 entry.2
@@ -72,7 +73,9 @@ impl TextMerger {
                 known => split_number(known).cmp(&split_number(text)),
             });
             codes.push(
-                code.unwrap_or_else(|| merge.insert_entry(append_text(&mut self.texts, text))),
+                code.unwrap_or_else(|| {
+                    merge.insert_entry(append_text(&mut self.texts, text.into()))
+                }),
             );
         })?;
         merge.apply_insertions();
@@ -80,8 +83,8 @@ impl TextMerger {
     }
 }
 
-fn append_text(texts: &mut Arc<Vec<Text>>, text: &str) -> u32 {
-    Arc::make_mut(texts).push(text.into());
+fn append_text(texts: &mut Arc<Vec<Text>>, text: Text) -> u32 {
+    Arc::make_mut(texts).push(text);
     texts.len() as u32 - 1
 }
 

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use cutwise_algebra::SortKey;
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_segment::Zone;
-use cutwise_types::{Batch, Column, Result, Value, find_set_indexes, hash_column};
+use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
 
-use crate::keys::{HashFilter, ValueSet};
+use crate::keys::ValueSet;
 use crate::scan::{Verdict, decide_predicate};
 use crate::sort::{SortColumn, sort_rows};
 
@@ -34,14 +34,13 @@ struct KeySet {
     values: Arc<Column>,
     members: OnceCell<RefCell<ValueSet>>,
     sorted_rows: OnceCell<Vec<u32>>,
-    hashes: OnceCell<HashFilter>,
 }
 
 impl RuntimeFilter {
     /// Passes the rows whose `column` is one of `values` and is not NULL.
     pub fn from_keys(column: ColumnId, values: Arc<Column>) -> Self {
-        let (members, sorted_rows, hashes) = Default::default();
-        let keys = KeySet { values, members, sorted_rows, hashes };
+        let (members, sorted_rows) = Default::default();
+        let keys = KeySet { values, members, sorted_rows };
         Self { column, condition: Condition::Keys(Rc::new(keys)) }
     }
 
@@ -88,8 +87,7 @@ impl RuntimeFilter {
     /// As [`Self::select_candidates`], for the texts that have `hashes`.
     pub fn select_text_hashes(&self, hashes: &[u64]) -> Option<Vec<u32>> {
         let Condition::Keys(keys) = &self.condition else { return None };
-        let filter = keys.hashes.get_or_init(|| HashFilter::new(&hash_column(&keys.values)));
-        Some(find_set_indexes(&filter.test_hashes(hashes)))
+        Some(find_set_indexes(&keys.get_members().borrow().test_text_hashes(hashes)?))
     }
 
     pub fn is_threshold(&self) -> bool {
@@ -142,8 +140,11 @@ impl KeySet {
     }
 
     fn select_members(&self, values: &Column, is_exact: bool) -> Vec<u32> {
-        let members = self.members.get_or_init(|| ValueSet::new(self.values.clone()).into());
-        find_set_indexes(&members.borrow_mut().test_values(values, is_exact))
+        find_set_indexes(&self.get_members().borrow_mut().test_values(values, is_exact))
+    }
+
+    fn get_members(&self) -> &RefCell<ValueSet> {
+        self.members.get_or_init(|| ValueSet::new(self.values.clone()).into())
     }
 }
 

@@ -52,14 +52,20 @@ impl InlineText {
             }
             _ => return None,
         };
-        let last_word = NonZeroU64::new((words[2] | (length as u64 + 1) << 56).to_le())?;
-        Some(Self(words[0].to_le(), words[1].to_le(), last_word))
+        Some(Self::from_words(words, length))
+    }
+
+    /// `words` are little-endian, and hold `length` bytes of UTF-8 followed by zeros.
+    #[inline(always)]
+    fn from_words(words: [u64; 3], length: usize) -> Self {
+        let last_word = NonZeroU64::new((words[2] | (length as u64 + 1) << 56).to_le());
+        Self(words[0].to_le(), words[1].to_le(), last_word.expect("the last byte is positive"))
     }
 
     #[inline(always)]
     fn as_str(&self) -> &str {
         let length = (u64::from_le(self.2.get()) >> 56) as usize - 1;
-        // SAFETY: `self` has 24 initialized bytes, and `new` copied the first `length` from a `str`.
+        // SAFETY: `self` has 24 initialized bytes, of which the first `length` are UTF-8.
         unsafe {
             let bytes = std::slice::from_raw_parts(std::ptr::from_ref(self).cast(), length);
             std::str::from_utf8_unchecked(bytes)
@@ -95,16 +101,37 @@ impl Text {
             Representation::Shared(text) => SHARED_HEADER_BYTES + text.len(),
         }
     }
+}
 
-    /// A hash for tables in memory. Unlike [`crate::hash_text`], it is no part of any format.
+/// Appends numbers to one stem in registers, which is several times faster than formatting them.
+pub struct NumberedTextBuilder {
+    stem_words: [u64; 2],
+    stem_length: usize,
+}
+
+impl NumberedTextBuilder {
+    /// Returns `None` unless `stem` and eight digits fit an inline text.
+    pub fn new(stem: &str) -> Option<Self> {
+        let text = InlineText::new(stem).filter(|_| stem.len() + 8 <= MAX_INLINE_LENGTH)?;
+        Some(Self { stem_words: [text.0, text.1].map(u64::from_le), stem_length: stem.len() })
+    }
+
+    /// `digit_count` includes leading zeros, and is at most eight. `number` has no more digits.
     #[inline]
-    pub fn compute_local_hash(&self) -> u64 {
-        match &self.0 {
-            Representation::Inline(InlineText(first, second, third)) => {
-                crate::mix_bits(crate::mix_bits(*first) ^ second).wrapping_add(third.get())
-            }
-            Representation::Shared(text) => crate::hash_text(text),
-        }
+    pub fn build_text(&self, number: u64, digit_count: usize) -> Text {
+        assert!(number < 100_000_000 && digit_count <= 8, "number has over eight digits");
+        let quadruples = (number / 10_000) | (number % 10_000) << 32;
+        let hundreds = ((quadruples * 10_486) >> 20) & 0x0000_007f_0000_007f;
+        let pairs = hundreds | (quadruples - 100 * hundreds) << 16;
+        let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+        let digits = tens | (pairs - 10 * tens) << 8 | u64::from_le_bytes([b'0'; 8]);
+        let digits = digits.unbounded_shr(64 - 8 * digit_count as u32);
+        let shifted = u128::from(digits) << (8 * (self.stem_length % 8));
+        let ([first, second], low, high) =
+            (self.stem_words, shifted as u64, (shifted >> 64) as u64);
+        let words =
+            if self.stem_length < 8 { [first | low, high, 0] } else { [first, second | low, high] };
+        Text(Representation::Inline(InlineText::from_words(words, self.stem_length + digit_count)))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_types::simd::{find_min_max, map_pairs, map_slice};
-use cutwise_types::{Column, ColumnData, find_set_indexes};
+use cutwise_types::{Column, ColumnData, find_set_indexes, hash_key_text};
 
 use super::{ABSENT, Access, ValueMap};
 use crate::relation::find_non_null_rows;
@@ -64,17 +64,43 @@ fn select_bit(hash: u64, shift: u32) -> u64 {
     hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift
 }
 
-/// The non-NULL values of a column.
-pub(crate) struct ValueSet {
-    values: Arc<Column>,
-    integers: Option<IntegerFilter>,
-    /// Built when `integers` first leaves a row undecided.
-    map: Option<ValueMap>,
-}
-
 enum IntegerFilter {
     Exact { bitmap: Bitmap, first_key: i64 },
     Approximate(HashFilter),
+}
+
+impl IntegerFilter {
+    fn new(keys: &[i64]) -> Self {
+        let (first_key, last_key) = find_min_max(keys).unwrap_or_default();
+        let span = last_key.abs_diff(first_key) as usize;
+        if span < (MAX_BITS_PER_KEY * keys.len()).max(SMALL_BITMAP_BIT_COUNT / 4) {
+            let bitmap = Bitmap::new(span + 1, keys.iter().map(|key| key.abs_diff(first_key)));
+            Self::Exact { bitmap, first_key }
+        } else {
+            Self::Approximate(HashFilter::new(&map_slice(keys, |key| key as u64)))
+        }
+    }
+
+    #[inline]
+    fn test_keys<T: Copy>(&self, keys: &[T], get_bits: impl Fn(T) -> u64) -> Vec<bool> {
+        match *self {
+            Self::Exact { ref bitmap, first_key } => {
+                bitmap.test_bits(keys, move |key| get_bits(key).wrapping_sub(first_key as u64))
+            }
+            Self::Approximate(HashFilter { ref bitmap, shift }) => {
+                bitmap.test_bits(keys, move |key| select_bit(get_bits(key), shift))
+            }
+        }
+    }
+}
+
+/// The non-NULL values of a column.
+pub(crate) struct ValueSet {
+    values: Arc<Column>,
+    /// Has the integers, or the [`hash_key_text`] of the texts.
+    filter: Option<IntegerFilter>,
+    /// Built when `filter` first leaves a row undecided.
+    map: Option<ValueMap>,
 }
 
 impl ValueSet {
@@ -82,43 +108,39 @@ impl ValueSet {
         if let Some(rows) = find_non_null_rows(&[&*values]) {
             values = Arc::new(values.take(&rows));
         }
-        let ColumnData::Integer(keys) = &values.data else {
-            return Self { values, integers: None, map: None };
+        let filter = match &values.data {
+            ColumnData::Integer(keys) => Some(IntegerFilter::new(keys)),
+            ColumnData::Text { dictionary, codes } => {
+                let hashes =
+                    codes.iter().map(|&code| hash_key_text(&dictionary[code as usize]) as i64);
+                Some(IntegerFilter::new(&Vec::from_iter(hashes)))
+            }
+            _ => None,
         };
-        let (first_key, last_key) = find_min_max(keys).unwrap_or_default();
-        let span = last_key.abs_diff(first_key) as usize;
-        let integers = if span < (MAX_BITS_PER_KEY * keys.len()).max(SMALL_BITMAP_BIT_COUNT / 4) {
-            let bitmap = Bitmap::new(span + 1, keys.iter().map(|key| key.abs_diff(first_key)));
-            IntegerFilter::Exact { bitmap, first_key }
-        } else {
-            IntegerFilter::Approximate(HashFilter::new(&map_slice(keys, |key| key as u64)))
-        };
-        Self { values, integers: Some(integers), map: None }
+        Self { values, filter, map: None }
+    }
+
+    /// Returns for each [`hash_key_text`] whether the set may have its text, or `None` if unknown.
+    pub fn test_text_hashes(&self, hashes: &[u64]) -> Option<Vec<bool>> {
+        let ColumnData::Text { .. } = self.values.data else { return None };
+        Some(self.filter.as_ref()?.test_keys(hashes, |hash| hash))
     }
 
     /// Returns for each row whether its value is in the set. Unless the test `is_exact`, it may also
     /// pass a few other rows.
     pub fn test_values(&mut self, column: &Column, is_exact: bool) -> Vec<bool> {
-        let is_member = match (&self.integers, &column.data) {
-            (Some(IntegerFilter::Exact { bitmap, first_key }), ColumnData::Integer(keys)) => {
-                let first_key = *first_key;
-                bitmap.test_bits(keys, move |key| key.wrapping_sub(first_key) as u64)
-            }
-            (Some(IntegerFilter::Approximate(filter)), ColumnData::Integer(keys)) => {
-                let shift = filter.shift;
-                let mut flags =
-                    filter.bitmap.test_bits(keys, move |key| select_bit(key as u64, shift));
-                if !is_exact {
-                    return flags;
-                }
-                let candidates = find_set_indexes(&flags);
-                for (&row, id) in candidates.iter().zip(self.find_ids(&column.take(&candidates))) {
-                    flags[row as usize] = id != ABSENT;
-                }
-                flags
-            }
-            _ => return map_slice(&self.find_ids(column), |id| id != ABSENT),
+        let (Some(filter), ColumnData::Integer(_), ColumnData::Integer(keys)) =
+            (&self.filter, &self.values.data, &column.data)
+        else {
+            return map_slice(&self.find_ids(column), |id| id != ABSENT);
         };
+        let mut is_member = filter.test_keys(keys, |key| key as u64);
+        if is_exact && matches!(filter, IntegerFilter::Approximate(_)) {
+            let candidates = find_set_indexes(&is_member);
+            for (&row, id) in candidates.iter().zip(self.find_ids(&column.take(&candidates))) {
+                is_member[row as usize] = id != ABSENT;
+            }
+        }
         let Some(nulls) = &column.nulls else { return is_member };
         map_pairs(&is_member, nulls, |is_member, is_null| is_member & !is_null)
     }

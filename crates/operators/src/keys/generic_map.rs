@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{Text, Value, hash_value};
+use cutwise_types::{Text, Value, combine_hashes, hash_key_text, hash_value};
 
 use super::integer_map::IntegerMap;
 use super::{ABSENT, Access};
@@ -39,7 +39,7 @@ impl Key for Value {
 
 impl Key for Text {
     fn compute_hash(&self) -> u64 {
-        self.compute_local_hash()
+        hash_key_text(self)
     }
 
     fn is_equal(&self, other: &Self) -> bool {
@@ -96,7 +96,10 @@ impl<T: Key> GenericMap<T> {
         collision_count: u64,
         access: Access,
     ) -> (Vec<u32>, Vec<usize>) {
-        let hashes = keys.iter().map(|key| key.compute_hash().wrapping_add(collision_count) as i64);
+        let hashes = keys.iter().map(|key| match collision_count {
+            0 => key.compute_hash() as i64,
+            _ => combine_hashes(key.compute_hash(), collision_count) as i64,
+        });
         let ids = match access {
             Access::Find => self.ids.find_ids(&Vec::from_iter(hashes)),
             Access::Insert => self.ids.insert_keys(&Vec::from_iter(hashes)),
