@@ -49,9 +49,12 @@ pub(crate) fn get_column_ids(fields: &[Field]) -> Vec<ColumnId> {
     fields.iter().map(|field| field.id).collect()
 }
 
-/// Returns one column for each of `exprs`. `columns` names the columns of `batch`.
 pub(crate) fn take_indexes<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
     indexes.iter().map(|&index| values[index as usize]).collect()
+}
+
+pub(crate) fn replace_nulls<T: Copy>(values: &[T], nulls: &[bool], replacement: T) -> Vec<T> {
+    map_pairs(values, nulls, move |value, is_null| if is_null { replacement } else { value })
 }
 
 /// Returns the rows in which none of `columns` is NULL, or `None` if no column has a NULL mask.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::simd::{map_pairs, map_slice};
 use crate::{Numeric, Text, Value, find_set_indexes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +70,12 @@ macro_rules! map_column {
 impl From<ColumnData> for Column {
     fn from(data: ColumnData) -> Self {
         Self { data, nulls: None }
+    }
+}
+
+impl ColumnData {
+    pub fn take(&self, indexes: &[u32]) -> Self {
+        map_rows!(self, |rows| take_rows(rows, indexes))
     }
 }
 
@@ -149,11 +156,16 @@ impl Column {
         if self.is_empty() {
             return Self::nulls(indexes.len());
         }
-        let is_null = |&index: &u32| index == NULL_INDEX || self.is_null(index as usize);
-        let nulls = indexes.iter().map(is_null).collect();
-        let valid_indexes: Vec<u32> =
-            indexes.iter().map(|&index| if index == NULL_INDEX { 0 } else { index }).collect();
-        Self::new(map_rows!(&self.data, |rows| take_rows(rows, &valid_indexes)), Some(nulls))
+        let valid_indexes = map_slice(indexes, |index| if index == NULL_INDEX { 0 } else { index });
+        let nulls = match &self.nulls {
+            None => map_slice(indexes, |index| index == NULL_INDEX),
+            Some(nulls) => {
+                map_pairs(&take_rows(nulls, &valid_indexes), indexes, |is_null, index| {
+                    is_null | (index == NULL_INDEX)
+                })
+            }
+        };
+        Self::new(self.data.take(&valid_indexes), Some(nulls))
     }
 
     pub fn filter(&self, mask: &[bool]) -> Self {

@@ -119,6 +119,20 @@ pub fn map_pairs<L: Copy, R: Copy, U>(
     output
 }
 
+/// Returns the entry of the nonempty `table` at each index, or its last entry for a greater index.
+#[inline]
+pub fn gather_clamped<T: Copy, U: Copy>(
+    table: &[U],
+    values: &[T],
+    get_index: impl Fn(T) -> usize,
+) -> Vec<U> {
+    let last_index = table.len().checked_sub(1).expect("table is nonempty");
+    // SAFETY: the index is at most `last_index`. A bounds check would halve the speed.
+    map_slice(values, move |value| unsafe {
+        *table.get_unchecked(get_index(value).min(last_index))
+    })
+}
+
 /// Whether `predicate` holds for any value. It has no early exit.
 #[inline]
 pub fn test_any<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> bool {

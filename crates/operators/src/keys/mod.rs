@@ -8,17 +8,18 @@ mod filter;
 mod generic_map;
 mod integer_map;
 mod packer;
+mod pair_map;
 mod text_map;
 mod value_map;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use cutwise_types::simd::{map_pairs, test_any};
+use cutwise_types::simd::test_any;
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
 pub(crate) use filter::{HashFilter, ValueSet};
-use integer_map::IntegerMap;
 pub(crate) use packer::KeyPacker;
+use pair_map::PairMap;
 pub(crate) use value_map::ValueMap;
 
 use crate::{MemoryBudget, Reservation};
@@ -45,9 +46,8 @@ pub(crate) struct KeyTable {
 #[derive(Default)]
 struct KeyColumn {
     values: ValueMap,
-    /// Maps `value_id << prefix_bits | prefix_id` to an id. Unused for the first column.
-    pairs: IntegerMap,
-    prefix_bits: u32,
+    /// Unused for the first column.
+    pairs: PairMap,
     /// The preferred representation for each key, once equal values may differ in representation.
     representatives: Option<Vec<Value>>,
 }
@@ -117,7 +117,7 @@ impl KeyTable {
         self.key_count = match &self.columns[..] {
             [] => 1,
             [column] => column.values.len(),
-            [.., last] => last.pairs.keys().len(),
+            [.., last] => last.pairs.len(),
         };
         self.update_representatives(keys, &ids);
         ids
@@ -162,9 +162,9 @@ impl KeyTable {
         let mut columns = Vec::with_capacity(self.columns.len());
         for (index, state) in self.columns.iter().enumerate().rev() {
             let split_pair = |id: &mut u32| {
-                let pair = state.pairs.keys()[*id as usize];
-                *id = (pair & ((1 << state.prefix_bits) - 1)) as u32;
-                (pair >> state.prefix_bits) as u32
+                let value_id;
+                (*id, value_id) = state.pairs.split_id(*id);
+                value_id
             };
             let value_ids = if index == 0 {
                 std::mem::take(&mut ids)
@@ -193,31 +193,11 @@ impl KeyTable {
         let mut ids = first.values.map_values(&keys.columns[0], access);
         let mut prefix_count = first.values.len();
         for (state, column) in others.iter_mut().zip(&keys.columns[1..]) {
-            state.widen_prefix(prefix_count);
             let value_ids = state.values.map_values(column, access);
-            // Sign extension makes a pair with an absent id negative, and no stored pair is.
-            let widen = |id: u32| i64::from(id as i32);
-            let shift = state.prefix_bits;
-            let pairs = map_pairs(&ids, &value_ids, move |id, value_id| {
-                widen(value_id) << shift | widen(id)
-            });
-            ids = match access {
-                Access::Find => state.pairs.find_ids(&pairs),
-                Access::Insert => state.pairs.insert_keys(&pairs),
-            };
-            prefix_count = state.pairs.keys().len();
+            ids = state.pairs.map_pairs(&ids, prefix_count, &value_ids, access);
+            prefix_count = state.pairs.len();
         }
         ids
-    }
-}
-
-impl KeyColumn {
-    fn widen_prefix(&mut self, prefix_count: usize) {
-        let (old_bits, new_bits) = (self.prefix_bits, prefix_count.next_power_of_two().ilog2());
-        if new_bits > old_bits {
-            self.pairs.map_keys(|pair| pair >> old_bits << new_bits | pair & ((1 << old_bits) - 1));
-            self.prefix_bits = new_bits;
-        }
     }
 }
 

@@ -8,7 +8,6 @@ use cutwise_types::{ColumnData, Text};
 use super::generic_map::GenericMap;
 use super::{ABSENT, Access, contains_absent};
 use crate::relation::take_indexes;
-use crate::stream::CHUNK_ROW_COUNT;
 
 /// A dictionary with more entries per row than this is not worth a translation table.
 const MAX_ENTRIES_PER_ROW: usize = 256;
@@ -74,12 +73,8 @@ impl TextMap {
     }
 
     fn map_entries(&mut self, dictionary: &[Text], codes: &[u32], access: Access) -> Vec<u32> {
-        let mut ids = Vec::with_capacity(codes.len());
-        for codes in codes.chunks(CHUNK_ROW_COUNT) {
-            let texts = Vec::from_iter(codes.iter().map(|&code| &dictionary[code as usize]));
-            ids.extend(self.texts.map_keys(&texts, access));
-        }
-        ids
+        let texts = Vec::from_iter(codes.iter().map(|&code| &dictionary[code as usize]));
+        self.texts.map_keys(&texts, access)
     }
 
     pub fn take_texts(&self, ids: &[u32]) -> ColumnData {

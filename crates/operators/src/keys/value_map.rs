@@ -11,7 +11,7 @@ use super::generic_map::GenericMap;
 use super::integer_map::IntegerMap;
 use super::text_map::TextMap;
 use super::{ABSENT, Access};
-use crate::relation::find_non_null_rows;
+use crate::relation::replace_nulls;
 
 #[derive(Default)]
 pub(crate) struct ValueMap {
@@ -71,21 +71,28 @@ impl ValueMap {
 
     /// Returns the id of each row's value.
     pub fn map_values(&mut self, column: &Column, access: Access) -> Vec<u32> {
-        let Some(rows) = find_non_null_rows(&[column]).filter(|rows| rows.len() < column.len())
-        else {
+        let Some(nulls) = column.nulls.as_deref().filter(|nulls| nulls.contains(&true)) else {
             return self.map_non_null_values(&column.data, access);
         };
         if access == Access::Insert && self.null_id.is_none() {
             self.allocate_null_id();
         }
-
-        let mut ids = vec![self.null_id.unwrap_or(ABSENT); column.len()];
-        for (&row, id) in
-            rows.iter().zip(self.map_non_null_values(&column.take(&rows).data, access))
-        {
-            ids[row as usize] = id;
-        }
-        ids
+        let null_id = self.null_id.unwrap_or(ABSENT);
+        let Some(first_row) = nulls.iter().position(|is_null| !is_null) else {
+            return vec![null_id; nulls.len()];
+        };
+        // A NULL row repeats another row, so that its arbitrary value is not inserted.
+        let data = match (&column.data, access) {
+            (ColumnData::Integer(_) | ColumnData::Text { .. }, Access::Find) => &column.data,
+            (ColumnData::Integer(values), Access::Insert) => {
+                &ColumnData::Integer(replace_nulls(values, nulls, values[first_row]))
+            }
+            _ => {
+                let rows = Vec::from_iter(0..nulls.len() as u32);
+                &column.data.take(&replace_nulls(&rows, nulls, first_row as u32))
+            }
+        };
+        replace_nulls(&self.map_non_null_values(data, access), nulls, null_id)
     }
 
     /// Returns a value for each of `ids`.
