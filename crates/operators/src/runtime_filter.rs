@@ -11,6 +11,7 @@ use std::sync::Arc;
 use cutwise_algebra::SortKey;
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
 use cutwise_segment::Zone;
+use cutwise_types::simd::map_slice;
 use cutwise_types::{Batch, Column, Result, Value, find_set_indexes};
 
 use crate::keys::ValueSet;
@@ -26,6 +27,7 @@ pub(crate) struct RuntimeFilter {
 #[derive(Clone)]
 enum Condition {
     Keys(Rc<KeySet>),
+    ExcludedKeys(Rc<KeySet>),
     Threshold(Threshold),
 }
 
@@ -39,9 +41,12 @@ struct KeySet {
 impl RuntimeFilter {
     /// Passes the rows whose `column` is one of `values` and is not NULL.
     pub fn from_keys(column: ColumnId, values: Arc<Column>) -> Self {
-        let (members, sorted_rows) = Default::default();
-        let keys = KeySet { values, members, sorted_rows };
-        Self { column, condition: Condition::Keys(Rc::new(keys)) }
+        Self { column, condition: Condition::Keys(KeySet::new(values)) }
+    }
+
+    /// Passes the rows that [`Self::from_keys`] does not.
+    pub fn from_excluded_keys(column: ColumnId, values: Arc<Column>) -> Self {
+        Self { column, condition: Condition::ExcludedKeys(KeySet::new(values)) }
     }
 
     pub fn from_threshold(column: ColumnId, threshold: Threshold) -> Self {
@@ -61,6 +66,7 @@ impl RuntimeFilter {
                     decide_predicate(predicate, &|_| Some(zone)) != Verdict::NoRow
                 })
             }
+            Condition::ExcludedKeys(_) => true,
             Condition::Keys(keys) => match &zone.range {
                 Some((min, max)) => keys.has_value_between(min, max),
                 None => !zone.is_all_null(),
@@ -73,14 +79,18 @@ impl RuntimeFilter {
         match &self.condition {
             Condition::Threshold(threshold) => threshold.select_rows(values),
             Condition::Keys(keys) => Ok(Some(keys.select_members(values, true))),
+            Condition::ExcludedKeys(keys) => {
+                let is_member = keys.get_members().borrow_mut().test_values(values, true);
+                Ok(Some(find_set_indexes(&map_slice(&is_member, |is_member| !is_member))))
+            }
         }
     }
 
     /// As [`Self::select_rows`], but faster, and may include a few rows that fail.
     pub fn select_candidates(&self, values: &Arc<Column>) -> Result<Option<Vec<u32>>> {
         match &self.condition {
-            Condition::Threshold(threshold) => threshold.select_rows(values),
             Condition::Keys(keys) => Ok(Some(keys.select_members(values, false))),
+            _ => self.select_rows(values),
         }
     }
 
@@ -93,6 +103,23 @@ impl RuntimeFilter {
     pub fn is_threshold(&self) -> bool {
         matches!(self.condition, Condition::Threshold(_))
     }
+}
+
+/// Applies each of `filters` that drops at least half of `rows`, whose columns are `columns`.
+pub(crate) fn apply_selective_filters(
+    filters: &[RuntimeFilter],
+    columns: &[ColumnId],
+    mut rows: Batch,
+) -> Result<Batch> {
+    for filter in filters {
+        if let Some(index) = columns.iter().position(|&id| id == filter.column && !rows.is_empty())
+            && let Some(selection) = filter.select_candidates(&rows.columns[index])?
+            && 2 * selection.len() <= rows.row_count
+        {
+            rows = rows.take(&selection);
+        }
+    }
+    Ok(rows)
 }
 
 /// Translates `filters` to the input of an operator that computes `columns`, and drops those on
@@ -121,6 +148,10 @@ pub(crate) fn find_source_column(expr: &Expr) -> Option<ColumnId> {
 }
 
 impl KeySet {
+    fn new(values: Arc<Column>) -> Rc<Self> {
+        Rc::new(Self { values, members: OnceCell::new(), sorted_rows: OnceCell::new() })
+    }
+
     fn has_value_between(&self, min: &Value, max: &Value) -> bool {
         // Zones of unordered keys mostly contain one of a few samples, which saves the sort.
         const SAMPLE_COUNT: usize = 8;

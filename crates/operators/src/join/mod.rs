@@ -24,7 +24,7 @@ use time_limit::LimitedProbe;
 use crate::LocalContext;
 use crate::keys::ValueSet;
 use crate::relation::evaluate_all;
-use crate::runtime_filter::{RuntimeFilter, find_source_column};
+use crate::runtime_filter::{RuntimeFilter, apply_selective_filters, find_source_column};
 use crate::spill::{BufferedRows, PartitionBuffer, RowStore};
 use crate::stream::{Flow, Input, Sink, emit_chunks, try_continue};
 
@@ -129,21 +129,16 @@ impl<'a> HashJoin<'a> {
                 return self.join_partitions(&stores, sink);
             }
         };
+        build_rows =
+            apply_selective_filters(&build_filters, &columns[build_side as usize], build_rows)?;
         if build_rows.is_empty() && !probe_side.is_preserved(join.kind) {
             return Ok(Flow::Continue(()));
         }
         let _table_reservation = context
             .reserve_memory(JoinTable::estimate_bytes(build_rows.row_count, join.keys.len()))?;
         let build_keys = self.evaluate_keys(build_side, &build_rows)?;
-        if !probe_side.is_preserved(join.kind)
-            && estimates[probe_side as usize] >= MIN_FILTER_SIZE_RATIO * build_rows.row_count as u64
-        {
-            let keys =
-                join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
-            probe_filters.extend(keys.filter_map(|((key, probe_key), values)| {
-                let column = find_source_column(probe_key).filter(|_| !key.nulls_equal)?;
-                Some(RuntimeFilter::from_keys(column, values.clone()))
-            }));
+        if estimates[probe_side as usize] >= MIN_FILTER_SIZE_RATIO * build_rows.row_count as u64 {
+            probe_filters.extend(self.create_filters(probe_side, &build_keys));
         }
 
         if build_side == Side::Right && tests_membership(join) {
@@ -173,6 +168,21 @@ impl<'a> HashJoin<'a> {
             prober.probe_chunk(&table, ranges.as_mut(), &chunk, &key_ids, sink)
         }));
         prober.finish(sink)
+    }
+
+    /// Returns filters that drop probe rows without an output.
+    fn create_filters(self, probe_side: Side, build_keys: &Batch) -> Vec<RuntimeFilter> {
+        let join = self.join;
+        let create_filter = match join.kind {
+            kind if !probe_side.is_preserved(kind) => RuntimeFilter::from_keys,
+            JoinKind::Anti if tests_membership(join) => RuntimeFilter::from_excluded_keys,
+            _ => return Vec::new(),
+        };
+        let keys = join.keys.iter().zip(probe_side.list_keys(&join.keys)).zip(&build_keys.columns);
+        Vec::from_iter(keys.filter_map(|((key, probe_key), values)| {
+            let column = find_source_column(probe_key).filter(|_| !key.nulls_equal)?;
+            Some(create_filter(column, values.clone()))
+        }))
     }
 
     fn evaluate_keys(self, side: Side, rows: &Batch) -> Result<Batch> {
