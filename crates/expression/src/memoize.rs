@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
-use cutwise_runtime::{Reservation, create_scratch_reservation, replace_computation_state};
+use cutwise_runtime::{Reservation, create_scratch_reservation, get_computation_state};
 use cutwise_types::simd::{find_min_max, map_pairs, map_slice, test_any};
 use cutwise_types::{Column, ColumnData, DataType, Result, Text, find_set_indexes};
 use foldhash::HashMap;
@@ -41,11 +41,7 @@ struct MemoEntry {
 }
 
 pub fn get_evaluation_state() -> Rc<EvaluationState> {
-    let state = replace_computation_state(None).and_then(|state| state.downcast().ok());
-    let state: Box<Rc<EvaluationState>> = state.unwrap_or_default();
-    let shared_state = Rc::clone(&state);
-    replace_computation_state(Some(state));
-    shared_state
+    get_computation_state()
 }
 
 /// Returns the approximate nanoseconds per row of the outermost call, up to those of a lookup.

@@ -1,18 +1,20 @@
 //! Times one message pass over stored segments, in CPU nanoseconds per row: look up a weight by one
 //! key, multiply, and aggregate by another key. Every run opens the segments anew, and is checked.
 //!
-//! Run `cargo run --release -p cutwise-operators --example message_pass [ROWS [KEYS [CASE]]]`.
+//! Run `cargo run --release -p cutwise-operators --example message_pass [ROWS [KEYS [CASE [separate]]]]`.
+//! The segments are those of one bulk load. With `separate`, each is encoded alone, as by compaction.
 //! docs/performance-operators.md has the results.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cutwise_algebra::{
     AggregateCall, AggregateFunction, JoinKey, JoinKind, Plan, RelationId, Scan, ScanColumn,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_operators::{LocalContext, NodeResources, Relation, execute_local};
-use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, TableSnapshot};
+use cutwise_segment::{Part, PartRows, SEGMENT_ROW_COUNT, Segment, SegmentBuilder, TableSnapshot};
 use cutwise_types::{
     Batch, Column, ColumnData, DataType, NodeId, NodeSet, TableId, Value, mix_bits,
 };
@@ -32,16 +34,16 @@ const KEY_KINDS: [(&str, CreateKey); 5] = [
 ];
 
 /// Returns the result of `work` and its least CPU time.
-fn time_work<T>(work: impl Fn() -> T) -> (T, Duration) {
+fn time_work<T>(run_count: usize, work: impl Fn() -> T) -> (T, Duration) {
     let read_cpu_time = || {
         Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime))
             .expect("CPU time is not negative")
     };
-    let runs = (0..REPEAT_COUNT).map(|_| {
+    let runs = (0..run_count).map(|_| {
         let start = read_cpu_time();
         (work(), read_cpu_time() - start)
     });
-    runs.min_by_key(|run| run.1).expect("REPEAT_COUNT is positive")
+    runs.min_by_key(|run| run.1).expect("run_count is positive")
 }
 
 fn build_integers(values: &[u32]) -> Arc<Column> {
@@ -88,12 +90,22 @@ fn list_fields(batch: &Batch, first_id: u32) -> Vec<Field> {
     batch.columns.iter().zip(first_id..).map(create_field).collect()
 }
 
+fn load_segments(batches: impl Iterator<Item = Batch>, fields: &[Field]) -> Vec<Bytes> {
+    let types = Vec::from_iter(fields.iter().map(|field| field.data_type.clone()));
+    let mut builder = SegmentBuilder::new(&types);
+    let mut segments =
+        Vec::from_iter(batches.flat_map(|batch| builder.push(batch).expect("valid rows")));
+    segments.extend(builder.finish().expect("valid rows"));
+    segments
+}
+
 fn main() {
     let parse_count = |index, default: u32| {
         std::env::args().nth(index).map_or(default, |count| count.parse().expect("an integer"))
     };
     let (row_count, key_count) = (parse_count(1, 35_000_000) as usize, parse_count(2, 200_000));
     let case_filter = std::env::args().nth(3).unwrap_or_default();
+    let are_separate = std::env::args().nth(4).is_some_and(|word| word == "separate");
     let report_time = |name: &str, time: Duration| {
         println!("{:7.2} ns/row  {name}", time.as_nanos() as f64 / row_count as f64);
     };
@@ -123,7 +135,7 @@ fn main() {
         results.iter().sum::<i64>()
     };
     let expected_totals = SEMIRINGS.map(|semiring| {
-        let (total, time) = time_work(|| run_loop(semiring));
+        let (total, time) = time_work(REPEAT_COUNT, || run_loop(semiring));
         report_time(&format!("roofline, {semiring}"), time);
         total
     });
@@ -141,9 +153,14 @@ fn main() {
             Batch::new([source.columns, target.columns, vec![factor]].concat(), rows.len())
         };
         let starts = (0..row_count).step_by(SEGMENT_ROW_COUNT);
-        let segments = Vec::from_iter(starts.map(|start| {
-            (start, Segment::encode(&build_rows(start..row_count.min(start + SEGMENT_ROW_COUNT))))
-        }));
+        let batches =
+            starts.clone().map(|start| build_rows(start..row_count.min(start + SEGMENT_ROW_COUNT)));
+        let (segments, time) = time_work(1, || match are_separate {
+            true => batches.clone().map(|batch| Segment::encode(&batch)).collect(),
+            false => load_segments(batches.clone(), &list_fields(&build_rows(0..1), 0)),
+        });
+        report_time(&format!("{kind}, encoding"), time);
+        let segments = Vec::from_iter(starts.zip(segments));
         let byte_count: usize = segments.iter().map(|(_, bytes)| bytes.len()).sum();
         println!("{:7.2} bytes/row  {kind}", byte_count as f64 / row_count as f64);
         let mut message = keys.clone();
@@ -154,7 +171,7 @@ fn main() {
                 continue;
             }
             let plan = plan_pass(semiring, &list_fields(&build_rows(0..1), 0), &message.fields);
-            let (groups, time) = time_work(|| {
+            let (groups, time) = time_work(REPEAT_COUNT, || {
                 let parts = segments.iter().map(|(start, bytes)| Part {
                     first_row_id: *start as u64,
                     rows: PartRows::Segment(Segment::open(bytes.clone()).expect("a valid segment")),

@@ -14,9 +14,10 @@ mod task;
 
 pub use blocking::{run_blocking, run_inline_on_this_thread, set_simulated_disk_latency};
 pub use compute::{
-    MAX_COMPUTE_THREAD_COUNT, check_cancellation, create_scratch_reservation,
-    get_cancellation_flag, replace_computation_state, run_compute, run_compute_unless,
-    run_without_preemption, set_scratch_budget, yield_if_preempted,
+    MAX_COMPUTE_THREAD_COUNT, check_cancellation, clear_computation_state,
+    create_scratch_reservation, get_cancellation_flag, get_computation_state, is_in_computation,
+    run_compute, run_compute_unless, run_without_preemption, set_scratch_budget,
+    yield_if_preempted,
 };
 pub use memory::{EvictableCache, MemoryBudget, Reservation};
 pub use message::{decode_message, encode_message};

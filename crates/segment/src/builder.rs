@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use cutwise_types::{Batch, DataType, Result};
 
+use crate::fragment_dictionary::FragmentDictionary;
 use crate::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, Zone};
 
 /// Rows are clustered within windows of this many compressed bytes.
@@ -22,6 +23,7 @@ pub struct SegmentBuilder {
     pending_row_count: usize,
     pending_bytes: usize,
     runs: Vec<Segment>,
+    dictionaries: Vec<FragmentDictionary>,
 }
 
 impl SegmentBuilder {
@@ -37,6 +39,7 @@ impl SegmentBuilder {
             pending_row_count: 0,
             pending_bytes: 0,
             runs: Vec::new(),
+            dictionaries: Vec::new(),
         }
     }
 
@@ -84,7 +87,7 @@ impl SegmentBuilder {
         }
         let row_count = row_count.min(rows.row_count);
         self.add_pending(rows.slice(row_count..rows.row_count));
-        Segment::encode(&rows.slice(0..row_count))
+        Segment::encode_in_fragment(&rows.slice(0..row_count), &mut self.dictionaries)
     }
 
     fn merge_runs(&mut self) -> Result<Vec<Bytes>> {
@@ -94,20 +97,28 @@ impl SegmentBuilder {
         else {
             return Ok(runs.iter().map(|run| run.bytes().clone()).collect());
         };
-        let mut blocks: Vec<(&Segment, usize)> = runs
-            .iter()
-            .flat_map(|run| (0..run.block_count()).map(move |index| (run, index)))
-            .collect();
-        blocks
-            .sort_by_key(|(run, index)| get_time_range(run.get_block_zone(time_column, *index)).0);
+        let open_columns = |run| {
+            let readers = (0..self.column_count).map(|index| Segment::open_column(run, index));
+            readers.filter_map(Result::transpose).collect::<Result<Vec<_>>>()
+        };
+        let run_readers = runs.iter().map(open_columns).collect::<Result<Vec<_>>>()?;
+        let mut blocks =
+            Vec::from_iter(runs.iter().zip(&run_readers).flat_map(|(run, readers)| {
+                (0..run.block_count()).map(move |index| (run, readers, index))
+            }));
+        blocks.sort_by_key(|(run, _, index)| {
+            get_time_range(run.get_block_zone(time_column, *index)).0
+        });
 
         // At most one pending block of each run has rows later than the first unread row.
         let lookahead_row_count = runs.len() * BLOCK_ROW_COUNT;
         let segment_row_count = runs[0].row_count();
-        let columns: Vec<usize> = (0..self.column_count).collect();
         let mut segments = Vec::new();
-        for (run, block_index) in blocks {
-            self.add_pending(run.read(&columns, run.get_block_rows(block_index))?);
+        for (run, readers, block_index) in blocks {
+            let columns =
+                readers.iter().map(|reader| reader.read_block(block_index).map(Into::into));
+            let row_count = run.get_block_rows(block_index).len();
+            self.add_pending(Batch::new(columns.collect::<Result<_>>()?, row_count));
             if self.pending_row_count >= segment_row_count + lookahead_row_count {
                 segments.push(self.encode_earliest_rows(segment_row_count));
             }

@@ -3,19 +3,15 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch, decode_integer_set};
+use cutwise_encoding::{IntegerMapping, LazyTexts, decode_batch};
 use cutwise_types::simd::map_slice;
 use cutwise_types::{Column, ColumnData, Error, Result, Value};
 
 use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
 use crate::packing::{Packing, unpack_integers};
-use crate::shared_dictionary::share_dictionary;
+use crate::scan_dictionary::{DictionaryId, MIN_COMMON_ENTRY_COUNT};
+use crate::stored_dictionary::StoredDictionary;
 use crate::{ScanDictionary, Segment};
-
-/// A larger dictionary is decoded for each reader, so that open segments hold little memory.
-const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
-/// Hashing a smaller dictionary for each segment costs less than translating the code of each row.
-const MIN_MERGED_TEXT_COUNT: u64 = 8192;
 
 /// All text blocks that one reader returns share one dictionary.
 pub struct ColumnReader<'a> {
@@ -28,13 +24,9 @@ impl<'a> ColumnReader<'a> {
     pub(crate) fn new(segment: &'a Segment, layout: &'a ColumnLayout) -> Result<Self> {
         let mut dictionary = layout.cached_dictionary.get().cloned();
         if dictionary.is_none()
-            && let Some((decoded, byte_count)) = decode_dictionary(&layout.format, segment)?
+            && let Some(stored) = StoredDictionary::read(&layout.format, segment)?
         {
-            dictionary = Some(if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
-                layout.cached_dictionary.get_or_init(|| decoded).clone()
-            } else {
-                decoded
-            });
+            dictionary = Some(stored.decode_with_caches(layout)?);
         }
         Ok(Self { segment, layout, dictionary })
     }
@@ -42,54 +34,50 @@ impl<'a> ColumnReader<'a> {
     pub(crate) fn with_scan_dictionary(
         segment: &'a Segment,
         layout: &'a ColumnLayout,
-        dictionary: &mut ScanDictionary,
+        scan: &mut ScanDictionary,
     ) -> Result<Self> {
-        match &layout.format {
-            ColumnFormat::TextDictionary(extent)
-                if layout.sketch.estimate_count() >= MIN_MERGED_TEXT_COUNT =>
-            {
-                let dictionary = Some(dictionary.add_segment(extent.read(segment)?)?);
-                Ok(Self { segment, layout, dictionary })
-            }
-            _ => Self::new(segment, layout),
+        if layout.sketch.estimate_count() >= MIN_COMMON_ENTRY_COUNT
+            && let Some(stored) = StoredDictionary::read(&layout.format, segment)?
+        {
+            let id = DictionaryId::Stored(stored.hash);
+            let dictionary = scan.get_or_decode(id, |scan| stored.decode_for_scan(scan))?;
+            return Ok(Self { segment, layout, dictionary: Some(dictionary) });
         }
+        Self::new(segment, layout)
+    }
+
+    pub(crate) fn with_translation(
+        segment: &'a Segment,
+        layout: &'a ColumnLayout,
+        scan: &mut ScanDictionary,
+        map_entries: impl FnOnce(&Column) -> Vec<u32>,
+    ) -> Result<Self> {
+        let translate = |entries: ColumnData, first_index| {
+            let ids = map_entries(&entries.into());
+            Ok(match ids.last() {
+                Some(&last_id) if ids.iter().zip(0..).all(|(&id, index)| id == index) => {
+                    Dictionary::ConsecutiveIds { last_id, first_index }
+                }
+                _ => Dictionary::Ids { ids: Arc::new(ids), first_index },
+            })
+        };
+        let dictionary = if let Some(range) = find_dense_range(layout) {
+            let first_index = *range.start();
+            Some(scan.get_or_decode(DictionaryId::Range(range.clone()), |_| {
+                translate(ColumnData::Integer(range.collect()), first_index)
+            })?)
+        } else if let Some(stored) = StoredDictionary::read(&layout.format, segment)? {
+            Some(scan.get_or_decode(DictionaryId::Stored(stored.hash), |scan| {
+                translate(list_entries(&layout.format, stored.decode_for_scan(scan)?)?, 0)
+            })?)
+        } else {
+            None
+        };
+        Ok(Self { segment, layout, dictionary })
     }
 
     pub fn has_dictionary(&self) -> bool {
         self.dictionary.is_some()
-    }
-
-    /// If the column has a dictionary, blocks then hold the ids that `map_entries` gives its entries.
-    /// A dense range of integers becomes a dictionary.
-    pub fn translate_dictionary(&mut self, map_entries: impl FnOnce(&Column) -> Vec<u32>) {
-        let mut first_index = 0;
-        let entries = match (&self.layout.format, self.dictionary.take()) {
-            (ColumnFormat::Direct(IntegerMapping::Integer), _) => {
-                let Some(range) = self.find_dense_range() else { return };
-                first_index = *range.start();
-                ColumnData::Integer(range.collect())
-            }
-            (ColumnFormat::IntegerDictionary(mapping, _), Some(Dictionary::Integers(entries))) => {
-                mapping.restore_values(Arc::unwrap_or_clone(entries))
-            }
-            (_, Some(Dictionary::Texts(texts))) => {
-                ColumnData::Text { codes: (0..texts.len() as u32).collect(), dictionary: texts }
-            }
-            (_, Some(Dictionary::CommonTexts { texts, codes })) => {
-                ColumnData::Text { dictionary: texts, codes: Arc::unwrap_or_clone(codes) }
-            }
-            _ => return,
-        };
-        self.dictionary = Some(Dictionary::Ids { ids: map_entries(&entries.into()), first_index });
-    }
-
-    /// Returns the range of the values, if they repeat and fill at least half of it.
-    fn find_dense_range(&self) -> Option<RangeInclusive<i64>> {
-        let (min, max) = self.layout.zone.range.as_ref()?;
-        let (min, max) = (min.as_integer()?, max.as_integer()?);
-        let max_span =
-            (2 * self.layout.sketch.estimate_count()).min(self.layout.zone.row_count / 4);
-        (max.abs_diff(min) < max_span).then_some(min..=max)
     }
 
     pub fn read_block(&self, block_index: usize) -> Result<Column> {
@@ -163,6 +151,12 @@ impl<'a> ColumnReader<'a> {
                 };
                 ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
             }
+            (_, &Some(Dictionary::ConsecutiveIds { last_id, first_index })) => {
+                let get_id = move |index: i64| {
+                    i64::from(last_id.min(index.wrapping_sub(first_index) as u32))
+                };
+                ColumnData::Integer(unpack_integers(packing, bytes, count, get_id)?)
+            }
             (_, Some(Dictionary::CommonTexts { texts, codes })) => {
                 let codes = codes.as_slice();
                 let last_index = codes.len().checked_sub(1).ok_or_else(create_format_error)?;
@@ -182,36 +176,32 @@ fn expand_bitmap(bitmap: &[u8], bit_count: usize) -> Vec<bool> {
     flags
 }
 
-/// Returns the dictionary of a column, if it has one, with its size in memory.
-fn decode_dictionary(
-    format: &ColumnFormat,
-    segment: &Segment,
-) -> Result<Option<(Dictionary, usize)>> {
-    Ok(match format {
-        ColumnFormat::IntegerDictionary(_, extent) => {
-            let entries = decode_integer_set(extent.read(segment)?)?;
-            let byte_count = size_of_val(entries.as_slice());
-            Some((Dictionary::Integers(Arc::new(entries)), byte_count))
-        }
-        ColumnFormat::TextDictionary(extent) => {
-            let texts = share_dictionary(extent.read(segment)?, |bytes| {
-                let ColumnData::Text { dictionary, codes } = decode_single_column(bytes)?.data
-                else {
-                    return Err(create_format_error());
-                };
-                Ok(codes.iter().map(|&code| dictionary[code as usize].clone()).collect())
-            })?;
-            let byte_count = texts.iter().map(|text| 2 * size_of_val(text) + text.len()).sum();
-            Some((Dictionary::Texts(texts), byte_count))
-        }
-        ColumnFormat::Direct(_) | ColumnFormat::Batches => None,
-    })
+/// Returns the range of a column's integers, if they repeat and fill at least half of it.
+fn find_dense_range(layout: &ColumnLayout) -> Option<RangeInclusive<i64>> {
+    let ColumnFormat::Direct(IntegerMapping::Integer) = layout.format else { return None };
+    let (min, max) = layout.zone.range.as_ref()?;
+    let (min, max) = (min.as_integer()?, max.as_integer()?);
+    let max_span = (2 * layout.sketch.estimate_count()).min(layout.zone.row_count / 4);
+    (max.abs_diff(min) < max_span).then_some(min..=max)
 }
 
-fn decode_single_column(bytes: &[u8]) -> Result<Column> {
+/// `dictionary` is a result of [`StoredDictionary::decode_for_scan`].
+fn list_entries(format: &ColumnFormat, dictionary: Dictionary) -> Result<ColumnData> {
+    match (format, dictionary) {
+        (ColumnFormat::IntegerDictionary(mapping, _), Dictionary::Integers(entries)) => {
+            Ok(mapping.restore_values(Arc::unwrap_or_clone(entries)))
+        }
+        (_, Dictionary::CommonTexts { texts, codes }) => {
+            Ok(ColumnData::Text { dictionary: texts, codes: Arc::unwrap_or_clone(codes) })
+        }
+        _ => Err(create_format_error()),
+    }
+}
+
+pub(crate) fn decode_single_column(bytes: &[u8]) -> Result<Column> {
     decode_batch(bytes)?.columns.pop().map(Arc::unwrap_or_clone).ok_or_else(create_format_error)
 }
 
-fn create_format_error() -> Error {
+pub(crate) fn create_format_error() -> Error {
     Error::corrupted("a segment block does not match the format of its column")
 }

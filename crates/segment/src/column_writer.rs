@@ -8,26 +8,34 @@ use cutwise_encoding::{
 };
 use cutwise_types::{Batch, Column, ColumnData};
 
+use crate::fragment_dictionary::FragmentDictionary;
 use crate::layout::{BlockLayout, ColumnFormat, ColumnLayout, Extent};
 use crate::packing::pack_integers;
-use crate::{BLOCK_ROW_COUNT, DistinctSketch, Zone};
+use crate::{BLOCK_ROW_COUNT, DistinctSketch, SEGMENT_ROW_COUNT, Zone};
 
 /// A reader decodes a whole text dictionary to read any row, so its size is limited.
-const MAX_DICTIONARY_LENGTH: usize = 1 << 17;
+const MAX_UNCONDITIONAL_LENGTH: usize = 1 << 17;
 const MAX_DICTIONARY_BYTES: usize = 8 << 20;
 /// A longer dictionary of texts is used if they repeat this often. Decoding and hashing each row
 /// would make a join ten times slower.
 const MIN_ROWS_PER_TEXT: usize = 2;
+/// A full segment has no dictionary for a text column with more values.
+pub const MAX_TEXT_DICTIONARY_LENGTH: usize = SEGMENT_ROW_COUNT / MIN_ROWS_PER_TEXT;
 /// An integer dictionary costs a lookup per row, so it must save at least this many bits per row.
 const MIN_DICTIONARY_SAVING_BITS: u32 = 6;
 
-pub(crate) fn write_column(column: &Column, output: &mut Vec<u8>) -> ColumnLayout {
+pub(crate) fn write_column(
+    column: &Column,
+    fragment_dictionary: &mut FragmentDictionary,
+    output: &mut Vec<u8>,
+) -> ColumnLayout {
     let specialized =
         matches!(column.data, ColumnData::Generic(_)).then(|| column.iter().collect());
     let column: &Column = specialized.as_ref().unwrap_or(column);
     let start = output.len();
     let sketch = DistinctSketch::from_column(column);
-    let (format, integers) = choose_format(column, sketch.estimate_count() as usize, output);
+    let (format, integers) =
+        choose_format(column, sketch.estimate_count() as usize, fragment_dictionary, output);
     let blocks: Vec<BlockLayout> = (0..column.len())
         .step_by(BLOCK_ROW_COUNT)
         .map(|first_row| first_row..column.len().min(first_row + BLOCK_ROW_COUNT))
@@ -43,13 +51,15 @@ pub(crate) fn write_column(column: &Column, output: &mut Vec<u8>) -> ColumnLayou
 fn choose_format(
     column: &Column,
     distinct_estimate: usize,
+    fragment_dictionary: &mut FragmentDictionary,
     output: &mut Vec<u8>,
 ) -> (ColumnFormat, Option<Vec<i64>>) {
     let start = output.len();
     if let Some((mapping, integers)) = IntegerMapping::map_column(column) {
         if is_dictionary_smaller(&integers, distinct_estimate)
-            && let Some((entries, indexes)) = rank_integers(&integers, integers.len() / 3)
+            && let Some((entries, mut indexes)) = rank_integers(&integers, integers.len() / 3)
         {
+            let entries = fragment_dictionary.extend_integers(mapping, entries, &mut indexes);
             output.extend(encode_integer_set(&entries));
             let extent = Extent::from_suffix(output, start);
             return (ColumnFormat::IntegerDictionary(mapping, extent), Some(indexes));
@@ -57,11 +67,12 @@ fn choose_format(
         return (ColumnFormat::Direct(mapping), Some(integers));
     }
     if let ColumnData::Text { dictionary, codes } = &column.data
-        && (1..=MAX_DICTIONARY_LENGTH.max(codes.len() / MIN_ROWS_PER_TEXT))
+        && (1..=MAX_UNCONDITIONAL_LENGTH.max(codes.len() / MIN_ROWS_PER_TEXT))
             .contains(&distinct_estimate)
     {
-        let (texts, indexes) = sort_dictionary(dictionary, codes, column.nulls.as_deref());
+        let (texts, mut indexes) = sort_dictionary(dictionary, codes, column.nulls.as_deref());
         if texts.iter().map(|text| text.len()).sum::<usize>() <= MAX_DICTIONARY_BYTES {
+            let texts = fragment_dictionary.extend_texts(texts, &mut indexes);
             let entry_count = texts.len();
             let codes = (0..entry_count as u32).collect();
             let entries = ColumnData::Text { dictionary: Arc::new(texts), codes };

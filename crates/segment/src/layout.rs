@@ -49,7 +49,12 @@ pub(crate) enum Dictionary {
     Texts(Arc<Vec<Text>>),
     /// The ids that a reader outputs instead of the entries.
     Ids {
-        ids: Vec<u32>,
+        ids: Arc<Vec<u32>>,
+        first_index: i64,
+    },
+    /// As `Ids`, if they count from zero to `last_id`.
+    ConsecutiveIds {
+        last_id: u32,
         first_index: i64,
     },
     /// Entry `i` is `texts[codes[i]]`.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::column_writer::write_column;
+use crate::fragment_dictionary::FragmentDictionary;
 use crate::index_set::IndexSet;
 use crate::layout::{ColumnLayout, Footer};
 use crate::{ColumnReader, DistinctSketch, ScanDictionary, Zone};
@@ -52,7 +53,15 @@ pub struct Segment {
 impl Segment {
     /// Encodes a batch of at most `u32::MAX` rows.
     pub fn encode(batch: &Batch) -> Bytes {
-        Self::encode_version(batch, FORMAT_VERSION, &[])
+        Self::encode_in_fragment(batch, &mut Vec::new())
+    }
+
+    /// As [`Self::encode`]. `dictionaries` has the state of each column after the earlier segments.
+    pub(crate) fn encode_in_fragment(
+        batch: &Batch,
+        dictionaries: &mut Vec<FragmentDictionary>,
+    ) -> Bytes {
+        Self::encode_version(batch, dictionaries, FORMAT_VERSION, &[])
     }
 
     /// As [`Self::encode`], for rows with the ascending `row_ids`, which span under 2^32 ids.
@@ -61,13 +70,26 @@ impl Segment {
         if offsets.last().is_none_or(|&last| last as usize + 1 == batch.row_count) {
             return Self::encode(batch);
         }
-        Self::encode_version(batch, SPARSE_FORMAT_VERSION, &encode_integer_set(&offsets))
+        Self::encode_version(
+            batch,
+            &mut Vec::new(),
+            SPARSE_FORMAT_VERSION,
+            &encode_integer_set(&offsets),
+        )
     }
 
-    fn encode_version(batch: &Batch, version: u8, footer_suffix: &[u8]) -> Bytes {
+    fn encode_version(
+        batch: &Batch,
+        dictionaries: &mut Vec<FragmentDictionary>,
+        version: u8,
+        footer_suffix: &[u8],
+    ) -> Bytes {
         let row_count = u32::try_from(batch.row_count).expect("a segment has under 2^32 rows");
         let mut output = [MAGIC.as_slice(), &[version]].concat();
-        let columns = batch.columns.iter().map(|column| write_column(column, &mut output));
+        dictionaries.resize_with(batch.columns.len(), FragmentDictionary::default);
+        let columns = batch.columns.iter().zip(dictionaries);
+        let columns =
+            columns.map(|(column, dictionary)| write_column(column, dictionary, &mut output));
         let footer = Footer { row_count, columns: columns.collect(), is_corrupted: false.into() };
         let footer_start = output.len();
         output.extend(postcard::to_stdvec(&footer).expect("a footer has known lengths"));
@@ -175,6 +197,19 @@ impl Segment {
         layout
             .map(|layout| ColumnReader::with_scan_dictionary(self, layout, dictionary))
             .transpose()
+    }
+
+    /// As [`Self::open_scanned_column`], for integers or texts. If the column has a dictionary, its
+    /// blocks hold the ids that `map_entries` gives the entries. A dense range counts as a dictionary.
+    pub fn open_translated_column(
+        &self,
+        column_index: usize,
+        dictionary: &mut ScanDictionary,
+        map_entries: impl FnOnce(&Column) -> Vec<u32>,
+    ) -> Result<Option<ColumnReader<'_>>> {
+        let open_layout =
+            |layout| ColumnReader::with_translation(self, layout, dictionary, map_entries);
+        self.get_layout(column_index).map(open_layout).transpose()
     }
 
     /// Decodes `rows` of the given columns. A column that the segment lacks reads as NULL.

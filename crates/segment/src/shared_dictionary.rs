@@ -14,10 +14,6 @@ type Texts = Vec<Text>;
 /// By the hash of the encoded dictionary. An entry keeps no text alive.
 static DICTIONARIES: LazyLock<Mutex<HashMap<u128, Weak<Texts>>>> = LazyLock::new(Mutex::default);
 
-/// Stays decoded, so that reading a few blocks one at a time, as an upsert does, decodes it once.
-static LAST_LARGE_DICTIONARY: Mutex<Option<Arc<Texts>>> = Mutex::new(None);
-const MIN_LARGE_ENTRY_COUNT: usize = 1 << 16;
-
 /// Calls `decode` unless a dictionary with the same `bytes` is in use.
 pub(crate) fn share_dictionary(
     bytes: &[u8],
@@ -29,9 +25,6 @@ pub(crate) fn share_dictionary(
         return Ok(texts);
     }
     let texts = Arc::new(decode(bytes)?);
-    if texts.len() >= MIN_LARGE_ENTRY_COUNT {
-        *LAST_LARGE_DICTIONARY.lock().unwrap_or_else(PoisonError::into_inner) = Some(texts.clone());
-    }
     let mut dictionaries = lock_dictionaries();
     if dictionaries.len() == dictionaries.capacity() {
         dictionaries.retain(|_, texts| texts.strong_count() > 0);

@@ -140,7 +140,7 @@ fn long_batches_with_repeated_values_have_the_results_of_single_rows() {
                 Batch::from_rows(types.len(), &rows),
                 (0..types.len() as u32).map(ColumnId).collect_vec(),
             );
-            cutwise_runtime::replace_computation_state(None);
+            cutwise_runtime::clear_computation_state();
             for range in (0..512).step_by(128).map(|start| start..start + 128) {
                 let actual = evaluate(&expr, &ids, &batch.slice(range.clone())).unwrap();
                 for (actual, row) in actual.iter().zip_eq(range) {

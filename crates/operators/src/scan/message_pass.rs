@@ -4,6 +4,7 @@
 //! accesses whatever their types. The ordinary accumulators evaluate the calls, so every semiring is
 //! covered. journal/message-pass.md has the measurements.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use cutwise_algebra::{Aggregate, JoinKey, JoinKind, Plan};
@@ -144,6 +145,10 @@ impl<'a> MessagePass<'a> {
         let mut groups = GroupSet::default();
         let conjuncts = &Vec::from_iter(&self.pipeline.conjuncts);
         let scan = PartScan { conjuncts, filters: &[], columns: &scanned_columns, context };
+        // The last full segment of a load has the keys of all earlier ones. If it comes first, its
+        // codes are the group ids, and need no translation.
+        let mut parts = Vec::from_iter(parts.iter().rev());
+        parts.sort_by_key(|part| Reverse(part.row_count()));
         let _ = scan.stream_with_state(parts, &mut scan_state, &mut |mut chunk| {
             let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns[0]);
             if contains_absent(&message_rows) {

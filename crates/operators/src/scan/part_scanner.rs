@@ -199,7 +199,7 @@ struct OpenColumn<'a> {
 #[derive(Clone)]
 enum Block {
     Values(Arc<Column>),
-    /// Allocating a text costs more than decoding it, so only the selected rows become values.
+    /// Building a text costs more than decoding it, so only the selected rows become values.
     Texts(Rc<LazyTexts>),
 }
 
@@ -303,16 +303,19 @@ impl<'a, 's> BlockReader<'a, 's> {
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {
-                let open_column = |segment: &'a Segment| {
-                    segment.open_scanned_column(
-                        stored_id.0 as usize,
-                        self.state.dictionaries.entry(id).or_default(),
-                    )
+                let (column_index, dictionary) =
+                    (stored_id.0 as usize, self.state.dictionaries.entry(id).or_default());
+                let reader = match (get_segment(self.part), encoder) {
+                    (None, _) => None,
+                    (Some(segment), None) => {
+                        segment.open_scanned_column(column_index, dictionary)?
+                    }
+                    (Some(segment), Some(encoder)) => {
+                        segment.open_translated_column(column_index, dictionary, |entries| {
+                            encoder.borrow_mut().map_values(entries)
+                        })?
+                    }
                 };
-                let mut reader = get_segment(self.part).map_or(Ok(None), open_column)?;
-                if let (Some(reader), Some(encoder)) = (&mut reader, encoder) {
-                    reader.translate_dictionary(|entries| encoder.borrow_mut().map_values(entries));
-                }
                 self.columns.push(OpenColumn { id, reader, decoded: None });
                 self.columns.len() - 1
             }

@@ -1,6 +1,7 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
 use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
+use cutwise_segment::MAX_TEXT_DICTIONARY_LENGTH;
 
 use crate::candidate::Candidate;
 use crate::estimation::profile::{ColumnProfile, Profile};
@@ -24,16 +25,16 @@ const HELD_VALUE_BYTES: f64 = 32.0;
 /// share its cost.
 const MAX_CACHED_GROUP_COUNT: f64 = 130_000.0;
 const CACHED_COST_SHARE: f64 = 0.5;
-/// A segment has no dictionary for a text column with more values, so each row allocates its text.
-const MAX_DICTIONARY_LENGTH: f64 = 600_000.0;
-/// The time to decode such a text, to look it up, and to sort, encode and decode it.
+/// The time to decode a text that is in no dictionary, to look it up, and to sort, encode and decode it.
 const TEXT_VALUE_SECONDS: f64 = 30e-9;
 const TEXT_LOOKUP_SECONDS: f64 = 100e-9;
 const TEXT_MESSAGE_SECONDS: f64 = 1e-6;
 
 fn count_texts_without_dictionary<'a>(columns: impl Iterator<Item = &'a ColumnProfile>) -> f64 {
     let texts = columns.filter(|column| column.field.data_type.is_text());
-    texts.filter(|column| column.estimate.distinct_count > MAX_DICTIONARY_LENGTH).count() as f64
+    texts
+        .filter(|column| column.estimate.distinct_count > MAX_TEXT_DICTIONARY_LENGTH as f64)
+        .count() as f64
 }
 
 /// The time to sort, encode and decode all rows of `profile`.

@@ -24,8 +24,8 @@ pub(crate) use self::preemption::{can_block_thread, hold_guard, run_without_core
 pub use self::preemption::{run_without_preemption, yield_if_preempted};
 use self::scope::ComputationScope;
 pub use self::scope::{
-    check_cancellation, create_scratch_reservation, get_cancellation_flag,
-    replace_computation_state, set_scratch_budget,
+    check_cancellation, clear_computation_state, create_scratch_reservation, get_cancellation_flag,
+    get_computation_state, is_in_computation, set_scratch_budget,
 };
 use crate::blocking::{join_task, runs_inline};
 

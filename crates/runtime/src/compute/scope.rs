@@ -2,7 +2,8 @@
 //! the node's memory budget, and state that ends with the computation.
 
 use std::any::Any;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -13,7 +14,7 @@ use crate::{MemoryBudget, Reservation};
 thread_local! {
     static BUDGET: RefCell<MemoryBudget> = RefCell::new(MemoryBudget::unlimited());
     static IS_CANCELLED: RefCell<Option<Arc<AtomicBool>>> = const { RefCell::new(None) };
-    static STATE: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
+    static STATE: RefCell<Vec<Rc<dyn Any>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Sets the budget of [`create_scratch_reservation`] for this thread and the computations that it
@@ -44,9 +45,25 @@ pub fn get_cancellation_flag() -> Arc<AtomicBool> {
     IS_CANCELLED.with_borrow(Clone::clone).unwrap_or_default()
 }
 
-/// Replaces a value that is dropped when the current computation ends.
-pub fn replace_computation_state(state: Option<Box<dyn Any>>) -> Option<Box<dyn Any>> {
-    STATE.replace(state)
+pub fn is_in_computation() -> bool {
+    IS_CANCELLED.with_borrow(Option::is_some)
+}
+
+/// Returns the current computation's value of type `T`, which is dropped when the computation ends.
+/// Outside a computation, the value belongs to the thread.
+pub fn get_computation_state<T: Default + 'static>() -> Rc<T> {
+    STATE.with_borrow_mut(|values| {
+        values.iter().find_map(|value| value.clone().downcast().ok()).unwrap_or_else(|| {
+            let value = Rc::<T>::default();
+            values.push(value.clone());
+            value
+        })
+    })
+}
+
+/// Drops the values of [`get_computation_state`].
+pub fn clear_computation_state() {
+    STATE.take();
 }
 
 /// Dropping it cancels the computation.
@@ -63,7 +80,7 @@ impl ComputationScope {
             let output = work();
             BUDGET.set(previous.0);
             IS_CANCELLED.set(previous.1);
-            STATE.set(previous.2);
+            STATE.replace(previous.2);
             output
         }
     }

@@ -1,3 +1,4 @@
+mod dictionaries;
 #[path = "../../../encoding/tests/integration/random_rows.rs"]
 mod random_rows;
 

@@ -1,0 +1,69 @@
+//! Decodes the dictionary of a segment's column.
+
+use std::sync::Arc;
+
+use cutwise_encoding::decode_integer_set;
+use cutwise_types::{ColumnData, Result, Text};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::column_reader::{create_format_error, decode_single_column};
+use crate::layout::{ColumnFormat, ColumnLayout, Dictionary};
+use crate::recent_dictionaries::{find_dictionary, retain_dictionary};
+use crate::shared_dictionary::share_dictionary;
+use crate::{ScanDictionary, Segment};
+
+/// A larger dictionary does not stay with its segment, so that open segments hold little memory.
+const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
+
+pub(crate) struct StoredDictionary<'a> {
+    bytes: &'a [u8],
+    is_text: bool,
+    /// Covers `bytes` and `is_text`.
+    pub hash: u128,
+}
+
+impl<'a> StoredDictionary<'a> {
+    /// Returns `None` if `format` has no dictionary.
+    pub fn read(format: &ColumnFormat, segment: &'a Segment) -> Result<Option<Self>> {
+        let (bytes, is_text) = match format {
+            ColumnFormat::IntegerDictionary(_, extent) => (extent.read(segment)?, false),
+            ColumnFormat::TextDictionary(extent) => (extent.read(segment)?, true),
+            ColumnFormat::Direct(_) | ColumnFormat::Batches => return Ok(None),
+        };
+        Ok(Some(Self { bytes, is_text, hash: xxh3_128_with_seed(bytes, is_text.into()) }))
+    }
+
+    pub fn decode_for_scan(&self, scan: &mut ScanDictionary) -> Result<Dictionary> {
+        if self.is_text { scan.merge_texts(self.bytes) } else { Ok(self.decode_entries()?.0) }
+    }
+
+    /// `layout` is that of the dictionary's column.
+    pub fn decode_with_caches(&self, layout: &ColumnLayout) -> Result<Dictionary> {
+        if let Some(dictionary) = find_dictionary(self.hash) {
+            return Ok(dictionary);
+        }
+        let (dictionary, byte_count) = self.decode_entries()?;
+        if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
+            return Ok(layout.cached_dictionary.get_or_init(|| dictionary).clone());
+        }
+        retain_dictionary(self.hash, &dictionary, byte_count);
+        Ok(dictionary)
+    }
+
+    /// Also returns the size in memory.
+    fn decode_entries(&self) -> Result<(Dictionary, usize)> {
+        if !self.is_text {
+            let entries = decode_integer_set(self.bytes)?;
+            let byte_count = size_of_val(entries.as_slice());
+            return Ok((Dictionary::Integers(Arc::new(entries)), byte_count));
+        }
+        let texts = share_dictionary(self.bytes, |bytes| {
+            let ColumnData::Text { dictionary, codes } = decode_single_column(bytes)?.data else {
+                return Err(create_format_error());
+            };
+            Ok(codes.iter().map(|&code| dictionary[code as usize].clone()).collect())
+        })?;
+        let byte_count = texts.iter().map(Text::estimate_bytes).sum();
+        Ok((Dictionary::Texts(texts), byte_count))
+    }
+}
