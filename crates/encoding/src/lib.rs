@@ -121,7 +121,9 @@ fn sort_rows(rows: &mut [u32], key_columns: &[Vec<i64>]) {
     let Some((keys, later_columns)) = key_columns.split_first().filter(|_| rows.len() > 1) else {
         return;
     };
-    rows.sort_by_key(|&row| keys[row as usize]);
+    if !rows.is_sorted_by_key(|&row| keys[row as usize]) {
+        rows.sort_by_cached_key(|&row| keys[row as usize]);
+    }
     for ties in rows.chunk_by_mut(|&left, &right| keys[left as usize] == keys[right as usize]) {
         sort_rows(ties, later_columns);
     }

@@ -96,9 +96,22 @@ pub(crate) fn read_offsets(reader: &mut BitReader<'_>, count: usize) -> Vec<i64>
                 reader.read_unary() << low_bit_count | reader.read_bits(low_bit_count)
             })
         }
-        _ => (0..count)
-            .map(|_| reader.read_gamma() << low_bit_count | reader.read_bits(low_bit_count))
-            .collect(),
+        _ => {
+            let decode_word = |word: u64| {
+                let high_count = word.trailing_zeros().min(63);
+                let stored_count = high_count.saturating_sub(1);
+                let bits = word >> high_count >> 1;
+                let high_bits = (1 << high_count >> 1) | bits & ((1 << stored_count) - 1);
+                let low_bits = (bits >> stored_count) & ((1 << low_bit_count) - 1);
+                (
+                    high_bits << low_bit_count | low_bits,
+                    high_count + 1 + stored_count + low_bit_count,
+                )
+            };
+            reader.read_codes(count, decode_word, |reader| {
+                reader.read_gamma() << low_bit_count | reader.read_bits(low_bit_count)
+            })
+        }
     };
     offsets
         .into_iter()

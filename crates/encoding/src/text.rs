@@ -4,9 +4,10 @@
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 
 use cutwise_types::simd::{map_slice, test_any};
-use cutwise_types::{ColumnData, Result, Text};
+use cutwise_types::{ColumnData, Result, Text, compare_texts};
 
 use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
 use crate::integers::{read_integers, write_collected, write_integers};
@@ -27,19 +28,45 @@ thread_local! {
 /// A string that is `stem`, followed by `number` padded with zeros to `padded_width`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct NumberedText<'a> {
-    stem: &'a str,
+    stem: StemText<'a>,
     /// -1 if the string does not end in a digit.
     number: i64,
     /// Zero if the number has no leading zero.
     padded_width: usize,
 }
 
+/// Compares as `str` does, without calling `memcmp` for a short stem.
+#[derive(Clone, Copy, Eq)]
+struct StemText<'a>(&'a str);
+
+impl Ord for StemText<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_texts(self.0, other.0)
+    }
+}
+
+impl PartialOrd for StemText<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for StemText<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+#[inline]
 pub(crate) fn split_number(text: &str) -> NumberedText<'_> {
     let digit_count =
         text.bytes().rev().take(MAX_DIGIT_COUNT).take_while(u8::is_ascii_digit).count();
     let (stem, digits) = text.split_at(text.len() - digit_count);
     let padded_width = if digit_count > 1 && digits.starts_with('0') { digit_count } else { 0 };
-    NumberedText { stem, number: digits.parse().unwrap_or(-1), padded_width }
+    let digits = digits.bytes().map(|digit| i64::from(digit - b'0'));
+    let number = digits.reduce(|number, digit| 10 * number + digit).unwrap_or(-1);
+    NumberedText { stem: StemText(stem), number, padded_width }
 }
 
 /// Returns the distinct strings by stem and then number, and each row's index into them.
@@ -56,11 +83,11 @@ pub(crate) fn write_texts(writer: &mut BitWriter, dictionary: &[Text], codes: &[
     writer.write_flag(has_numbers);
     if has_numbers {
         writer.write_length(stem_runs.len());
-        write_front_coded(writer, stem_runs.iter().map(|run| run[0].stem));
+        write_front_coded(writer, stem_runs.iter().map(|run| run[0].stem.0));
         write_collected(writer, stem_runs.iter().map(|run| run.len() as i64));
         write_collected(writer, numbered.iter().map(|text| text.number));
         write_collected(writer, numbered.iter().map(|text| text.padded_width as i64));
-        writer.charge_values(numbered.iter().map(|text| text.stem.len()).sum());
+        writer.charge_values(numbered.iter().map(|text| text.stem.0.len()).sum());
     } else {
         write_front_coded(writer, texts.iter().map(Text::as_ref));
     }

@@ -24,9 +24,9 @@ impl<'a> ColumnReader<'a> {
     pub(crate) fn new(segment: &'a Segment, layout: &'a ColumnLayout) -> Result<Self> {
         let mut dictionary = layout.cached_dictionary.get().cloned();
         if dictionary.is_none()
-            && let Some(stored) = StoredDictionary::read(&layout.format, segment)?
+            && let Some(stored) = StoredDictionary::read(layout, segment)?
         {
-            dictionary = Some(stored.decode_with_caches(layout)?);
+            dictionary = Some(stored.decode_with_caches()?);
         }
         Ok(Self { segment, layout, dictionary })
     }
@@ -37,7 +37,7 @@ impl<'a> ColumnReader<'a> {
         scan: &mut ScanDictionary,
     ) -> Result<Self> {
         if layout.sketch.estimate_count() >= MIN_COMMON_ENTRY_COUNT
-            && let Some(stored) = StoredDictionary::read(&layout.format, segment)?
+            && let Some(stored) = StoredDictionary::read(layout, segment)?
         {
             let id = DictionaryId::Stored(stored.hash);
             let dictionary = scan.get_or_decode(id, |scan| stored.decode_for_scan(scan))?;
@@ -66,7 +66,7 @@ impl<'a> ColumnReader<'a> {
             Some(scan.get_or_decode(DictionaryId::Range(range.clone()), |_| {
                 translate(ColumnData::Integer(range.collect()), first_index)
             })?)
-        } else if let Some(stored) = StoredDictionary::read(&layout.format, segment)? {
+        } else if let Some(stored) = StoredDictionary::read(layout, segment)? {
             Some(scan.get_or_decode(DictionaryId::Stored(stored.hash), |scan| {
                 translate(list_entries(&layout.format, stored.decode_for_scan(scan)?)?, 0)
             })?)

@@ -14,8 +14,11 @@ use crate::{ScanDictionary, Segment};
 
 /// A larger dictionary does not stay with its segment, so that open segments hold little memory.
 const MAX_CACHED_DICTIONARY_BYTES: usize = 512 << 10;
+/// The texts of a larger dictionary hardly repeat, so common codes would cost more than they save.
+const MAX_MERGED_ENTRY_COUNT: u64 = 1 << 18;
 
 pub(crate) struct StoredDictionary<'a> {
+    layout: &'a ColumnLayout,
     bytes: &'a [u8],
     is_text: bool,
     /// Covers `bytes` and `is_text`.
@@ -23,28 +26,34 @@ pub(crate) struct StoredDictionary<'a> {
 }
 
 impl<'a> StoredDictionary<'a> {
-    /// Returns `None` if `format` has no dictionary.
-    pub fn read(format: &ColumnFormat, segment: &'a Segment) -> Result<Option<Self>> {
-        let (bytes, is_text) = match format {
+    /// Returns `None` if the column has no dictionary.
+    pub fn read(layout: &'a ColumnLayout, segment: &'a Segment) -> Result<Option<Self>> {
+        let (bytes, is_text) = match &layout.format {
             ColumnFormat::IntegerDictionary(_, extent) => (extent.read(segment)?, false),
             ColumnFormat::TextDictionary(extent) => (extent.read(segment)?, true),
             ColumnFormat::Direct(_) | ColumnFormat::Batches => return Ok(None),
         };
-        Ok(Some(Self { bytes, is_text, hash: xxh3_128_with_seed(bytes, is_text.into()) }))
+        Ok(Some(Self { layout, bytes, is_text, hash: xxh3_128_with_seed(bytes, is_text.into()) }))
     }
 
     pub fn decode_for_scan(&self, scan: &mut ScanDictionary) -> Result<Dictionary> {
-        if self.is_text { scan.merge_texts(self.bytes) } else { Ok(self.decode_entries()?.0) }
+        if !self.is_text {
+            return Ok(self.decode_entries()?.0);
+        }
+        if self.layout.sketch.estimate_count() <= MAX_MERGED_ENTRY_COUNT {
+            return scan.merge_texts(self.bytes);
+        }
+        let (texts, codes) = decode_texts(self.bytes)?;
+        Ok(Dictionary::CommonTexts { texts, codes: Arc::new(codes) })
     }
 
-    /// `layout` is that of the dictionary's column.
-    pub fn decode_with_caches(&self, layout: &ColumnLayout) -> Result<Dictionary> {
+    pub fn decode_with_caches(&self) -> Result<Dictionary> {
         if let Some(dictionary) = find_dictionary(self.hash) {
             return Ok(dictionary);
         }
         let (dictionary, byte_count) = self.decode_entries()?;
         if byte_count <= MAX_CACHED_DICTIONARY_BYTES {
-            return Ok(layout.cached_dictionary.get_or_init(|| dictionary).clone());
+            return Ok(self.layout.cached_dictionary.get_or_init(|| dictionary).clone());
         }
         retain_dictionary(self.hash, &dictionary, byte_count);
         Ok(dictionary)
@@ -58,12 +67,18 @@ impl<'a> StoredDictionary<'a> {
             return Ok((Dictionary::Integers(Arc::new(entries)), byte_count));
         }
         let texts = share_dictionary(self.bytes, |bytes| {
-            let ColumnData::Text { dictionary, codes } = decode_single_column(bytes)?.data else {
-                return Err(create_format_error());
-            };
+            let (dictionary, codes) = decode_texts(bytes)?;
             Ok(codes.iter().map(|&code| dictionary[code as usize].clone()).collect())
         })?;
         let byte_count = texts.iter().map(Text::estimate_bytes).sum();
         Ok((Dictionary::Texts(texts), byte_count))
+    }
+}
+
+/// Entry `i` is `texts[codes[i]]`.
+fn decode_texts(bytes: &[u8]) -> Result<(Arc<Vec<Text>>, Vec<u32>)> {
+    match decode_single_column(bytes)?.data {
+        ColumnData::Text { dictionary, codes } => Ok((dictionary, codes)),
+        _ => Err(create_format_error()),
     }
 }

@@ -79,6 +79,14 @@ impl InlineText {
     }
 }
 
+/// Returns a different integer for each text of up to 15 bytes.
+#[inline(always)]
+pub(crate) fn pack_short_text(text: &str) -> Option<u128> {
+    let words = InlineText::new(text).filter(|_| text.len() < 16)?;
+    let high_word = u64::from_le(words.1) | (text.len() as u64) << 56;
+    Some(u128::from(u64::from_le(words.0)) | u128::from(high_word) << 64)
+}
+
 /// Returns the `WIDTH` bytes from `start` on as a little-endian integer.
 #[inline(always)]
 fn read_word<const WIDTH: usize>(bytes: &[u8], start: usize) -> u64 {

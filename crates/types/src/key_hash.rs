@@ -4,9 +4,8 @@
 //! table of them is therefore an array, and a set a bitmap, as for integer keys. A hash table must
 //! mix the bits itself.
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::hash_text;
+use crate::inline_text::pack_short_text;
+use crate::{combine_hashes, hash_text};
 
 /// Earlier digits count as part of the stem.
 pub const MAX_KEY_DIGIT_COUNT: usize = 8;
@@ -17,6 +16,13 @@ const LOW_BITS: u64 = 0x0101_0101_0101_0101;
 
 #[inline]
 pub fn hash_key_text(text: &str) -> u64 {
+    hash_with_stem(text).0
+}
+
+/// Returns [`hash_key_text`], and an identifier of the stem if it is short. Different texts with the
+/// same stem have different hashes.
+#[inline(always)]
+pub fn hash_with_stem(text: &str) -> (u64, Option<u128>) {
     let bytes = text.as_bytes();
     let last_word = match bytes.last_chunk() {
         Some(&word) => u64::from_le_bytes(word),
@@ -31,7 +37,8 @@ pub fn hash_key_text(text: &str) -> u64 {
     let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
     let quadruples = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
     let number = (quadruples * 10_000 + (quadruples >> 32)) & 0xffff_ffff;
-    StemHash(xxh3_64(&bytes[..bytes.len() - digit_count])).add_number(number, digit_count)
+    let stem = &text[..text.len() - digit_count];
+    (StemHash::new(stem).add_number(number, digit_count), pack_short_text(stem))
 }
 
 /// Computes [`hash_key_text`] without formatting the text.
@@ -39,9 +46,13 @@ pub fn hash_key_text(text: &str) -> u64 {
 pub struct StemHash(u64);
 
 impl StemHash {
-    /// `stem` does not end in a digit.
+    /// `stem` ends in a digit only if [`MAX_KEY_DIGIT_COUNT`] digits follow it.
+    #[inline(always)]
     pub fn new(stem: &str) -> Self {
-        Self(hash_text(stem))
+        Self(match pack_short_text(stem) {
+            Some(bits) => combine_hashes(bits as u64, (bits >> 64) as u64),
+            None => hash_text(stem),
+        })
     }
 
     /// `digit_count` includes leading zeros, and is at most [`MAX_KEY_DIGIT_COUNT`].

@@ -3,29 +3,35 @@
 //! Values are looked up by their hashes and then compared, each step for a whole chunk, so that the
 //! cache misses of its rows overlap. A value whose hash belongs to another one is hashed again.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
-use cutwise_types::{Text, Value, combine_hashes, hash_key_text, hash_value};
+use cutwise_types::simd::map_slice;
+use cutwise_types::{Text, Value, combine_hashes, find_set_indexes, hash_value};
 
 use super::integer_map::IntegerMap;
+use super::text_hashes::{KeyHashes, hash_texts};
 use super::{ABSENT, Access};
+use crate::stream::CHUNK_ROW_COUNT;
 
 pub(super) struct GenericMap<T> {
     /// Outputs share it until a value is added.
     values: Arc<Vec<T>>,
     ids: IntegerMap,
     value_bytes: usize,
+    /// The stem that all values share.
+    stem: Option<u128>,
 }
 
 pub(super) trait Key: Clone {
-    fn compute_hash(&self) -> u64;
+    fn hash_keys(keys: &[&Self]) -> KeyHashes;
     fn is_equal(&self, other: &Self) -> bool;
     fn estimate_bytes(&self) -> usize;
 }
 
 impl Key for Value {
-    fn compute_hash(&self) -> u64 {
-        hash_value(self)
+    fn hash_keys(keys: &[&Self]) -> KeyHashes {
+        KeyHashes { hashes: keys.iter().map(|key| hash_value(key) as i64).collect(), stem: None }
     }
 
     fn is_equal(&self, other: &Self) -> bool {
@@ -38,8 +44,8 @@ impl Key for Value {
 }
 
 impl Key for Text {
-    fn compute_hash(&self) -> u64 {
-        hash_key_text(self)
+    fn hash_keys(keys: &[&Self]) -> KeyHashes {
+        hash_texts(keys)
     }
 
     fn is_equal(&self, other: &Self) -> bool {
@@ -53,7 +59,7 @@ impl Key for Text {
 
 impl<T> Default for GenericMap<T> {
     fn default() -> Self {
-        Self { values: Arc::default(), ids: IntegerMap::default(), value_bytes: 0 }
+        Self { values: Arc::default(), ids: IntegerMap::default(), value_bytes: 0, stem: None }
     }
 }
 
@@ -96,16 +102,22 @@ impl<T: Key> GenericMap<T> {
         collision_count: u64,
         access: Access,
     ) -> (Vec<u32>, Vec<usize>) {
-        let hashes = keys.iter().map(|key| match collision_count {
-            0 => key.compute_hash() as i64,
-            _ => combine_hashes(key.compute_hash(), collision_count) as i64,
-        });
+        let KeyHashes { mut hashes, stem } = T::hash_keys(keys);
+        if collision_count > 0 {
+            hashes
+                .iter_mut()
+                .for_each(|hash| *hash = combine_hashes(*hash as u64, collision_count) as i64);
+        }
+        if access == Access::Insert && !keys.is_empty() {
+            self.stem = stem.filter(|_| self.value_bytes == 0 || stem == self.stem);
+        }
         let ids = match access {
-            Access::Find => self.ids.find_ids(&Vec::from_iter(hashes)),
-            Access::Insert => self.ids.insert_keys(&Vec::from_iter(hashes)),
+            Access::Find => self.ids.find_ids(&hashes),
+            Access::Insert => self.ids.insert_keys(&hashes),
         };
         if self.ids.keys().len() > self.values.len() {
             let values = Arc::make_mut(&mut self.values);
+            values.reserve(self.ids.keys().len() - values.len());
             for (&key, &id) in keys.iter().zip(&ids) {
                 if id as usize == values.len() {
                     self.value_bytes += key.estimate_bytes();
@@ -113,10 +125,19 @@ impl<T: Key> GenericMap<T> {
                 }
             }
         }
-        let values = self.values.as_slice();
-        let is_collision =
-            |&row: &usize| ids[row] != ABSENT && !keys[row].is_equal(&values[ids[row] as usize]);
-        let colliding_rows = (0..keys.len()).filter(is_collision).collect();
+        if stem.is_some() && stem == self.stem {
+            return (ids, Vec::new());
+        }
+        let (values, mut colliding_rows) = (self.values.as_slice(), Vec::new());
+        for (start, ids) in (0..).step_by(CHUNK_ROW_COUNT).zip(ids.chunks(CHUNK_ROW_COUNT)) {
+            let rows = find_set_indexes(&map_slice(ids, |id| id != ABSENT));
+            let pairs =
+                rows.iter().map(|&row| (start + row as usize, &values[ids[row as usize] as usize]));
+            // This loop is short enough for its cache misses to overlap.
+            black_box(pairs.clone().map(|(_, value)| value.estimate_bytes()).sum::<usize>());
+            let collisions = pairs.filter(|&(row, value)| !keys[row].is_equal(value));
+            colliding_rows.extend(collisions.map(|(row, _)| row));
+        }
         (ids, colliding_rows)
     }
 }
@@ -126,8 +147,8 @@ mod tests {
     use super::*;
 
     impl Key for i64 {
-        fn compute_hash(&self) -> u64 {
-            *self as u64 % 2
+        fn hash_keys(keys: &[&Self]) -> KeyHashes {
+            KeyHashes { hashes: keys.iter().map(|&key| key % 2).collect(), stem: None }
         }
 
         fn is_equal(&self, other: &Self) -> bool {

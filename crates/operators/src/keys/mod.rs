@@ -9,18 +9,21 @@ mod generic_map;
 mod integer_map;
 mod packer;
 mod pair_map;
+mod text_hashes;
 mod text_map;
 mod value_map;
+mod value_set;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use cutwise_types::simd::test_any;
 use cutwise_types::{Batch, Column, ColumnData, NULL_INDEX, Result, Value};
-pub(crate) use filter::{HashFilter, ValueSet};
+pub(crate) use filter::HashFilter;
 pub(crate) use packer::KeyPacker;
 use pair_map::PairMap;
 pub(crate) use value_map::ValueMap;
+pub(crate) use value_set::ValueSet;
 
 use crate::{MemoryBudget, Reservation};
 
