@@ -166,8 +166,11 @@ fn run_operator(
             stream_sort(inputs[0], keys, get_output_rows(*offset, *limit), context, sink)
         }
         Plan::UnionAll { .. } => {
-            for input in inputs {
-                try_continue!(input.stream_batches(context, &[], sink));
+            for (input, child) in inputs.iter().zip(plan.list_children()) {
+                let sources = child.get_fields().into_iter().map(|field| field.to_expr());
+                let columns = Vec::from_iter(plan.get_column_ids().into_iter().zip(sources));
+                let filters = translate_filters(filters, &columns);
+                try_continue!(input.stream_batches(context, &filters, sink));
             }
             Ok(Flow::Continue(()))
         }

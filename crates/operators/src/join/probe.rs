@@ -1,5 +1,6 @@
 //! Matches the probe rows of a join with its build rows, and builds the output.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,9 @@ use crate::LocalContext;
 use crate::keys::ABSENT;
 use crate::relation::take_indexes;
 use crate::stream::{CHUNK_ROW_COUNT, Flow, Sink, emit_chunks, try_continue};
+
+/// A longer list of candidates repays the calls that copy it at once.
+const MAX_PUSHED_CANDIDATE_COUNT: usize = 8;
 
 pub(super) struct Prober<'a> {
     join: &'a Join,
@@ -247,11 +251,11 @@ impl<'a> Prober<'a> {
         sink: &mut Sink<'_>,
     ) -> Result<Flow> {
         for build_row in build_rows {
-            pairs.probe_rows.push(probe_row);
-            pairs.build_rows.push(build_row);
             if pairs.build_rows.len() == CHUNK_ROW_COUNT {
                 try_continue!(self.match_pairs(chunk, std::mem::take(pairs), sink));
             }
+            pairs.probe_rows.push(probe_row);
+            pairs.build_rows.push(build_row);
         }
         Ok(Flow::Continue(()))
     }
@@ -267,8 +271,16 @@ impl<'a> Prober<'a> {
         let skips_matched =
             self.build_side == Side::Left && !self.join.kind.outputs_right_columns();
         let mut pairs = Pairs::default();
-        for &probe_row in probe_rows {
-            for candidates in get_candidates(probe_row).chunks(CHUNK_ROW_COUNT) {
+        // These two loops are short enough for their cache misses to overlap.
+        let lists = Vec::from_iter(probe_rows.iter().map(|&row| get_candidates(row)));
+        black_box(lists.iter().fold(0, |bits, list| bits | list.first().unwrap_or(&0)));
+        for (&probe_row, list) in probe_rows.iter().zip(lists) {
+            if list.len() <= MAX_PUSHED_CANDIDATE_COUNT && !skips_matched {
+                let build_rows = list.iter().copied();
+                try_continue!(self.add_pairs(chunk, probe_row, build_rows, &mut pairs, sink));
+                continue;
+            }
+            for candidates in list.chunks(CHUNK_ROW_COUNT) {
                 if pairs.build_rows.len() + candidates.len() > CHUNK_ROW_COUNT {
                     try_continue!(self.match_pairs(chunk, std::mem::take(&mut pairs), sink));
                 }
