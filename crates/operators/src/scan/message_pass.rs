@@ -1,26 +1,28 @@
 //! The fused message pass: a scan finds a message's row by one key, and aggregates by another.
 //!
-//! Both keys are translated once for each segment's dictionary, so a row costs three or four array
+//! Both keys are translated once for each distinct dictionary, so a row costs two or three array
 //! accesses whatever their types. The ordinary accumulators evaluate the calls, so every semiring is
 //! covered. journal/message-pass.md has the measurements.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cutwise_algebra::{Aggregate, JoinKey, JoinKind, Plan};
+use cutwise_algebra::{Aggregate, JoinKind, Plan};
 use cutwise_encoding::IntegerMapping;
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_segment::{DistinctSketch, Part};
 use cutwise_types::simd::{find_min_max, map_slice};
 use cutwise_types::{Batch, Column, Result, find_set_indexes};
 
-use super::key_encoder::{FIRST_ENCODED_COLUMN, KeyEncoder};
+use super::dense_key::DenseKey;
+use super::key_encoder::{KeyEncoder, StoredKey};
 use super::part_scanner::{PartScan, ScanState, get_segment};
 use super::{ROW_ID_COLUMN, ScanPipeline, list_columns};
 use crate::aggregate::{CallState, aggregate_rows};
 use crate::execute::stream_batches;
-use crate::keys::{ABSENT, Access, ValueMap, contains_absent};
-use crate::relation::evaluate_all;
+use crate::keys::{ABSENT, contains_absent};
+use crate::relation::{evaluate_all, take_indexes};
 use crate::runtime_filter::find_source_column;
 use crate::stream::{Flow, Input, Sink, emit_batch};
 use crate::{LocalContext, Relation, execute_local};
@@ -38,9 +40,9 @@ pub(crate) struct MessagePass<'a> {
     aggregate: &'a Aggregate,
     pipeline: ScanPipeline<'a>,
     message: &'a Plan,
-    message_key: &'a Expr,
-    /// The stored columns of the join key and of the group key.
-    key_columns: [ColumnId; 2],
+    message_keys: Vec<&'a Expr>,
+    /// The join key and the group key.
+    keys: [StoredKey; 2],
     key_counts: [usize; 2],
     context: &'a LocalContext,
 }
@@ -48,35 +50,34 @@ pub(crate) struct MessagePass<'a> {
 impl<'a> MessagePass<'a> {
     /// Returns `None` unless `aggregate` groups the join of a scan and a message of a bounded size.
     pub fn from_aggregate(aggregate: &'a Aggregate, context: &'a LocalContext) -> Option<Self> {
-        let (Plan::Join(join), [(_, group_key)]) = (&aggregate.input, &aggregate.group_by[..])
-        else {
-            return None;
-        };
-        let [JoinKey { left, right, nulls_equal: false }] = &join.keys[..] else { return None };
+        let Plan::Join(join) = &aggregate.input else { return None };
         let side_count = match join.kind {
             _ if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) => 0,
+            _ if join.keys.iter().any(|key| key.nulls_equal) => 0,
             JoinKind::Inner if join.residual.is_none() => 2,
             JoinKind::Semi if join.residual.is_none() => 1,
             _ => 0,
         };
-        let sides = [(&join.left, left), (&join.right, right)];
+        let (left, right): (Vec<_>, Vec<_>) =
+            join.keys.iter().map(|key| (&key.left, &key.right)).unzip();
+        let sides = [(&join.left, &left), (&join.right, &right)];
         let max_key_count = context.resources.limits.table_key_count;
         (0..side_count).find_map(|side| {
-            let ((scan, scan_key), (message, message_key)) = (sides[side], sides[1 - side]);
+            let ((scan, scan_keys), (message, message_keys)) = (sides[side], sides[1 - side]);
             let pipeline = ScanPipeline::from_plan(scan, context)?;
-            let (group_column, group_count) = describe_key(&pipeline, group_key, context)?;
-            let (join_column, key_count) = describe_key(&pipeline, scan_key, context)?;
+            let (group_key, group_count) =
+                describe_key(&pipeline, &list_group_keys(aggregate), context)?;
+            let (join_key, key_count) = describe_key(&pipeline, scan_keys, context)?;
             let is_suitable = (max_key_count / MIN_TABLE_FRACTION..max_key_count)
                 .contains(&key_count.max(group_count))
                 && bound_row_count(message, context)? < max_key_count;
-            let (key_columns, key_counts) = ([join_column, group_column], [key_count, group_count]);
-            is_suitable.then_some(Self {
+            is_suitable.then(|| Self {
                 aggregate,
                 pipeline,
                 message,
-                message_key,
-                key_columns,
-                key_counts,
+                message_keys: message_keys.clone(),
+                keys: [join_key, group_key],
+                key_counts: [key_count, group_count],
                 context,
             })
         })
@@ -98,48 +99,36 @@ impl<'a> MessagePass<'a> {
             return Ok(None);
         }
         let message = execute_local(self.message, context)?;
-        let (mut keys, message_columns) = (ValueMap::default(), message.get_column_ids());
-        let values = evaluate_all([self.message_key], &message_columns, &message.batch)?;
-        let ids = keys.map_values(&values.columns[0], Access::Insert);
-        if keys.len() < ids.len() || MAX_SELECTIVITY_RATIO * ids.len() < key_count {
-            drop((keys, reservation));
-            return self.run_hash_join(&message, sink).map(Some);
-        }
-        let mut rows_by_id = vec![0; ids.len()];
-        (0..).zip(ids).for_each(|(row, id)| rows_by_id[id as usize] = row);
-
+        let message_columns = message.get_column_ids();
         let calls = self.aggregate.calls.iter().map(|(_, call)| call);
         let input_ids = list_columns(calls.clone().flat_map(|call| call.list_expressions()));
         let outputs = self.pipeline.outputs.iter().filter(|(id, _)| input_ids.contains(id));
         let weight_indexes = Vec::from_iter(
             (0..message_columns.len()).filter(|&index| input_ids.contains(&message_columns[index])),
         );
-        let weights = message.batch.select_columns(&weight_indexes).take(&rows_by_id);
+        let weights = message.batch.select_columns(&weight_indexes);
         let weight_ids = weight_indexes.iter().map(|&index| message_columns[index]);
         let columns = Vec::from_iter(outputs.clone().map(|(id, _)| *id).chain(weight_ids));
         let outputs = outputs.map(|(_, expr)| expr);
-        let mut scanned_columns =
-            vec![ColumnId(FIRST_ENCODED_COLUMN), ColumnId(FIRST_ENCODED_COLUMN + 1)];
-        scanned_columns.extend(list_columns(outputs.clone()));
 
-        let [join_column, group_column] = self.key_columns;
+        let [join_key, group_key] = self.keys.clone();
         let (narrow_weight, offsets) = NarrowWeight::encode(&weights).unzip();
-        let encoders = [
-            KeyEncoder {
-                column: join_column,
-                keys,
-                access: Access::Find,
-                outputs: offsets.unwrap_or_default(),
-            }
-            .into(),
-            KeyEncoder {
-                column: group_column,
-                keys: ValueMap::default(),
-                access: Access::Insert,
-                outputs: Vec::new(),
-            }
-            .into(),
-        ];
+        let row_outputs = offsets.unwrap_or_else(|| (0..message.row_count() as u32).collect());
+        let message_keys =
+            evaluate_all(self.message_keys.iter().copied(), &message_columns, &message.batch)?;
+        let Some(join_encoder) = (MAX_SELECTIVITY_RATIO * message.row_count() >= key_count)
+            .then(|| KeyEncoder::for_message(join_key, &message_keys, row_outputs))
+            .flatten()
+        else {
+            drop(reservation);
+            return self.run_hash_join(&message, sink).map(Some);
+        };
+        let group_encoder = KeyEncoder::for_groups(group_key);
+        let mut scanned_columns = join_encoder.list_scanned_columns(0);
+        let first_group_column = scanned_columns.len();
+        scanned_columns.extend(group_encoder.list_scanned_columns(1));
+        scanned_columns.extend(list_columns(outputs.clone()));
+        let encoders = [join_encoder, group_encoder].map(RefCell::new);
         let mut scan_state = ScanState::new(&encoders);
         let mut states = Vec::from_iter(calls.map(|call| CallState::new(call, true, context)));
         let mut groups = GroupSet::default();
@@ -150,15 +139,17 @@ impl<'a> MessagePass<'a> {
         let mut parts = Vec::from_iter(parts.iter().rev());
         parts.sort_by_key(|part| Reverse(part.row_count()));
         let _ = scan.stream_with_state(parts, &mut scan_state, &mut |mut chunk| {
-            let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns[0]);
+            let mut message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns);
+            chunk.columns.drain(..first_group_column);
             if contains_absent(&message_rows) {
-                chunk = chunk.filter(&map_slice(&message_rows, |row| row != ABSENT));
-                message_rows = encoders[0].borrow_mut().list_ids(&chunk.columns[0]);
+                let rows = find_set_indexes(&map_slice(&message_rows, |row| row != ABSENT));
+                (chunk, message_rows) = (chunk.take(&rows), take_indexes(&message_rows, &rows));
             }
-            let group_ids = encoders[1].borrow_mut().list_ids(&chunk.columns[1]);
-            let group_count = encoders[1].borrow().keys.len();
+            let group_ids = encoders[1].borrow_mut().list_ids(&chunk.columns);
+            let group_count = encoders[1].borrow().count_ids();
             groups.insert_ids(&group_ids, group_count);
-            let mut inputs = evaluate_all(outputs.clone(), &scanned_columns, &chunk)?;
+            let mut inputs =
+                evaluate_all(outputs.clone(), &scanned_columns[first_group_column..], &chunk)?;
             match &narrow_weight {
                 Some(weight) => inputs.columns.push(weight.decode(&message_rows)),
                 None => inputs.columns.extend(weights.take(&message_rows).columns),
@@ -172,10 +163,10 @@ impl<'a> MessagePass<'a> {
                 .map(Flow::Continue)
         })?;
 
-        let (keys, ids) = (&encoders[1].borrow().keys, find_set_indexes(&groups.is_present));
-        let mut output = vec![Arc::new(keys.take_values(&ids))];
+        let (keys, ids) = (encoders[1].borrow(), find_set_indexes(&groups.is_present));
+        let mut output = keys.build_keys(&ids);
         for state in states {
-            output.push(Arc::new(state.finish(keys.len())?.take(&ids)));
+            output.push(Arc::new(state.finish(keys.count_ids())?.take(&ids)));
         }
         emit_batch(Batch::new(output, ids.len()), sink).map(Some)
     }
@@ -246,25 +237,39 @@ impl GroupSet {
     }
 }
 
-/// Returns the stored column of an integer or text `key`, and about how many values it has.
+fn list_group_keys(aggregate: &Aggregate) -> Vec<&Expr> {
+    aggregate.group_by.iter().map(|(_, key)| key).collect()
+}
+
+/// Returns the stored form of `keys`, which are one text or any number of integers, and about how
+/// many ids it has.
 fn describe_key(
     pipeline: &ScanPipeline<'_>,
-    key: &Expr,
+    keys: &[&Expr],
     context: &LocalContext,
-) -> Option<(ColumnId, usize)> {
-    let id = find_source_column(key)?;
-    let (_, output) = pipeline.outputs.iter().find(|output| output.0 == id)?;
-    let column = find_source_column(output).filter(|&column| {
-        column != ROW_ID_COLUMN && (key.get_type().is_integer() || key.get_type().is_text())
-    })?;
+) -> Option<(StoredKey, usize)> {
+    let find_stored_column = |key: &&Expr| {
+        let id = find_source_column(key)?;
+        let (_, output) = pipeline.outputs.iter().find(|output| output.0 == id)?;
+        let is_supported =
+            key.get_type().is_integer() || key.get_type().is_text() && keys.len() == 1;
+        find_source_column(output).filter(|&column| is_supported && column != ROW_ID_COLUMN)
+    };
+    let columns: Vec<ColumnId> = keys.iter().map(find_stored_column).collect::<Option<_>>()?;
+    let (column, parts) = (*columns.first()?, pipeline.get_parts(context).ok()?);
+    if columns.len() > 1 {
+        let key = DenseKey::new(&columns, parts)?;
+        let id_count = key.count_ids();
+        return Some((StoredKey::Composite(key), id_count));
+    }
     let (mut sketch, mut other_count) = (DistinctSketch::default(), 0);
-    for part in pipeline.get_parts(context).ok()? {
+    for part in parts {
         match get_segment(part).and_then(|segment| segment.get_sketch(column.0 as usize)) {
             Some(segment_sketch) => sketch.merge(segment_sketch),
             None => other_count += part.row_count(),
         }
     }
-    Some((column, sketch.estimate_count() as usize + other_count))
+    Some((StoredKey::Single(column), sketch.estimate_count() as usize + other_count))
 }
 
 /// Returns about the most rows that `plan` can have, if that is known before it runs.
@@ -275,13 +280,13 @@ fn bound_row_count(plan: &Plan, context: &LocalContext) -> Option<usize> {
         Plan::Scan(scan) => Some(context.tables.get(&scan.table)?.count_live_rows() as usize),
         Plan::Filter { input, .. } | Plan::Project { input, .. } => bound_row_count(input, context),
         Plan::Aggregate(aggregate) => {
-            let [(_, key)] = &aggregate.group_by[..] else { return None };
+            let keys = list_group_keys(aggregate);
             let inputs = match &aggregate.input {
                 Plan::Join(join) => [&join.left, &join.right],
                 input => [input; 2],
             };
             inputs.into_iter().find_map(|input| {
-                Some(describe_key(&ScanPipeline::from_plan(input, context)?, key, context)?.1)
+                Some(describe_key(&ScanPipeline::from_plan(input, context)?, &keys, context)?.1)
             })
         }
         _ => None,

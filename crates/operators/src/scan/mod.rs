@@ -4,6 +4,7 @@
 //! So equal computations of different queries have equal expressions, and can share partials.
 
 mod cache;
+mod dense_key;
 mod key_encoder;
 mod key_lookup;
 mod message_pass;

@@ -299,7 +299,8 @@ impl<'a, 's> BlockReader<'a, 's> {
     /// Decodes a column of the current block, once. The first call decides whether it `is_lazy`.
     fn decode_block(&mut self, id: ColumnId, is_lazy: bool) -> Result<Block> {
         let encoder = self.state.get_encoder(id);
-        let stored_id = encoder.map_or(id, |encoder| encoder.borrow().column);
+        let stored_id =
+            encoder.and_then(|encoder| encoder.borrow().get_encoded_column()).unwrap_or(id);
         let index = match self.columns.iter().position(|column| column.id == id) {
             Some(index) => index,
             None => {
