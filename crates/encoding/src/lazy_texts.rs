@@ -6,8 +6,9 @@ use cutwise_types::{Column, ColumnData, NULL_INDEX, Result, Text, hash_key_text}
 
 use crate::bits::create_malformed_error;
 use crate::column::{TEXT_TAG, read_null_flags};
+use crate::front_coded::FrontCodedTexts;
 use crate::numbered_texts::{NumberedTexts, Stem};
-use crate::text::{read_indexes, visit_front_coded};
+use crate::text::read_indexes;
 use crate::{VALUES_PER_COLUMN, start_reading};
 
 pub struct LazyTexts {
@@ -18,7 +19,22 @@ pub struct LazyTexts {
 
 enum Entries {
     Numbered(NumberedTexts),
+    Inline(Vec<Text>),
     Concatenated(String, Vec<Range<usize>>),
+}
+
+impl Entries {
+    fn from_front_coded(entries: &FrontCodedTexts) -> Result<Self> {
+        if let Some(texts) = entries.build_inline_texts() {
+            return Ok(Self::Inline(texts));
+        }
+        let (mut texts, mut ranges) = (String::new(), Vec::new());
+        entries.visit_texts(|text| {
+            ranges.push(texts.len()..texts.len() + text.len());
+            texts.push_str(text);
+        })?;
+        Ok(Self::Concatenated(texts, ranges))
+    }
 }
 
 impl LazyTexts {
@@ -38,12 +54,10 @@ impl LazyTexts {
             let texts = NumberedTexts::read(&mut reader, entry_count)?;
             (texts.count_entries(), Entries::Numbered(texts))
         } else {
-            let (mut texts, mut ranges) = (String::new(), Vec::new());
-            visit_front_coded(&mut reader, entry_count, |text| {
-                ranges.push(texts.len()..texts.len() + text.len());
-                texts.push_str(text);
-            })?;
-            (ranges.len(), Entries::Concatenated(texts, ranges))
+            (
+                entry_count,
+                Entries::from_front_coded(&FrontCodedTexts::read(&mut reader, entry_count)?)?,
+            )
         };
         let mut codes = read_indexes(&mut reader, value_count, entry_count)?;
         if let Some(indexes) = value_indexes {
@@ -64,6 +78,9 @@ impl LazyTexts {
             Entries::Numbered(texts) => {
                 let hashes = texts.map_entries(Stem::hash_text);
                 codes.map(|code| hashes.get(code).copied().unwrap_or(0)).collect()
+            }
+            Entries::Inline(texts) => {
+                codes.map(|code| texts.get(code).map_or(0, |text| hash_key_text(text))).collect()
             }
             Entries::Concatenated(texts, ranges) => {
                 let hash_range = |range: &Range<usize>| hash_key_text(&texts[range.clone()]);
@@ -92,6 +109,7 @@ impl LazyTexts {
     fn build_text(&self, code: usize) -> Text {
         match &self.entries {
             Entries::Numbered(texts) => texts.build_text(code),
+            Entries::Inline(texts) => texts[code].clone(),
             Entries::Concatenated(texts, ranges) => texts[ranges[code].clone()].into(),
         }
     }
@@ -106,11 +124,12 @@ mod tests {
 
     #[test]
     fn selected_rows_equal_those_of_the_whole_column() {
-        let formats: [fn(u64) -> String; 4] = [
+        let formats: [fn(u64) -> String; 5] = [
             |key| format!("m{:01$}", key.pow(4), key as usize % 12),
             |key| format!("the_meter_of_substation_{key}"),
             |key| format!("{}é{:03}", key % 3, key / 3),
             |key| format!("{:x}", mix_bits(key)),
+            |key| format!("é{:x}", mix_bits(key)),
         ];
         for (format_key, null_limit) in formats.into_iter().flat_map(|f| [(f, 0), (f, 30)]) {
             let keys = (0..300).map(|row| mix_bits(row) % 200);

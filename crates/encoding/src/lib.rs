@@ -6,6 +6,7 @@
 
 mod bits;
 mod column;
+mod front_coded;
 mod generic;
 mod integers;
 mod lazy_texts;

@@ -7,8 +7,9 @@ use cutwise_types::{
 };
 
 use crate::bits::BitReader;
+use crate::front_coded::FrontCodedTexts;
 use crate::integers::read_integers;
-use crate::text::{MAX_DIGIT_COUNT, read_front_coded};
+use crate::text::MAX_DIGIT_COUNT;
 
 pub(crate) struct NumberedTexts {
     stems: Vec<Stem>,
@@ -27,7 +28,7 @@ pub(crate) struct Stem {
 impl NumberedTexts {
     pub fn read(reader: &mut BitReader<'_>, count: usize) -> Result<Self> {
         let stem_count = reader.read_length();
-        let texts = read_front_coded(reader, stem_count)?;
+        let texts = FrontCodedTexts::read(reader, stem_count)?.build_texts()?;
         let run_lengths = read_integers(reader, stem_count)?;
         let (numbers, padded_widths) =
             (read_integers(reader, count)?, read_integers(reader, count)?);

@@ -3,27 +3,19 @@
 //! Identifiers such as `meter_004217` are split into a stem and a number, so they cost what
 //! integer keys do. Other strings are front-coded, and their remaining bytes are compressed.
 
-use std::cell::RefCell;
 use std::cmp::Ordering;
 
 use cutwise_types::simd::{map_slice, test_any};
 use cutwise_types::{ColumnData, Result, Text, compare_texts};
 
-use crate::bits::{BitReader, BitWriter, create_malformed_error, narrow_integer};
+use crate::bits::{BitReader, BitWriter, create_malformed_error};
+use crate::front_coded::{FrontCodedTexts, write_front_coded};
 use crate::integers::{read_integers, write_collected, write_integers};
 use crate::mapping::sort_dictionary_by_key;
 use crate::numbered_texts::{NumberedTexts, Stem};
 
 /// Every number with this many digits fits an `i64`.
 pub(crate) const MAX_DIGIT_COUNT: usize = 18;
-/// Fewer bytes do not repay the header and the start-up time of zstd.
-const MIN_ZSTD_BYTES: usize = 160;
-const ZSTD_LEVEL: i32 = 1;
-
-thread_local! {
-    /// Creating one queries the processor, which is slow in a virtual machine.
-    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
-}
 
 /// A string that is `stem`, followed by `number` padded with zeros to `padded_width`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +91,7 @@ pub(crate) fn read_texts(reader: &mut BitReader<'_>, row_count: usize) -> Result
     let texts = if reader.read_flag() {
         NumberedTexts::read(reader, entry_count)?.map_entries(Stem::build_text)
     } else {
-        read_front_coded(reader, entry_count)?
+        FrontCodedTexts::read(reader, entry_count)?.build_texts()?
     };
     let codes = read_indexes(reader, row_count, texts.len())?;
     Ok(ColumnData::Text { dictionary: texts.into(), codes })
@@ -116,77 +108,4 @@ pub(crate) fn read_indexes(
         return Err(create_malformed_error("a dictionary index is out of range"));
     }
     Ok(map_slice(&indexes, |index| index as u32))
-}
-
-/// Writes each string as the length of the prefix that it shares with the last, and the rest.
-fn write_front_coded<'a>(writer: &mut BitWriter, texts: impl Iterator<Item = &'a str>) {
-    let (mut prefix_lengths, mut lengths, mut suffixes) = (Vec::new(), Vec::new(), Vec::new());
-    let mut previous: &[u8] = &[];
-    for text in texts.map(str::as_bytes) {
-        let prefix_length =
-            previous.iter().zip(text).take_while(|(left, right)| left == right).count();
-        prefix_lengths.push(prefix_length as i64);
-        lengths.push(text.len() as i64);
-        suffixes.extend_from_slice(&text[prefix_length..]);
-        writer.charge_values(text.len());
-        previous = text;
-    }
-    write_integers(writer, &prefix_lengths);
-    write_integers(writer, &lengths);
-    if suffixes.len() < MIN_ZSTD_BYTES {
-        return write_collected(writer, suffixes.into_iter().map(i64::from));
-    }
-    let compressed =
-        zstd::bulk::compress(&suffixes, ZSTD_LEVEL).expect("zstd compresses any bytes");
-    writer.write_length(compressed.len());
-    writer.write_bytes(&compressed);
-}
-
-pub(crate) fn read_front_coded(reader: &mut BitReader<'_>, count: usize) -> Result<Vec<Text>> {
-    let mut texts = Vec::new();
-    visit_front_coded(reader, count, |text| {
-        // `count` is validated before the first text is visited.
-        texts.reserve_exact(count - texts.len());
-        texts.push(text.into());
-    })?;
-    Ok(texts)
-}
-
-pub(crate) fn visit_front_coded(
-    reader: &mut BitReader<'_>,
-    count: usize,
-    mut visit: impl FnMut(&str),
-) -> Result<()> {
-    let create_error = || create_malformed_error("a string is malformed");
-    let prefix_lengths = read_integers(reader, count)?;
-    let mut part_lengths = Vec::with_capacity(count);
-    for (prefix_length, length) in prefix_lengths.into_iter().zip(read_integers(reader, count)?) {
-        reader.charge_values(length as usize)?;
-        let suffix_length = (length as usize).checked_sub(prefix_length as usize);
-        part_lengths.push((prefix_length as usize, suffix_length.ok_or_else(create_error)?));
-    }
-    let suffixes = read_suffixes(reader, part_lengths.iter().map(|lengths| lengths.1).sum())?;
-    let (is_ascii, mut suffixes) = (suffixes.is_ascii(), suffixes.as_slice());
-    let mut text = Vec::new();
-    for (prefix_length, suffix_length) in part_lengths {
-        text.truncate(prefix_length);
-        text.extend_from_slice(suffixes.split_off(..suffix_length).ok_or_else(create_error)?);
-        visit(match is_ascii {
-            // SAFETY: every byte of `text` is from `suffixes`, and ASCII is UTF-8.
-            true => unsafe { std::str::from_utf8_unchecked(&text) },
-            false => std::str::from_utf8(&text).map_err(|_| create_error())?,
-        });
-    }
-    Ok(())
-}
-
-fn read_suffixes(reader: &mut BitReader<'_>, byte_count: usize) -> Result<Vec<u8>> {
-    if byte_count < MIN_ZSTD_BYTES {
-        return read_integers(reader, byte_count)?.into_iter().map(narrow_integer).collect();
-    }
-    let compressed_length = reader.read_length();
-    let compressed = reader.read_bytes(compressed_length)?;
-    DECOMPRESSOR
-        .with_borrow_mut(|decompressor| decompressor.decompress(&compressed, byte_count))
-        .map_err(|error| create_malformed_error(&error.to_string()))
 }

@@ -6,13 +6,14 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use cutwise_types::{Result, Text};
+use cutwise_types::{Result, Text, compare_texts};
 use hashbrown::HashMap;
 
 use crate::bits::{BitReader, create_malformed_error};
 use crate::column::TEXT_TAG;
+use crate::front_coded::FrontCodedTexts;
 use crate::numbered_texts::NumberedTexts;
-use crate::text::{read_indexes, split_number, visit_front_coded};
+use crate::text::{read_indexes, split_number};
 use crate::{VALUES_PER_COLUMN, start_reading};
 
 /// A text has two entries if one column numbers it and another does not.
@@ -66,18 +67,22 @@ impl TextMerger {
     }
 
     fn merge_unnumbered(&mut self, reader: &mut BitReader<'_>, count: usize) -> Result<Vec<u32>> {
+        let entries = FrontCodedTexts::read(reader, count)?;
         let (mut codes, mut merge) = (Vec::with_capacity(count), Merge::new(&mut self.unnumbered));
-        visit_front_coded(reader, count, |text| {
-            let code = merge.find_next(|code| match &*self.texts[code as usize] {
-                known if known == text => Ordering::Equal,
-                known => split_number(known).cmp(&split_number(text)),
-            });
-            codes.push(
-                code.unwrap_or_else(|| {
+        let mut merge_text =
+            |text: &str| {
+                let code = merge.find_next(|code| match &*self.texts[code as usize] {
+                    known if compare_texts(known, text).is_eq() => Ordering::Equal,
+                    known => split_number(known).cmp(&split_number(text)),
+                });
+                codes.push(code.unwrap_or_else(|| {
                     merge.insert_entry(append_text(&mut self.texts, text.into()))
-                }),
-            );
-        })?;
+                }));
+            };
+        match entries.build_inline_texts() {
+            Some(texts) => texts.iter().for_each(|text| merge_text(text)),
+            None => entries.visit_texts(merge_text)?,
+        }
         merge.apply_insertions();
         Ok(codes)
     }

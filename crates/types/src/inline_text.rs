@@ -8,12 +8,12 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::num::NonZeroU64;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const MAX_INLINE_LENGTH: usize = 23;
+pub const MAX_INLINE_LENGTH: usize = 23;
 /// The reference counts of an `Arc`.
 const SHARED_HEADER_BYTES: usize = 16;
 
@@ -96,6 +96,32 @@ fn read_word<const WIDTH: usize>(bytes: &[u8], start: usize) -> u64 {
 }
 
 impl Text {
+    /// Returns the first `range.start` bytes of this inline text, followed by `source[range]`, without
+    /// a copy of variable length. Returns `None` unless the result is inline and ASCII.
+    #[inline(always)]
+    pub fn splice_ascii(
+        &self,
+        source: &[u8; MAX_INLINE_LENGTH + 1],
+        range: Range<usize>,
+    ) -> Option<Self> {
+        /// The 24 bytes from index `24 - n` on start with `n` bytes of ones.
+        static MASKS: [[u8; 24]; 2] = [[0xff; 24], [0; 24]];
+        let (Representation::Inline(text), true) =
+            (&self.0, range.start <= range.end && range.end <= MAX_INLINE_LENGTH)
+        else {
+            return None;
+        };
+        let splice_word = |word: u64, start: usize| {
+            let read_mask =
+                |length: usize| read_word::<8>(MASKS.as_flattened(), 24 - length + start);
+            let (prefix_mask, mask) = (read_mask(range.start), read_mask(range.end));
+            u64::from_le(word) & prefix_mask | read_word::<8>(source, start) & mask & !prefix_mask
+        };
+        let words = [splice_word(text.0, 0), splice_word(text.1, 8), splice_word(text.2.get(), 16)];
+        let is_ascii = (words[0] | words[1] | words[2]) & u64::from_le_bytes([0x80; 8]) == 0;
+        is_ascii.then(|| Self(Representation::Inline(InlineText::from_words(words, range.end))))
+    }
+
     /// The approximate size in memory.
     #[inline]
     pub fn estimate_bytes(&self) -> usize {

@@ -90,14 +90,20 @@ impl ExtremumAccumulator {
             (Float(extrema), Float(values)) => {
                 let identity = if direction.is_lt() { f64::NAN } else { f64::NEG_INFINITY };
                 let sign = f64::from(direction as i8);
-                let is_worse = move |old: f64, new: f64| sign * new < sign * old;
-                update.apply(extrema, values, identity, is_worse, |old, new| match compare_floats(
-                    new, old,
-                ) {
-                    Ordering::Equal if new.to_bits() == 0 => new,
-                    ordering if ordering == direction => new,
-                    _ => old,
-                });
+                let is_settled = move |old: f64, new: f64| {
+                    (sign * new < sign * old) | (new.to_bits() == old.to_bits()) & old.is_finite()
+                };
+                update.apply(
+                    extrema,
+                    values,
+                    identity,
+                    is_settled,
+                    |old, new| match compare_floats(new, old) {
+                        Ordering::Equal if new.to_bits() == 0 => new,
+                        ordering if ordering == direction => new,
+                        _ => old,
+                    },
+                );
             }
             _ => self.add_generic_values(groups, group_count, values),
         }
