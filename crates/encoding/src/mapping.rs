@@ -133,7 +133,7 @@ pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
     codes: &[u32],
     get_key: impl Fn(&'a str) -> Key,
 ) -> (Vec<Text>, Vec<i64>) {
-    let (used_codes, mut indexes) = rank_codes(codes);
+    let (used_codes, mut indexes) = list_used_codes(codes);
     let get_text = |index: usize| &dictionary[used_codes[index] as usize];
     let mut order: Vec<(Key, usize)> =
         (0..used_codes.len()).map(|index| (get_key(get_text(index)), index)).collect();
@@ -148,14 +148,18 @@ pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
     (texts, indexes)
 }
 
-/// As [`rank_integers`], with a table instead of hashing if the codes are in a narrow range.
-fn rank_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
+/// Returns the used codes, and each row's index into them. Codes from a wide range keep the order of
+/// the rows, which are often sorted already, and may repeat.
+fn list_used_codes(codes: &[u32]) -> (Vec<i64>, Vec<i64>) {
     const MAX_SPAN_PER_ROW: usize = 16;
     let mut codes = map_slice(codes, i64::from);
     let (min, max) = find_min_max(&codes).unwrap_or_default();
     let span = (max - min) as usize;
     if span > MAX_SPAN_PER_ROW * codes.len() {
-        return rank_integers(&codes, usize::MAX).expect("the distinct count is unlimited");
+        let runs = (0..).zip(codes.chunk_by(|left, right| left == right));
+        let indexes = runs.flat_map(|(index, run)| std::iter::repeat_n(index, run.len())).collect();
+        codes.dedup();
+        return (codes, indexes);
     }
     let mut is_used = vec![false; span + 1];
     codes.iter().for_each(|code| is_used[(code - min) as usize] = true);

@@ -1,6 +1,7 @@
 //! Decides predicates from zone maps.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cutwise_expression::{ColumnId, DatetimeFunction, Expr, Function, evaluate};
@@ -88,6 +89,15 @@ fn try_decide<'a>(
         (_, [Expr::Literal { value, .. }, operand]) => {
             compare(operand, function.commute_comparison()?, value)
         }
+        (_, [Expr::Column(left), Expr::Column(right)])
+            if function.is_comparison() && left.data_type == right.data_type =>
+        {
+            let (left, right) = (get_zone(left.id)?, get_zone(right.id)?);
+            let (left_range, right_range) = (left.range.as_ref()?, right.range.as_ref()?);
+            let orderings =
+                left_range.0.compare(&right_range.1)..=left_range.1.compare(&right_range.0);
+            decide_orderings(function, orderings, left.null_count > 0 || right.null_count > 0)
+        }
         _ => None,
     }
 }
@@ -111,6 +121,15 @@ fn decide_comparison<'a>(
         let images = evaluate(operand, &[column], &bounds).ok()?;
         images.get_value(0).compare(literal)..=images.get_value(1).compare(literal)
     };
+    decide_orderings(comparison, orderings, zone.null_count > 0)
+}
+
+/// The non-NULL operands of `comparison` have only the `orderings`.
+fn decide_orderings(
+    comparison: Function,
+    orderings: RangeInclusive<Ordering>,
+    has_nulls: bool,
+) -> Option<Verdict> {
     let mut results = [Ordering::Less, Ordering::Equal, Ordering::Greater]
         .into_iter()
         .filter(|ordering| orderings.contains(ordering))
@@ -118,7 +137,7 @@ fn decide_comparison<'a>(
     if !results.clone().any(|is_true| is_true) {
         return Some(Verdict::NoRow);
     }
-    (zone.null_count == 0 && results.all(|is_true| is_true)).then_some(Verdict::AllRows)
+    (!has_nulls && results.all(|is_true| is_true)).then_some(Verdict::AllRows)
 }
 
 /// Returns the column of which `expr` is a nondecreasing function that is NULL only for NULL.

@@ -63,10 +63,19 @@ fn rank_texts(dictionary: &[Text], codes: &[u32]) -> Vec<i64> {
         &prefix[..prefix.iter().zip(text).take_while(|(left, right)| left == right).count()]
     });
     let start = common_prefix.map_or(0, <[u8]>::len);
-    let items = codes.iter().map(|&code| (rank_prefix(&get_bytes(code)[start..]), code));
-    rank_items(items, |left, right| {
-        left.0.cmp(&right.0).then_with(|| get_bytes(left.1).cmp(get_bytes(right.1)))
-    })
+    let prefixes = codes.iter().map(|&code| rank_prefix(&get_bytes(code)[start..]));
+    let mut entries: Vec<(i64, u32)> = prefixes.zip(0..).collect();
+    entries.sort_unstable_by_key(|entry| entry.0);
+    let get_text = |entry: &(i64, u32)| &dictionary[codes[entry.1 as usize] as usize];
+    let (mut ranks, mut rank) = (vec![0; codes.len()], 0);
+    for ties in entries.chunk_by_mut(|left, right| left.0 == right.0) {
+        ties.sort_unstable_by_key(get_text);
+        for run in ties.chunk_by(|left, right| get_text(left) == get_text(right)) {
+            run.iter().for_each(|entry| ranks[entry.1 as usize] = rank);
+            rank += 1;
+        }
+    }
+    ranks
 }
 
 fn rank_items<T>(items: impl Iterator<Item = T>, compare: impl Fn(&T, &T) -> Ordering) -> Vec<i64> {
