@@ -1,17 +1,32 @@
 //! The messages that a rank has received and not yet consumed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use cutwise_runtime::{MemoryBudget, Reservation};
 use cutwise_types::{NodeId, Result};
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// The labels that lead from a job's root channel to a stage, stripe or iteration.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ChannelId(pub(crate) Vec<u32>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(from = "Vec<u32>")]
+pub struct ChannelId(pub(crate) SmallVec<[u32; 6]>);
+
+impl From<Vec<u32>> for ChannelId {
+    fn from(labels: Vec<u32>) -> Self {
+        Self(SmallVec::from_slice(&labels))
+    }
+}
+
+impl Serialize for ChannelId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(&self.0)
+    }
+}
 
 impl ChannelId {
     pub(crate) const CONTROL_LABEL: u32 = u32::MAX;
@@ -39,30 +54,38 @@ pub struct Message {
 
 /// Yields each source's messages on a channel in sequence order, and each at most once.
 #[derive(Default)]
-pub struct Mailbox {
-    channels: Mutex<BTreeMap<ChannelId, Channel>>,
-}
+pub struct Mailbox(Mutex<State>);
 
+/// A job has many channels with a few messages each, so they share the maps.
 #[derive(Default)]
-struct Channel {
-    messages: BTreeMap<(NodeId, u32), (Message, Reservation)>,
-    next_sequences: BTreeMap<NodeId, u32>,
-    wakers: Vec<Waker>,
+struct State {
+    channels: HashMap<ChannelId, Channel, FixedState>,
+    /// By the channel's index, the source and the sequence number.
+    messages: BTreeMap<(u32, NodeId, u32), (Message, Reservation)>,
+    next_sequences: HashMap<(u32, NodeId), u32, FixedState>,
 }
 
-impl Channel {
-    fn get_next_sequence(&self, source: NodeId) -> u32 {
-        self.next_sequences.get(&source).copied().unwrap_or(0)
+struct Channel {
+    index: u32,
+    wakers: SmallVec<[Waker; 1]>,
+}
+
+impl State {
+    fn open_channel(&mut self, id: &ChannelId) -> &mut Channel {
+        let index = self.channels.len() as u32;
+        self.channels.entry(id.clone()).or_insert(Channel { index, wakers: SmallVec::new() })
     }
 
-    fn take_message(&mut self, source: Option<NodeId>) -> Option<Message> {
-        let source = source.or_else(|| {
-            let mut keys = self.messages.keys();
-            keys.find(|(source, sequence)| *sequence == self.get_next_sequence(*source))
-                .map(|(source, _)| *source)
-        })?;
-        let (message, _) = self.messages.remove(&(source, self.get_next_sequence(source)))?;
-        self.next_sequences.insert(source, message.sequence + 1);
+    fn get_next_sequence(&self, channel_index: u32, source: NodeId) -> u32 {
+        self.next_sequences.get(&(channel_index, source)).copied().unwrap_or(0)
+    }
+
+    fn take_message(&mut self, index: u32, source: Option<NodeId>) -> Option<Message> {
+        let [first, last] = source.map_or([NodeId(0), NodeId(u16::MAX)], |source| [source; 2]);
+        let mut keys = self.messages.range((index, first, 0)..=(index, last, u32::MAX));
+        let (&key, _) = keys.find(|(key, _)| key.2 == self.get_next_sequence(index, key.1))?;
+        let (message, _) = self.messages.remove(&key)?;
+        self.next_sequences.insert((index, message.source), message.sequence + 1);
         Some(message)
     }
 }
@@ -71,12 +94,15 @@ impl Mailbox {
     /// Charges `memory` until the message is consumed. After an error, the job cannot finish.
     pub fn deliver_message(&self, message: Message, memory: &MemoryBudget) -> Result<()> {
         let reservation = memory.reserve(size_of::<Message>() + message.payload.len())?;
-        let mut channels = self.channels.lock();
-        let channel = channels.entry(message.channel.clone()).or_default();
-        if message.sequence >= channel.get_next_sequence(message.source) {
-            channel.messages.insert((message.source, message.sequence), (message, reservation));
-            channel.wakers.drain(..).for_each(Waker::wake);
+        let mut state = self.0.lock();
+        let channel = state.open_channel(&message.channel);
+        let (index, wakers) = (channel.index, std::mem::take(&mut channel.wakers));
+        if message.sequence >= state.get_next_sequence(index, message.source) {
+            state
+                .messages
+                .insert((index, message.source, message.sequence), (message, reservation));
         }
+        wakers.into_iter().for_each(Waker::wake);
         Ok(())
     }
 
@@ -87,13 +113,15 @@ impl Mailbox {
         source: Option<NodeId>,
         context: &Context<'_>,
     ) -> Poll<Message> {
-        let mut channels = self.channels.lock();
-        let channel = channels.entry(channel.clone()).or_default();
-        if let Some(message) = channel.take_message(source) {
+        let mut state = self.0.lock();
+        let Channel { index, wakers } = &*state.open_channel(channel);
+        let (index, has_waker) =
+            (*index, wakers.iter().any(|waker| waker.will_wake(context.waker())));
+        if let Some(message) = state.take_message(index, source) {
             return Poll::Ready(message);
         }
-        if !channel.wakers.iter().any(|waker| waker.will_wake(context.waker())) {
-            channel.wakers.push(context.waker().clone());
+        if !has_waker {
+            state.open_channel(channel).wakers.push(context.waker().clone());
         }
         Poll::Pending
     }

@@ -5,6 +5,10 @@ use cutwise_types::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Bytes {
+    // Most messages are short, and then take one allocation of their exact size.
+    if let Ok(bytes) = postcard::to_slice(message, &mut [0; 256]) {
+        return Bytes::copy_from_slice(bytes);
+    }
     postcard::to_stdvec(message).expect("protocol messages have known lengths").into()
 }
 
