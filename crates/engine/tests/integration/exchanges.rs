@@ -266,6 +266,47 @@ async fn rolled_back_writes_leave_nothing_in_slices_or_indexes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_partly_cached_slice_is_fetched_from_a_home_with_uncommitted_writes() {
+    let pair = Pair::start().await;
+    pair.check_query(LOOKUP).await;
+    pair.write(3, "INSERT INTO uses VALUES (7919, 2)").await;
+    let transaction = format!(
+        "SET statement_timeout = '5s'; BEGIN; UPDATE registry SET class = 99 WHERE part = 7919; {LOOKUP}"
+    );
+    pair.mesh.run_sql(NodeId(REGISTRY_HOME), &transaction).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_node_looks_up_many_keys_instead_of_sending_their_partial_sums() {
+    let pair = Pair::start().await;
+    let create_table = "CREATE TABLE orders (part BIGINT, price BIGINT, day BIGINT)";
+    pair.mesh.run_sql(NodeId(2), &format!("{create_table} WITH (nodes = 's002')")).await.unwrap();
+    pair.oracle.run_sql(NodeId(0), create_table).await.unwrap();
+    let select_rows =
+        |columns| format!("SELECT {columns} FROM generate_series(1::bigint, 20000) AS i");
+    let orders = select_rows("-3 * i, i * i * i * 104729 % 1000000000000037, i % 4");
+    pair.write(2, &format!("INSERT INTO orders {orders}")).await;
+    pair.write(REGISTRY_HOME, &format!("INSERT INTO registry {}", select_rows("-2 * i, i % 5")))
+        .await;
+    pair.mesh.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
+    let check_days = async |days: &str| {
+        let query = "SELECT class, sum(price) FROM orders JOIN registry USING (part) WHERE day IN";
+        let record = pair.check_query(&format!("{query} ({days}) GROUP BY 1")).await;
+        let has_lookup = has_operator(&record, |plan| matches!(plan, Plan::Lookup(_)));
+        (has_lookup, record.measurements.attempt_count)
+    };
+    assert_eq!(check_days("0, 1").await, (true, 1));
+    for (class, days) in [(7, "1, 2"), (8, "0, 2")] {
+        pair.write(
+            REGISTRY_HOME,
+            &format!("UPDATE registry SET class = {class} WHERE part BETWEEN -99 AND 0"),
+        )
+        .await;
+        assert_eq!(check_days(days).await, (true, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn results_of_many_chunks_merge_and_concatenate() {
     let pair = Pair::start().await;
     pair.check_query("SELECT amount % 3000, count(*), min(part) FROM uses GROUP BY 1").await;

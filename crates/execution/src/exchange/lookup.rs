@@ -3,24 +3,24 @@
 //! While the table and the requester's keys are unchanged, only the home's announcement of the
 //! table's version crosses the mesh.
 
-use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_algebra::{ColumnAllocator, Lookup};
 use cutwise_collective::Communicator;
-use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_expression::{ColumnId, Field};
 use cutwise_job::{JobResult, compute_digest};
 use cutwise_runtime::{encode_message, run_compute};
 use cutwise_topology::Tree;
-use cutwise_types::{Batch, Error, NodeId, Result, Value};
+use cutwise_types::{Batch, Error, NodeId, Result};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::chunks::{decode_rows, encode_rows};
+use super::chunks::{encode_rows, sort_rows};
 use super::evaluate_keys;
 use super::sizes::SizeMeter;
+use super::slice::Slice;
 use super::slice_history::open_history;
 use super::slice_rows::SliceLayout;
 use super::slice_server::{Announcement, SliceRequest, SliceResponse, SliceServer, Stamp};
@@ -35,8 +35,10 @@ const SLICE_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// `KEY_FETCH_TIME` for each missing key of each requester.
 const MIN_FETCH_TIME: Duration = Duration::from_millis(250);
 const KEY_FETCH_TIME: Duration = Duration::from_micros(20);
-
-type KeySet = HashSet<Value, foldhash::fast::FixedState>;
+/// The keys of all requesters are divided into about this many requests, so that the first rows return
+/// while later keys are still on their way. The home may scan its table for each.
+const MAX_REQUEST_COUNT: usize = 8;
+const MIN_REQUEST_KEY_COUNT: usize = 2048;
 
 /// A query works on its own copy of the slice, so it depends on no other query.
 #[derive(Clone)]
@@ -44,17 +46,6 @@ struct CachedSlice {
     slice: Arc<Slice>,
     /// Is cancelled when the latest query that asked the home for rows has them, or has ended.
     fetch_end: Option<CancellationToken>,
-}
-
-/// Invariant: `rows` are exactly the rows of version `stamp` whose key is in `covered_keys`.
-#[derive(Clone)]
-struct Slice {
-    fields: Vec<Field>,
-    keys: Vec<Expr>,
-    layout: SliceLayout,
-    stamp: Option<Stamp>,
-    covered_keys: KeySet,
-    rows: Batch,
 }
 
 /// A lookup whose announcement is on its way down the tree.
@@ -142,26 +133,32 @@ impl Interpreter<'_> {
         let definition =
             (self.rank.id(), started.home, lookup.scan.table, columns, &empty_slice.keys);
         let name = compute_digest(&encode_message(&definition));
-        let (announcement, arrival_time) = (&mut started.announcement)
-            .await
-            .map_err(|_| Error::internal("a requester is not in the lookup's tree"))?;
-        communicator.advance_clock(arrival_time);
         let cache = &self.rank.node.cache;
         let empty_entry = CachedSlice { slice: Arc::new(empty_slice), fetch_end: None };
         let read_entry =
             || cache.find_value(name).map_or(empty_entry.clone(), Arc::unwrap_or_clone);
         let write_entry = |entry: CachedSlice| {
-            let Slice { rows, covered_keys, .. } = &*entry.slice;
-            let byte_count = rows.estimate_bytes() + covered_keys.capacity() * size_of::<Value>();
+            let byte_count = entry.slice.estimate_bytes();
             cache.insert_value(name, Arc::new(entry), byte_count, SLICE_RETENTION);
         };
         let fetch_end = CancellationToken::new();
         let _fetch_guard = fetch_end.drop_guard_ref();
 
         let mut slice = read_entry().slice;
-        let mut is_current = slice.apply_announcement(&announcement)?;
-        let mut may_wait = true;
+        // One broadcast of the changed keys replaces a copy in each response. A single requester
+        // saves nothing by that, and waits for the announcement only if it has no request.
+        let has_other_requesters = lookup.requesters.len() > 1;
+        let (mut announcement, mut needs_announcement) = (None, has_other_requesters);
+        let mut may_wait = has_other_requesters;
+        let mut is_current = false;
         loop {
+            if needs_announcement && announcement.is_none() {
+                let (received, arrival_time) = (&mut started.announcement)
+                    .await
+                    .map_err(|_| Error::internal("a requester is not in the lookup's tree"))?;
+                communicator.advance_clock(arrival_time);
+                is_current = slice.apply_announcement(announcement.insert(received))?;
+            }
             let (keys, known) = (needed_keys.clone(), slice.clone());
             let missing_keys = self
                 .compute_rows(keys.row_count / 8, move |_| Ok(known.find_missing_keys(&keys)))
@@ -169,30 +166,38 @@ impl Interpreter<'_> {
             if missing_keys.is_empty() && is_current {
                 break;
             }
-            // Concurrent queries mostly miss the same rows.
+            if missing_keys.is_empty() && !std::mem::replace(&mut needs_announcement, true) {
+                continue;
+            }
+            // Concurrent queries mostly miss the same rows of a fragment.
             if std::mem::take(&mut may_wait)
-                && let Some(other_fetch) = read_entry().fetch_end
+                && let Some((other_fetch, announcement)) =
+                    read_entry().fetch_end.zip(announcement.as_ref())
             {
                 let missing_count = if is_current { &missing_keys } else { &needed_keys }.row_count;
                 let key_count = (missing_count * lookup.requesters.len()) as f64;
                 let fetch_time = MIN_FETCH_TIME + KEY_FETCH_TIME.mul_f64(key_count);
                 timeout(fetch_time, other_fetch.cancelled()).await.ok();
                 slice = read_entry().slice;
-                is_current = slice.apply_announcement(&announcement)?;
+                is_current = slice.apply_announcement(announcement)?;
                 continue;
             }
             write_entry(CachedSlice { fetch_end: Some(fetch_end.clone()), ..read_entry() });
-            let request = SliceRequest { stamp: slice.stamp, keys: encode_rows(&missing_keys) };
-            started.meter.add_routed_bytes(request.keys.len())?;
-            communicator.open_channel(REQUEST_CHANNEL).send(started.home, &request);
-            let response =
-                communicator.open_channel(RESPONSE_CHANNEL).receive(started.home).await?;
-            slice = self
-                .compute_rows(missing_keys.row_count + slice.rows.row_count / 8, move |_| {
-                    Arc::make_mut(&mut slice).apply_response(&request, &response).map(|()| slice)
+            let row_count = missing_keys.row_count + slice.rows.row_count / 8;
+            let replies =
+                self.fetch_rows(lookup, &started, slice.stamp, missing_keys, communicator).await?;
+            let has_lost_keys;
+            (slice, has_lost_keys) = self
+                .compute_rows(row_count, move |_| {
+                    let has_lost_keys =
+                        Arc::make_mut(&mut slice).apply_responses(&replies, is_current)?;
+                    Ok((slice, has_lost_keys))
                 })
                 .await?;
             is_current = true;
+            if !has_lost_keys {
+                break;
+            }
         }
         let rows = slice.rows.clone();
         let entry = read_entry();
@@ -200,6 +205,40 @@ impl Interpreter<'_> {
             write_entry(CachedSlice { slice, ..entry });
         }
         Ok(rows)
+    }
+
+    /// Requests the rows of `keys`, and the changes since `stamp`. Returns each request with its response.
+    async fn fetch_rows(
+        &self,
+        lookup: &Lookup,
+        started: &StartedLookup,
+        mut stamp: Option<Stamp>,
+        keys: Batch,
+        communicator: &Communicator,
+    ) -> JobResult<Vec<(SliceRequest, SliceResponse)>> {
+        let max_count = MAX_REQUEST_COUNT.div_ceil(lookup.requesters.len());
+        let fields = (0..).zip(&lookup.keys);
+        let fields = Vec::from_iter(
+            fields.map(|(id, key)| Field::new(ColumnId(id), key.get_type().clone())),
+        );
+        let encode_requests = self.compute_rows(keys.row_count, move |context| {
+            let keys = sort_rows(keys, &fields, 1, context)?;
+            let count = (keys.row_count / MIN_REQUEST_KEY_COUNT).clamp(1, max_count);
+            let create_request = |index| {
+                let [start, end] = [index, index + 1].map(|index| keys.row_count * index / count);
+                SliceRequest { stamp: stamp.take(), keys: encode_rows(&keys.slice(start..end)) }
+            };
+            Ok(Vec::from_iter((0..count).map(create_request)))
+        });
+        let requests = encode_requests.await?;
+        started.meter.add_routed_bytes(requests.iter().map(|request| request.keys.len()).sum())?;
+        let channel = communicator.open_channel(REQUEST_CHANNEL);
+        requests.iter().for_each(|request| channel.send(started.home, request));
+        let (channel, mut replies) = (communicator.open_channel(RESPONSE_CHANNEL), Vec::new());
+        for request in requests {
+            replies.push((request, channel.receive(started.home).await?));
+        }
+        Ok(replies)
     }
 }
 
@@ -231,91 +270,5 @@ async fn relay_announcement(
         biased;
         result = wait_until_done => result,
         result = server.serve_requests(stamp, channels.0, channels.1) => result,
-    }
-}
-
-/// Returns a value for each row of `keys`, equal for keys that are equal in SQL.
-fn iterate_key_forms(keys: &Batch) -> impl Iterator<Item = Value> {
-    (0..keys.row_count).map(|row| match keys.columns.as_slice() {
-        [column] => column.get_value(row).to_key(),
-        columns => {
-            Value::Array(columns.iter().map(|column| column.get_value(row).to_key()).collect())
-        }
-    })
-}
-
-impl Slice {
-    fn new(lookup: &Lookup) -> Self {
-        let renamed_fields: BTreeMap<ColumnId, Field> = (0..)
-            .zip(&lookup.scan.columns)
-            .map(|(position, (_, field))| {
-                (field.id, Field::new(ColumnId(position), field.data_type.clone()))
-            })
-            .collect();
-        let rename_key = |key: &Expr| {
-            key.clone().substitute_columns(&|id| renamed_fields.get(&id).map(Field::to_expr))
-        };
-        Self {
-            fields: lookup
-                .scan
-                .columns
-                .iter()
-                .map(|(_, field)| renamed_fields[&field.id].clone())
-                .collect(),
-            keys: lookup.scan_keys.iter().map(rename_key).collect(),
-            layout: SliceLayout::new(lookup),
-            stamp: None,
-            covered_keys: KeySet::default(),
-            rows: Batch::empty(lookup.scan.columns.len()),
-        }
-    }
-
-    /// Returns the distinct rows of `keys` that the slice does not cover.
-    fn find_missing_keys(&self, keys: &Batch) -> Batch {
-        let mut seen_keys = KeySet::default();
-        let is_missing = |key| !self.covered_keys.contains(&key) && seen_keys.insert(key);
-        keys.filter(&Vec::from_iter(iterate_key_forms(keys).map(is_missing)))
-    }
-
-    /// Returns whether the announcement was enough to bring the slice to the announced version.
-    fn apply_announcement(self: &mut Arc<Self>, announcement: &Announcement) -> Result<bool> {
-        if let Some((previous_stamp, changed_keys)) = &announcement.changes
-            && self.stamp == Some(*previous_stamp)
-        {
-            let slice = Arc::make_mut(self);
-            slice.remove_keys(changed_keys)?;
-            slice.stamp = announcement.stamp;
-        }
-        Ok(self.stamp.is_some() && self.stamp == announcement.stamp)
-    }
-
-    fn apply_response(&mut self, request: &SliceRequest, response: &SliceResponse) -> Result<()> {
-        let requested_keys = decode_rows(&request.keys, self.keys.len())?;
-        let rows = self.layout.decode_rows(&response.rows, &requested_keys)?;
-        match &response.changed_keys {
-            Some(changed_keys) => self.remove_keys(changed_keys)?,
-            None => self.clear(),
-        }
-        self.rows = Batch::concatenate(self.fields.len(), &[&self.rows, &rows]);
-        self.covered_keys.extend(iterate_key_forms(&requested_keys));
-        self.stamp = response.stamp;
-        Ok(())
-    }
-
-    fn clear(&mut self) {
-        (self.covered_keys, self.rows) = (KeySet::default(), Batch::empty(self.fields.len()));
-    }
-
-    fn remove_keys(&mut self, encoded_keys: &[u8]) -> Result<()> {
-        if encoded_keys.is_empty() {
-            return Ok(());
-        }
-        let row_keys = evaluate_keys(&self.keys, &self.fields, &self.rows)?;
-        for key in iterate_key_forms(&decode_rows(encoded_keys, self.keys.len())?) {
-            self.covered_keys.remove(&key);
-        }
-        let is_covered = iterate_key_forms(&row_keys).map(|key| self.covered_keys.contains(&key));
-        self.rows = self.rows.filter(&Vec::from_iter(is_covered));
-        Ok(())
     }
 }

@@ -8,6 +8,7 @@ mod merge_buffer;
 mod private_rows;
 mod reduce;
 mod sizes;
+mod slice;
 mod slice_history;
 mod slice_rows;
 mod slice_server;

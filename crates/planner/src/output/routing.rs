@@ -182,7 +182,9 @@ impl Router<'_> {
         let context = self.planner.context;
         let is_large =
             exchange.busy_seconds > MIN_PACKING_RATIO * exchange.transfer.latency_seconds;
-        let is_packed = is_large && self.planner.options.tree_packing;
+        // The rows of a lookup do not take its route.
+        let carries_rows = collective.total_bytes >= exchange.transfer.total_bytes;
+        let is_packed = is_large && carries_rows && self.planner.options.tree_packing;
         // Every member of a route sends a message, so a few terminals get a route of their own.
         if !is_packed
             && collective.root == context.coordinator

@@ -55,7 +55,7 @@ pub fn join_at_left(
         candidates.extend(join_in_partitions(planner, join, left, right));
         candidates.extend(join_union_inputs(planner, join, left, right));
     }
-    if planner.options.lookup && left.nodes.len() > 1 {
+    if planner.options.lookup {
         candidates.extend(join_by_lookup(planner, join, left, right));
     }
     let keys = swap_sides(join).keys;

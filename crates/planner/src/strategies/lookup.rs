@@ -1,4 +1,4 @@
-//! Joins a fragmented input with a large table that has one home, through cached slices.
+//! Joins an input with a large table that has one home, through cached slices.
 //!
 //! The table's filters and aggregates move above the `Lookup`, so that the slices do not depend on
 //! literals. That is valid because the lookup key survives them unchanged: every row of a group
@@ -19,9 +19,12 @@ use crate::cost::cpu::MESSAGE_ROW_SECONDS;
 use crate::cost::network::Collective;
 use crate::estimation::profile::Origin;
 use crate::planner::Planner;
+use crate::strategies::join_placement::has_large_message;
 
 /// The size of the message that tells the requesters the table's version.
 const VERSION_BYTES: f64 = 32.0;
+/// A response has the number of rows of each key.
+const MATCH_COUNT_BYTES: f64 = 0.25;
 
 pub fn join_by_lookup(
     planner: &Planner,
@@ -39,7 +42,9 @@ pub fn join_by_lookup(
         (unique_key.map_or(&join.keys[..], std::slice::from_ref).iter())
             .filter_map(|key| Some((key.left.clone(), convert_to_scan_key(key, right, scan)?)))
             .unzip();
-    if keys.is_empty() {
+    // A single node can also send its rows, whose size is more certain than the matches of a composite key.
+    let sends_rows = || keys.len() > 1 || !has_large_message(planner, left);
+    if keys.is_empty() || left.nodes.len() == 1 && sends_rows() {
         return Vec::new();
     }
     let name = compute_hash((
@@ -108,19 +113,30 @@ fn create_lookup(
     let slice_row_count = request_count * (profile.row_count / table_key_count).max(1.0);
     let slice_bytes = profile.estimate_bytes(slice_row_count / requester.profile.node_count);
     let mut cold_bytes = slice_bytes * requester.profile.node_count;
-    // The keys of one node are often runs, which take far fewer bytes than a sample of the table's.
-    if let Some(key_bytes) = key_bytes {
-        let is_key = |id| lookup.scan_keys.iter().any(|key| key.as_column() == Some(id));
-        let node_count = requester.profile.node_count;
-        let value_bytes: f64 = (profile.columns.iter().filter(|column| !is_key(column.field.id)))
-            .map(|column| column.estimate.estimate_bytes(slice_row_count / node_count))
-            .sum();
+    let is_key = |id| lookup.scan_keys.iter().any(|key| key.as_column() == Some(id));
+    let node_count = requester.profile.node_count;
+    let estimate_value_bytes = |row_count| -> f64 {
+        let columns = profile.columns.iter().filter(|column| !is_key(column.field.id));
+        columns.map(|column| column.estimate.estimate_bytes(row_count)).sum()
+    };
+    let value_bytes = estimate_value_bytes(slice_row_count / node_count);
+    let mut rate = planner.context.graph.get_cut_capacity(home, &requester.nodes);
+    let has_one_requester = requester.nodes.len() == 1;
+    if has_one_requester {
+        let request_bytes =
+            (profile.estimate_bytes(request_count) - estimate_value_bytes(request_count)).max(0.0);
+        let response_bytes = value_bytes + request_count * MATCH_COUNT_BYTES;
+        // Keys and rows move at the same time, each on one path.
+        cold_bytes = request_bytes.max(response_bytes);
+        rate = rate.min(planner.network.link_rate);
+    } else if let Some(key_bytes) = key_bytes {
+        // The keys of one node are often runs, which take far fewer bytes than a sample of the table's.
         cold_bytes = cold_bytes.min(request_count * key_bytes + value_bytes * node_count);
     }
     // An aborted fill has measured only its beginning.
     let observed = planner.estimator.observed_sizes.get(&lookup.limit.fingerprint);
     cold_bytes = cold_bytes.max(observed.map_or(0.0, |size| 2.0 * size.routed_byte_count as f64));
-    let cold_seconds = cold_bytes / planner.context.graph.get_cut_capacity(home, &requester.nodes);
+    let cold_seconds = cold_bytes / rate;
     if cold_seconds > planner.context.time_budget.as_secs_f64() {
         return None;
     }
@@ -135,7 +151,7 @@ fn create_lookup(
         terminal_bytes: VERSION_BYTES,
         total_bytes: VERSION_BYTES,
     };
-    let transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
+    let mut transfer = planner.network.estimate_collective(collective, VERSION_BYTES, 1.0);
     // The keys go out before the other columns come back, so each byte of a slice crosses once.
     let seconds = (cold_seconds + 2.0 * transfer.latency_seconds) * missing_share;
     let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
@@ -149,10 +165,21 @@ fn create_lookup(
         requester.nodes.clone(),
         profile,
     );
+    candidate.lineage = table.lineage;
+    // The keys of one node seldom recur, so each query is charged all of them.
+    if has_one_requester {
+        transfer.known_share = planner.estimator.estimate_message_size(requester).known_share;
+        (transfer.total_bytes, transfer.busy_seconds) = (cold_bytes, cold_seconds);
+        transfer.latency_seconds *= 2.0;
+        planner.charge_transfer(&mut candidate, transfer, 0);
+        let message_seconds = (request_count + slice_row_count) * MESSAGE_ROW_SECONDS;
+        // The home scans its table before its first response and its last.
+        candidate.cost.add_compute(message_seconds + 2.0 * table.cost.compute_seconds);
+        return Some(Rc::new(candidate));
+    }
     // The version's broadcast starts when the plan reaches the home.
     let ready_seconds =
         candidate.cost.latency_seconds.max(table.cost.latency_seconds + transfer.latency_seconds);
-    candidate.lineage = table.lineage;
     planner.charge_transfer(&mut candidate, transfer, 0);
     candidate.cost.latency_seconds = ready_seconds;
     candidate
