@@ -242,6 +242,22 @@ async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replicas_serve_the_slices_of_the_nodes_behind_them() {
+    let pair = Pair::start().await;
+    sleep(Duration::from_secs(40)).await;
+    let home = pair.mesh.get_node(NodeId(REGISTRY_HOME)).unwrap();
+    let old_links = home.mesh.list_link_statistics();
+    assert!(has_operator(&pair.check_query(LOOKUP).await, |plan| matches!(plan, Plan::Lookup(_))));
+    let catalog = home.catalog.get_snapshot();
+    for (old, new) in old_links.iter().zip(home.mesh.list_link_statistics()) {
+        // The keys of one node take about 4 kB.
+        let has_requests = new.received_bytes - old.received_bytes > 3000;
+        let is_replica = catalog.get_candidates(NodeId(REGISTRY_HOME)).contains(&new.neighbour);
+        assert_ne!(has_requests, is_replica, "{old:?} {new:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replica_refills_slices_that_missed_an_update() {
     let pair = Pair::start().await;
     pair.check_query(LOOKUP).await;

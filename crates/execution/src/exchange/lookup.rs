@@ -10,9 +10,12 @@ use cutwise_algebra::{ColumnAllocator, Lookup};
 use cutwise_collective::Communicator;
 use cutwise_expression::{ColumnId, Field};
 use cutwise_job::{JobResult, compute_digest};
+use cutwise_operators::LocalContext;
 use cutwise_runtime::{encode_message, run_compute};
+use cutwise_segment::{Part, PartRows};
 use cutwise_topology::Tree;
 use cutwise_types::{Batch, Error, NodeId, Result};
+use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -51,9 +54,11 @@ struct CachedSlice {
 /// A lookup whose announcement is on its way down the tree.
 pub(crate) struct StartedLookup {
     home: NodeId,
+    /// The home, unless the announcement names a replica.
+    server_rank: NodeId,
     meter: Arc<SizeMeter>,
-    /// The announcement and its logical arrival time.
-    announcement: oneshot::Receiver<(Announcement, u32)>,
+    /// The announcement, the rank that serves this one, and the logical arrival time.
+    announcement: oneshot::Receiver<(Announcement, NodeId, u32)>,
     /// The home serves requests until this is dropped on every rank.
     _requesting: oneshot::Sender<()>,
 }
@@ -69,15 +74,15 @@ impl Interpreter<'_> {
         let tree = self.get_route(lookup.route)?.trees[0].0.clone();
         let home = tree.root;
         let meter = Arc::new(self.create_meter(stage, lookup.limit, lookup.requesters.len()));
-        let server = (self.rank.id() == home).then(|| {
-            let history = open_history(&self.rank.node, home, &lookup.scan);
+        let server = self.find_served_rows(lookup, home).map(|context| {
+            let is_committed = self.rank.id() != home || self.rank.is_snapshot_committed;
             Arc::new(SliceServer {
                 scan: lookup.scan.clone(),
                 scan_keys: lookup.scan_keys.clone(),
                 layout: SliceLayout::new(lookup),
-                context: self.rank.local.clone(),
+                context,
                 meter: meter.clone(),
-                history: self.rank.is_snapshot_committed.then_some(history),
+                history: is_committed.then(|| open_history(&self.rank.node, home, &lookup.scan)),
             })
         });
         let (announcement_sender, announcement) = oneshot::channel();
@@ -91,7 +96,26 @@ impl Interpreter<'_> {
                 requests_done,
             ))?;
         }
-        Ok(StartedLookup { home, meter, announcement, _requesting: requesting })
+        Ok(StartedLookup { home, server_rank: home, meter, announcement, _requesting: requesting })
+    }
+
+    /// Returns a context with this rank's copy of the table, which on a replica is not pinned.
+    fn find_served_rows(&self, lookup: &Lookup, home: NodeId) -> Option<LocalContext> {
+        let (rank, table) = (self.rank, lookup.scan.table);
+        if rank.id() == home {
+            return Some(rank.local.clone());
+        }
+        if lookup.requesters.len() == 1 || !rank.catalog.get_candidates(home).contains(&rank.id()) {
+            return None;
+        }
+        let snapshot = rank.node.store.get_local_snapshot(home, table)?;
+        let is_corrupted = |part: &Part| matches!(&part.rows, PartRows::Segment(segment) if segment.is_corrupted());
+        (!snapshot.parts.iter().any(is_corrupted)).then(|| LocalContext {
+            rank: home,
+            rank_name: rank.catalog.topology.get_name(home).into(),
+            tables: [(table, Arc::new(snapshot))].into(),
+            ..rank.local.clone()
+        })
     }
 
     /// Returns the keys of the lookup's input. They are distinct if the input is large.
@@ -153,10 +177,11 @@ impl Interpreter<'_> {
         let mut is_current = false;
         loop {
             if needs_announcement && announcement.is_none() {
-                let (received, arrival_time) = (&mut started.announcement)
+                let (received, server_rank, arrival_time) = (&mut started.announcement)
                     .await
                     .map_err(|_| Error::internal("a requester is not in the lookup's tree"))?;
                 communicator.advance_clock(arrival_time);
+                started.server_rank = server_rank;
                 is_current = slice.apply_announcement(announcement.insert(received))?;
             }
             let (keys, known) = (needed_keys.clone(), slice.clone());
@@ -233,37 +258,50 @@ impl Interpreter<'_> {
         let requests = encode_requests.await?;
         started.meter.add_routed_bytes(requests.iter().map(|request| request.keys.len()).sum())?;
         let channel = communicator.open_channel(REQUEST_CHANNEL);
-        requests.iter().for_each(|request| channel.send(started.home, request));
+        requests.iter().for_each(|request| channel.send(started.server_rank, request));
         let (channel, mut replies) = (communicator.open_channel(RESPONSE_CHANNEL), Vec::new());
         for request in requests {
-            replies.push((request, channel.receive(started.home).await?));
+            replies.push((request, channel.receive(started.server_rank).await?));
         }
         Ok(replies)
     }
 }
 
-/// Passes the announcement down `tree`. The home then serves until every member is done.
+/// Passes the announcement down `tree`. The home then serves until every member is done, and a
+/// replica of the same version serves its subtree, whose requests then avoid the home's links.
 async fn relay_announcement(
     tree: Tree,
     server: Option<Arc<SliceServer>>,
     communicator: Communicator,
-    announcement_sender: oneshot::Sender<(Announcement, u32)>,
+    announcement_sender: oneshot::Sender<(Announcement, NodeId, u32)>,
     requests_done: oneshot::Receiver<()>,
 ) -> JobResult<()> {
     let channel = communicator.open_channel(TREE_CHANNEL);
-    let announcement = match server.clone() {
-        Some(server) => Some(run_compute(move || server.create_announcement()).await?),
-        None => None,
+    let rank = communicator.rank();
+    let create_announcement =
+        |server: Arc<SliceServer>| run_compute(move || server.create_announcement());
+    let own_announcement = OptionFuture::from(server.clone().map(create_announcement)).await;
+    let (announcement, server_rank) = match tree.get_parent(rank) {
+        None => (own_announcement.expect("the home has a server")?, rank),
+        Some(parent) => {
+            let (announcement, server_rank): (Announcement, _) = channel.receive(parent).await?;
+            // A replica that is stale or unreadable leaves the requests to the home.
+            let own_stamp = own_announcement.and_then(|result| result.ok()?.stamp);
+            let is_current = own_stamp.is_some() && own_stamp == announcement.stamp;
+            (announcement, if is_current { rank } else { server_rank })
+        }
     };
-    let announcement = channel.broadcast(&tree, announcement).await?;
+    for child in tree.list_children(rank) {
+        channel.send(child, &(&announcement, server_rank));
+    }
     let stamp = announcement.stamp;
     // A rank without rows does not wait for the announcement.
-    announcement_sender.send((announcement, channel.get_logical_time())).ok();
+    announcement_sender.send((announcement, server_rank, channel.get_logical_time())).ok();
     let wait_until_done = async {
         requests_done.await.ok();
         Ok(channel.reduce(&tree, (), |(), ()| {}).await.map(drop)?)
     };
-    let Some(server) = server else { return wait_until_done.await };
+    let Some(server) = server.filter(|_| server_rank == rank) else { return wait_until_done.await };
     let channels =
         (communicator.open_channel(REQUEST_CHANNEL), communicator.open_channel(RESPONSE_CHANNEL));
     tokio::select! {

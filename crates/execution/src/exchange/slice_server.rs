@@ -1,4 +1,4 @@
-//! The home's side of a lookup: announces its table's version and answers requests for rows.
+//! The serving side of a lookup: announces its table's version and answers requests for rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
