@@ -33,6 +33,7 @@ use crate::executor::ExecutorState;
 
 /// The budget applies to predictions, so a running query gets at least this long.
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
+const MIN_LOGGED_DURATION: Duration = Duration::from_secs(1);
 
 /// The duration and the description of each finished step.
 type Steps = Vec<(Duration, String)>;
@@ -160,6 +161,13 @@ impl<'a> QueryRun<'a> {
     pub async fn run(mut self, mode: Mode) -> Result<QueryOutput> {
         let record = self.query_log.open_record(&self.request.origin);
         let result = self.run_attempts(mode).await;
+        let duration = self.request.origin.start_time.elapsed();
+        if let Ok(output) = &result
+            && duration >= MIN_LOGGED_DURATION
+        {
+            let (pid, steps) = (self.request.origin.process_id, &output.measurements.steps);
+            tracing::info!(pid, ?duration, ?steps, "a query was slow");
+        }
         record.finish(&result, self.attempt_count);
         result
     }
