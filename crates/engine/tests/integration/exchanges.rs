@@ -242,22 +242,6 @@ async fn slices_follow_the_registry_without_crossing_the_mesh_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replicas_serve_the_slices_of_the_nodes_behind_them() {
-    let pair = Pair::start().await;
-    sleep(Duration::from_secs(40)).await;
-    let home = pair.mesh.get_node(NodeId(REGISTRY_HOME)).unwrap();
-    let old_links = home.mesh.list_link_statistics();
-    assert!(has_operator(&pair.check_query(LOOKUP).await, |plan| matches!(plan, Plan::Lookup(_))));
-    let catalog = home.catalog.get_snapshot();
-    for (old, new) in old_links.iter().zip(home.mesh.list_link_statistics()) {
-        // The keys of one node take about 4 kB.
-        let has_requests = new.received_bytes - old.received_bytes > 3000;
-        let is_replica = catalog.get_candidates(NodeId(REGISTRY_HOME)).contains(&new.neighbour);
-        assert_ne!(has_requests, is_replica, "{old:?} {new:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn replica_refills_slices_that_missed_an_update() {
     let pair = Pair::start().await;
     pair.check_query(LOOKUP).await;
@@ -290,36 +274,6 @@ async fn a_partly_cached_slice_is_fetched_from_a_home_with_uncommitted_writes() 
         "SET statement_timeout = '5s'; BEGIN; UPDATE registry SET class = 99 WHERE part = 7919; {LOOKUP}"
     );
     pair.mesh.run_sql(NodeId(REGISTRY_HOME), &transaction).await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn one_node_looks_up_many_keys_instead_of_sending_their_partial_sums() {
-    let pair = Pair::start().await;
-    let create_table = "CREATE TABLE orders (part BIGINT, price BIGINT, day BIGINT)";
-    pair.mesh.run_sql(NodeId(2), &format!("{create_table} WITH (nodes = 's002')")).await.unwrap();
-    pair.oracle.run_sql(NodeId(0), create_table).await.unwrap();
-    let select_rows =
-        |columns| format!("SELECT {columns} FROM generate_series(1::bigint, 20000) AS i");
-    let orders = select_rows("-3 * i, i * i * i * 104729 % 1000000000000037, i % 4");
-    pair.write(2, &format!("INSERT INTO orders {orders}")).await;
-    pair.write(REGISTRY_HOME, &format!("INSERT INTO registry {}", select_rows("-2 * i, i % 5")))
-        .await;
-    pair.mesh.run_sql(COORDINATOR, "ANALYZE").await.unwrap();
-    let check_days = async |days: &str| {
-        let query = "SELECT class, sum(price) FROM orders JOIN registry USING (part) WHERE day IN";
-        let record = pair.check_query(&format!("{query} ({days}) GROUP BY 1")).await;
-        let has_lookup = has_operator(&record, |plan| matches!(plan, Plan::Lookup(_)));
-        (has_lookup, record.measurements.attempt_count)
-    };
-    assert_eq!(check_days("0, 1").await, (true, 1));
-    for (class, days) in [(7, "1, 2"), (8, "0, 2")] {
-        pair.write(
-            REGISTRY_HOME,
-            &format!("UPDATE registry SET class = {class} WHERE part BETWEEN -99 AND 0"),
-        )
-        .await;
-        assert_eq!(check_days(days).await, (true, 1));
-    }
 }
 
 #[tokio::test(start_paused = true)]

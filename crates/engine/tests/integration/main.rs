@@ -16,6 +16,7 @@ mod join_techniques;
 mod key_changes;
 mod large_writes;
 mod live_inference;
+mod lookups;
 mod membership;
 mod misestimates;
 mod other_histories;
