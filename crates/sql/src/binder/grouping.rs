@@ -400,9 +400,15 @@ fn replace_keys(
         Some(Expr::column(*id, expr.get_type().clone()))
     };
     let mut columns = ColumnSet::new();
-    let mut rewrite = |expr: &mut Expr| {
+    let is_derivable = |expr: &Expr| {
+        expr.as_call().is_some()
+            && expr.references_only(&|id| keys.iter().any(|(_, key)| key.as_column() == Some(id)))
+    };
+    // As in PostgreSQL, a subquery computes a key from its columns, which a grouping set may lack.
+    let mut rewrite = |expr: &mut Expr, is_in_subquery: bool| {
         replace_subexpressions(expr, &|expr| {
-            find_column(expr).filter(|_| expr.as_literal().is_none())
+            find_column(expr)
+                .filter(|_| expr.as_literal().is_none() && !(is_in_subquery && is_derivable(expr)))
         });
         columns.extend(expr.get_columns());
     };
@@ -410,18 +416,18 @@ fn replace_keys(
         // A literal is a key only as a whole output, which GROUP BY named by position or alias.
         match find_column(output) {
             Some(column) => **output = column,
-            None => rewrite(output),
+            None => rewrite(output, false),
         }
     }
-    level.arrays.iter_mut().for_each(|(_, array)| rewrite(array));
-    let mut plans: Vec<&mut Plan> = level.windows.iter_mut().collect();
+    level.arrays.iter_mut().for_each(|(_, array)| rewrite(array, false));
+    let mut plans = Vec::from_iter(level.windows.iter_mut().map(|window| (window, false)));
     for subquery in &mut level.subqueries {
-        subquery.conditions.iter_mut().for_each(&mut rewrite);
-        plans.push(&mut subquery.plan);
+        subquery.conditions.iter_mut().for_each(|condition| rewrite(condition, false));
+        plans.push((&mut subquery.plan, true));
     }
-    while let Some(plan) = plans.pop() {
-        plan.list_expressions_mut().into_iter().for_each(&mut rewrite);
-        plans.extend(plan.list_children_mut());
+    while let Some((plan, is_in_subquery)) = plans.pop() {
+        plan.list_expressions_mut().into_iter().for_each(|expr| rewrite(expr, is_in_subquery));
+        plans.extend(plan.list_children_mut().into_iter().map(|child| (child, is_in_subquery)));
     }
     columns
 }
