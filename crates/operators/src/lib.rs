@@ -30,6 +30,6 @@ pub use keys::RowSet;
 pub use limits::OperatorLimits;
 pub use profile::{OperatorKey, OperatorProfile, OperatorProfiler};
 pub use relation::Relation;
-pub use scan::{CacheStatistics, PartialCache, ScanSummary, measure_scan};
+pub use scan::{CacheStatistics, PartialCache, ScanSummary, compute_partials, measure_scan};
 pub use spill::{SpillDirectory, SpillFile, SpillStorage};
 pub use summary::{FragmentSummary, summarize_fragment};

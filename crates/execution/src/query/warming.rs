@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cutwise_algebra::Plan;
 use cutwise_job::{JobNode, Rank};
-use cutwise_operators::{LocalContext, execute_local};
+use cutwise_operators::{LocalContext, compute_partials};
 use cutwise_runtime::run_compute;
 use cutwise_types::NodeId;
 use lru::LruCache;
@@ -46,14 +46,16 @@ pub(super) fn warm_replicas(shapes: &WarmedShapes, rank: &Rank, root: &Plan) {
     shapes.put(shape, Instant::now());
     let mut aggregates = Vec::new();
     root.visit_operators(&mut |operator| {
-        if matches!(operator, Plan::Aggregate(aggregate) if is_scan_pipeline(&aggregate.input)) {
-            aggregates.push(operator.clone());
+        if let Plan::Aggregate(aggregate) = operator
+            && is_scan_pipeline(&aggregate.input)
+        {
+            aggregates.push(aggregate.clone());
         }
     });
     let fill_cache = move || {
         let _lock = shapes;
         contexts.iter().try_for_each(|context| {
-            aggregates.iter().try_for_each(|plan| execute_local(plan, context).map(drop))
+            aggregates.iter().try_for_each(|aggregate| compute_partials(aggregate, context))
         })
     };
     node.spawn_task(async move {

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use cutwise_algebra::{AggregateCall, has_distinguishable_equal_values};
+use cutwise_algebra::{Aggregate, AggregateCall, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, SEGMENT_ROW_COUNT, Segment};
 use cutwise_types::Result;
@@ -52,17 +52,48 @@ pub(crate) fn aggregate_pipeline(
         context,
     };
     let parts = pipeline.get_parts(context)?;
-    let cache = &context.resources.cache;
-    if aggregation.calls.iter().all(AggregateCall::is_mergeable)
-        && cache.is_enabled()
-        && parts.iter().any(|part| get_large_segment(part).is_some())
+    if prepare_cache(&aggregation, parts, context)
+        && let Some(flow) = merge_partials(&scan, &aggregation, parts, sink)?
     {
-        cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
-        if let Some(flow) = merge_partials(&scan, &aggregation, parts, sink)? {
-            return Ok(flow);
-        }
+        return Ok(flow);
     }
     aggregate_parts(&scan, &aggregation, is_optional, parts, sink)
+}
+
+/// Caches the partials that `aggregate` would read, without merging them. Holds one partial at a time.
+pub fn compute_partials(aggregate: &Aggregate, context: &LocalContext) -> Result<()> {
+    let Some(pipeline) = ScanPipeline::from_plan(&aggregate.input, context) else { return Ok(()) };
+    let mut aggregation = Aggregation::from(aggregate);
+    aggregation.list_expressions_mut().for_each(|expr| *expr = pipeline.inline_outputs(expr));
+    let parts = pipeline.get_parts(context)?;
+    if !prepare_cache(&aggregation, parts, context) {
+        return Ok(());
+    }
+    let scan = PartScan {
+        conjuncts: &pipeline.conjuncts.iter().collect::<Vec<_>>(),
+        filters: &[],
+        columns: &list_columns(aggregation.list_expressions()),
+        context,
+    };
+    let (partial_aggregation, _) = split_aggregation(&aggregation);
+    for part in parts {
+        if let Some(Partial::Unusable) = find_partial(&scan, &partial_aggregation, part)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether `aggregation` can use cached partials of `parts`.
+fn prepare_cache(aggregation: &Aggregation, parts: &[Part], context: &LocalContext) -> bool {
+    let cache = &context.resources.cache;
+    let is_cacheable = aggregation.calls.iter().all(AggregateCall::is_mergeable)
+        && cache.is_enabled()
+        && parts.iter().any(|part| get_large_segment(part).is_some());
+    if is_cacheable {
+        cache.grow_for_fragment(parts.iter().map(Part::row_count).sum());
+    }
+    is_cacheable
 }
 
 /// Returns `None`, and outputs nothing, if all parts should be scanned instead.
