@@ -37,12 +37,19 @@ pub struct Communicator {
     channel: ChannelId,
     clock: Arc<AtomicU32>,
     parent_clock: Option<Arc<AtomicU32>>,
+    is_multipath: bool,
 }
 
 impl Communicator {
     pub fn new(rank: NodeId, outbox: Arc<dyn Outbox>, mailbox: Arc<Mailbox>) -> Self {
         let endpoint = Arc::new(Endpoint { rank, outbox, mailbox, sent_counts: Mutex::default() });
-        Self { endpoint, channel: ChannelId::default(), clock: Arc::default(), parent_clock: None }
+        Self {
+            endpoint,
+            channel: ChannelId::default(),
+            clock: Arc::default(),
+            parent_clock: None,
+            is_multipath: false,
+        }
     }
 
     pub fn rank(&self) -> NodeId {
@@ -57,6 +64,7 @@ impl Communicator {
             channel: self.channel.clone(),
             clock: Arc::new(AtomicU32::new(self.get_logical_time())),
             parent_clock: Some(self.clock.clone()),
+            is_multipath: false,
         }
     }
 
@@ -78,6 +86,12 @@ impl Communicator {
     /// toward its bytes and its logical time.
     pub fn open_control_channel(&self) -> Self {
         self.detach_clock().open_channel(ChannelId::CONTROL_LABEL as usize)
+    }
+
+    /// Lets messages avoid a busy link to a neighbour. That helps only if the neighbour forwards none.
+    pub fn with_multipath(mut self, is_multipath: bool) -> Self {
+        self.is_multipath = is_multipath;
+        self
     }
 
     pub fn get_logical_time(&self) -> u32 {
@@ -103,6 +117,7 @@ impl Communicator {
             sequence,
             logical_time: self.get_logical_time(),
             payload,
+            is_multipath: self.is_multipath,
         };
         self.endpoint.outbox.send_message(destination, message);
     }

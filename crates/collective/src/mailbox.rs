@@ -50,6 +50,9 @@ pub struct Message {
     /// has added the path's cost, when it arrives.
     pub logical_time: u32,
     pub payload: Bytes,
+    /// Whether the message may avoid a busy link to a neighbour.
+    #[serde(skip)]
+    pub is_multipath: bool,
 }
 
 /// Yields each source's messages on a channel in sequence order, and each at most once.
@@ -137,6 +140,7 @@ mod tests {
 
     fn create_message(sequence: u32) -> Message {
         Message {
+            is_multipath: false,
             source: NodeId(1),
             channel: ChannelId::default(),
             sequence,

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use cutwise_collective::{Message, Outbox};
 use cutwise_runtime::encode_message;
 use cutwise_topology::Topology;
-use cutwise_transport::{Class, Service};
+use cutwise_transport::{Class, Mesh, Service};
 use cutwise_types::{NodeId, SqlState};
 use parking_lot::Mutex;
 
@@ -94,6 +94,12 @@ impl MeshOutbox {
 
     fn send_body(&self, destination: NodeId, class: Class, body: Body) {
         let is_abort = matches!(body, Body::Abort { .. });
+        let send = match &body {
+            Body::Data(message) | Body::CacheableData(message) if message.is_multipath => {
+                Mesh::send_multipath
+            }
+            _ => Mesh::send,
+        };
         let host = self.header.get_host(destination);
         // A relay reports a lost frame only if it belongs to a flow.
         let is_relayed = host != self.node.id && !self.node.mesh.is_neighbour_up(host);
@@ -101,7 +107,7 @@ impl MeshOutbox {
             if is_relayed && !is_abort { Class::Query { flow: self.job.to_flow() } } else { class };
         let job = (!matches!(class, Class::Query { .. })).then_some(self.job);
         let payload = encode_message(&Envelope { job, destination, body });
-        if let Err(error) = self.node.mesh.send(host, Service::COLLECTIVE, class, payload)
+        if let Err(error) = send(&self.node.mesh, host, Service::COLLECTIVE, class, payload)
             && !self.has_failed.swap(true, Relaxed)
         {
             let has_no_route = error.state == SqlState::UNAVAILABLE;

@@ -10,6 +10,7 @@ use cutwise_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::path_monitor::Feedback;
+use crate::source_route::SourceRoute;
 use crate::{Class, Service};
 
 const MAX_HEADER_BYTES: usize = 64;
@@ -23,6 +24,8 @@ pub(crate) struct RouteHeader {
     pub destination: NodeId,
     /// Bounds the forwarding loops that occur while nodes disagree on link state.
     pub hop_limit: u16,
+    /// Empty unless the frame is on a detour.
+    pub detour: SourceRoute,
 }
 
 /// Says who consumes a message at its destination.
@@ -185,7 +188,8 @@ pub(crate) mod tests {
         let mut generate_node = || NodeId([0, 1, 2, u16::MAX][random.random_range(0..4)]);
         let (source, destination) = (generate_node(), generate_node());
         let hop_limit = [0, u16::MAX][random.random_range(0..2)];
-        let route = RouteHeader { source, destination, hop_limit };
+        let detour = SourceRoute([0, u128::MAX][random.random_range(0..2)]);
+        let route = RouteHeader { source, destination, hop_limit, detour };
         let flow = [0, 7, random.random(), u64::MAX][random.random_range(0..4)];
         let classes = [Class::Control, Class::Write, Class::Background, Class::Query { flow }];
         let (service, call_id) = (Service(random.random()), random.random());

@@ -28,6 +28,7 @@ mod scheduler;
 mod send_window;
 mod shaper;
 mod socket;
+mod source_route;
 mod tcp;
 mod timer;
 mod topology_probe;

@@ -258,6 +258,17 @@ impl LinkState {
         (self.paths, self.bypass) = Default::default();
     }
 
+    /// Yields each live link of `node`: the index and the name of its neighbour, and the nanoseconds of
+    /// a full frame.
+    pub(crate) fn iterate_live_hops(
+        &self,
+        node: NodeId,
+    ) -> impl Iterator<Item = (usize, NodeId, u64)> {
+        let hops = self.hops[node.index()].iter().enumerate();
+        hops.map(|(port, &(neighbour, hop_time))| (port, neighbour, hop_time))
+            .filter(move |hop| self.is_reported_up(node, hop.1))
+    }
+
     fn is_reported_up(&self, first: NodeId, second: NodeId) -> bool {
         let reports_up = |node, neighbour| {
             self.known_nodes.contains(node)

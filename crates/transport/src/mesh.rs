@@ -132,7 +132,32 @@ impl Mesh {
         payload: Bytes,
     ) -> Result<()> {
         let envelope = Envelope::Message(service);
-        self.send_message(OutgoingMessage { destination, envelope, class, payload })
+        self.send_message(OutgoingMessage {
+            destination,
+            envelope,
+            class,
+            payload,
+            is_multipath: false,
+        })
+    }
+
+    /// As [`send`](Self::send), but a query's frames may also take detours to a neighbour. Its messages
+    /// to that neighbour can then arrive out of order.
+    pub fn send_multipath(
+        &self,
+        destination: NodeId,
+        service: Service,
+        class: Class,
+        payload: Bytes,
+    ) -> Result<()> {
+        let envelope = Envelope::Message(service);
+        self.send_message(OutgoingMessage {
+            destination,
+            envelope,
+            class,
+            payload,
+            is_multipath: true,
+        })
     }
 
     /// Sends a request and waits for its [`reply`](Self::reply). Fails with 57P03 after `timeout`,
@@ -148,7 +173,8 @@ impl Mesh {
     ) -> Result<Bytes> {
         let call_id = self.shared.next_call_id.fetch_add(1, Ordering::Relaxed);
         let envelope = Envelope::Request { service, call_id };
-        let message = OutgoingMessage { destination, envelope, class, payload };
+        let message =
+            OutgoingMessage { destination, envelope, class, payload, is_multipath: false };
         let (reply, receiver) = oneshot::channel();
         let _guard = CallGuard { shared: &self.shared, call_id };
         let link_state = self.get_link_state();
@@ -175,7 +201,8 @@ impl Mesh {
     pub fn reply(&self, address: ReplyAddress, payload: Bytes) {
         let ReplyAddress { caller: destination, call_id, class } = address;
         let envelope = Envelope::Reply { call_id };
-        let message = OutgoingMessage { destination, envelope, class, payload };
+        let message =
+            OutgoingMessage { destination, envelope, class, payload, is_multipath: false };
         if let Err(error) = self.send_message(message) {
             tracing::debug!(%error, "dropped a reply");
         }

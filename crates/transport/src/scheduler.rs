@@ -117,6 +117,15 @@ impl Scheduler {
         self.memory.get_byte_count()
     }
 
+    /// Returns the queued bytes of all classes but `Background`.
+    pub fn get_foreground_backlog(&self) -> usize {
+        self.get_queued_bytes() - self.background.get_memory_bytes()
+    }
+
+    pub fn get_flow_backlog(&self, flow: u64) -> usize {
+        self.flows.get(&flow).map_or(0, |state| state.queue.get_memory_bytes())
+    }
+
     pub fn is_full(&self, class: Class) -> bool {
         let queued_bytes = match class {
             Class::Control => self.control.get_memory_bytes(),

@@ -314,7 +314,7 @@ impl ExchangeRun<'_> {
         partners: Partners,
         communicator: &Communicator,
     ) -> JobResult<Vec<Batch>> {
-        let channel = communicator.open_channel(DIRECT_CHANNEL);
+        let channel = communicator.open_channel(DIRECT_CHANNEL).with_multipath(true);
         let mut batches = vec![partitions.take_rows(Destination::Rank(channel.rank()))];
         let outgoing: Vec<Batch> = partners
             .receivers

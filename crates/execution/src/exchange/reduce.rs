@@ -81,7 +81,8 @@ impl ExchangeRun<'_> {
                 combine,
                 is_streamed,
                 flow_control: FlowControl::default(),
-                channel: communicator.open_channel(index),
+                channel: (communicator.open_channel(index))
+                    .with_multipath(tree.get_parent(rank) == Some(tree.root)),
                 pending_children: tree.list_children(rank).into_iter().collect(),
                 contribution,
                 sent_bytes: 0,

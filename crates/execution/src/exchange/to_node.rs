@@ -31,7 +31,7 @@ impl ExchangeRun<'_> {
         let mut received = Vec::from_iter(payloads.remove(&rank));
         self.meter.add_routed_bytes(payloads.values().map(Bytes::len).sum())?;
         let pairs = payloads.keys().map(|&receiver| (rank, receiver)).collect();
-        let channel = communicator.open_channel(ROW_CHANNEL);
+        let channel = communicator.open_channel(ROW_CHANNEL).with_multipath(true);
         payloads.into_iter().for_each(|(receiver, payload)| channel.send_bytes(receiver, payload));
         let pair_channel = communicator.open_channel(PAIR_CHANNEL);
         for (sender, _) in

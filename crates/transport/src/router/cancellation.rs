@@ -62,6 +62,7 @@ impl Router {
                 envelope: Envelope::Cancellation { flow },
                 class: Class::Control,
                 payload: Bytes::new(),
+                is_multipath: false,
             };
             // Without the cancellation, the frames only use links until they arrive.
             self.send_message(message, now).ok();

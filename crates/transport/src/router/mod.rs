@@ -1,9 +1,10 @@
 //! The state machine of one node's links. It performs no I/O and takes the time as a parameter.
 //!
-//! This file forwards frames; `sessions` keeps the link state current, and `cancellation` drops the
-//! frames of cancelled flows.
+//! This file forwards frames; `sessions` keeps the link state current, `detours` avoids busy links,
+//! and `cancellation` drops the frames of cancelled flows.
 
 mod cancellation;
+mod detours;
 mod sessions;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use cutwise_types::{Error, NodeId, Result, SqlState};
 use tokio::time::Instant;
 
 use self::cancellation::CancelledFlow;
+use self::detours::DetourCache;
 use crate::delivery::Delivery;
 use crate::failure_detector::{FailureDetector, has_long_run_queue};
 use crate::flooding::LinkStateDatabase;
@@ -33,6 +35,8 @@ pub(crate) struct OutgoingMessage {
     pub envelope: Envelope,
     pub class: Class,
     pub payload: Bytes,
+    /// Whether frames of a query may avoid the direct link to a neighbour.
+    pub is_multipath: bool,
 }
 
 pub(crate) struct Router {
@@ -44,6 +48,7 @@ pub(crate) struct Router {
     pub detector: FailureDetector,
     reassembler: Reassembler,
     cancelled_flows: BTreeMap<u64, CancelledFlow>,
+    detour_cache: DetourCache,
     pub memory: MemoryBudget,
     emulates_latency: bool,
     is_shaped: bool,
@@ -67,6 +72,7 @@ impl Router {
             }),
             reassembler: Reassembler::new(&config.memory),
             cancelled_flows: BTreeMap::new(),
+            detour_cache: DetourCache::default(),
             memory: config.memory.clone(),
             emulates_latency: config.emulates_latency,
             is_shaped: true,
@@ -94,7 +100,7 @@ impl Router {
     }
 
     fn enqueue_message(&mut self, message: OutgoingMessage, now: Instant) -> Result<NodeId> {
-        let OutgoingMessage { destination, envelope, class, payload } = message;
+        let OutgoingMessage { destination, envelope, class, payload, is_multipath } = message;
         if self.delivery.is_closed() {
             return Err(Error::new(SqlState::UNAVAILABLE, "the node is shutting down"));
         }
@@ -114,7 +120,8 @@ impl Router {
         let first_hop = self.choose_next_hop(destination, class, true)?;
         let hop_limit = self.get_topology().get_node_count() + SPARE_HOP_COUNT;
         let hop_limit = u16::try_from(hop_limit).unwrap_or(u16::MAX);
-        let route = RouteHeader { source: self.node, destination, hop_limit };
+        let route =
+            RouteHeader { source: self.node, destination, hop_limit, detour: Default::default() };
         let part = if payload.len() <= MAX_FRAME_PAYLOAD_BYTES {
             Part::Whole(envelope)
         } else {
@@ -123,7 +130,11 @@ impl Router {
         };
         let frame =
             Frame { route: (first_hop != destination).then_some(route), class, part, payload };
-        self.get_link(first_hop).enqueue_frame(frame, now)?;
+        if matches!(class, Class::Query { .. }) && (is_multipath || frame.route.is_some()) {
+            self.enqueue_with_detours(frame, route, first_hop, now)?;
+        } else {
+            self.get_link(first_hop).enqueue_frame(frame, now)?;
+        }
         Ok(first_hop)
     }
 
@@ -189,11 +200,12 @@ impl Router {
 
     fn forward_frame(&mut self, route: RouteHeader, mut frame: Frame, now: Instant) {
         let (class, part) = (frame.class, frame.part);
-        let next_hop = self.choose_next_hop(route.destination, class, false).ok();
-        let Some((next_hop, hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1)) else {
+        let next_hop = self.continue_route(class, route);
+        let Some(((next_hop, detour), hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1))
+        else {
             return self.report_dropped_frame(route.source, class, part);
         };
-        frame.route = Some(RouteHeader { hop_limit, ..route });
+        frame.route = Some(RouteHeader { hop_limit, detour, ..route });
         let link = self.get_link(next_hop);
         match link.enqueue_frame(frame, now) {
             Ok(()) => link.record_forwarded_frame(),

@@ -308,7 +308,8 @@ impl Router {
 
     fn send_link_state(&mut self, destination: NodeId, payload: Bytes, now: Instant) {
         let (envelope, class) = (Envelope::LinkState, Class::Control);
-        let message = OutgoingMessage { destination, envelope, class, payload };
+        let message =
+            OutgoingMessage { destination, envelope, class, payload, is_multipath: false };
         if let Err(error) = self.send_message(message, now) {
             // Only a new session repairs a lost advertisement.
             self.close_session(destination, &error.message, now);

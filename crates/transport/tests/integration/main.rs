@@ -1,6 +1,7 @@
 //! Tests of whole meshes. All but the TLS tests run on in-memory links with a paused clock.
 
 mod delivery;
+mod detours;
 mod failures;
 mod shaping;
 mod slow_links;

@@ -1,0 +1,101 @@
+//! Sends a query's frames around a link on which that query has a backlog.
+//!
+//! The node with the backlog chooses the detour from its own queues alone, and writes it into the
+//! frame. No later node changes it unless a link is down. See journal/detours.md.
+
+use std::collections::BTreeMap;
+
+use cutwise_types::{NodeId, Result};
+use tokio::time::Instant;
+
+use super::Router;
+use crate::Class;
+use crate::frame::{Frame, MAX_FRAME_PAYLOAD_BYTES, RouteHeader};
+use crate::source_route::{Detour, SourceRoute, list_detours};
+
+/// No detour is searched for a shorter backlog.
+const MIN_BACKLOG_BYTES: usize = 4 * MAX_FRAME_PAYLOAD_BYTES;
+/// The extra hops of a detour delay its frame, and also the other frames on their links.
+const EXTRA_TIME_WEIGHT: f64 = 2.0;
+
+/// The detours of one version of the link state, by usual next hop and destination.
+#[derive(Default)]
+pub(super) struct DetourCache {
+    version: u64,
+    detours: BTreeMap<(NodeId, NodeId), Vec<Detour>>,
+}
+
+impl Router {
+    /// Queues each frame of `message` for `usual_hop`, or on a detour to the destination of `route`.
+    pub(super) fn enqueue_with_detours(
+        &mut self,
+        mut message: Frame,
+        route: RouteHeader,
+        usual_hop: NodeId,
+        now: Instant,
+    ) -> Result<()> {
+        let mut frames: Vec<_> = std::iter::from_fn(|| message.split_front()).collect();
+        frames.push(message);
+        frames.into_iter().try_for_each(|mut frame| {
+            let mut next_hop = usual_hop;
+            if let Some((hop, detour)) =
+                self.choose_detour(frame.class, usual_hop, route.destination)
+            {
+                (next_hop, frame.route) = (hop, Some(RouteHeader { detour, ..route }));
+            }
+            self.get_link(next_hop).enqueue_frame(frame, now)
+        })
+    }
+
+    /// Returns the next hop of a forwarded frame, and the rest of its detour.
+    pub(super) fn continue_route(
+        &mut self,
+        class: Class,
+        route: RouteHeader,
+    ) -> Option<(NodeId, SourceRoute)> {
+        let neighbours = self.get_topology().get_neighbours(self.node);
+        if let Some((hop, rest)) = route.detour.split_first_hop(neighbours)
+            && self.links.get(&hop).is_some_and(|link| link.is_up())
+        {
+            return Some((hop, rest));
+        }
+        let usual_hop = self.choose_next_hop(route.destination, class, false).ok()?;
+        let detour = self.choose_detour(class, usual_hop, route.destination);
+        Some(detour.unwrap_or((usual_hop, SourceRoute::default())))
+    }
+
+    /// Only the flow's own backlog is a reason for a detour, because short flows overtake long ones.
+    fn choose_detour(
+        &mut self,
+        class: Class,
+        usual_hop: NodeId,
+        destination: NodeId,
+    ) -> Option<(NodeId, SourceRoute)> {
+        let Class::Query { flow } = class else { return None };
+        let usual_link = &self.links[&usual_hop];
+        let backlog_bytes = usual_link.scheduler.get_flow_backlog(flow);
+        if backlog_bytes < MIN_BACKLOG_BYTES {
+            return None;
+        }
+        let state = self.database.get_state();
+        let state = state.get_bypass().map_or(state, |bypass| bypass);
+        if self.detour_cache.version != state.get_version() {
+            self.detour_cache = DetourCache { version: state.get_version(), ..Default::default() };
+        }
+        let detours = (self.detour_cache.detours.entry((usual_hop, destination)))
+            .or_insert_with(|| list_detours(state, [self.node, usual_hop, destination]));
+        let mut best = (backlog_bytes as f64 / usual_link.parameters.bytes_per_second, None);
+        for detour in detours {
+            let Some(link) = self.links.get(&detour.first_hop).filter(|link| link.is_up()) else {
+                continue;
+            };
+            let seconds = link.scheduler.get_foreground_backlog() as f64
+                / link.parameters.bytes_per_second
+                + EXTRA_TIME_WEIGHT * detour.extra_time.as_secs_f64();
+            if seconds < best.0 {
+                best = (seconds, Some((detour.first_hop, detour.route)));
+            }
+        }
+        best.1
+    }
+}
