@@ -2,14 +2,22 @@
 
 use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
-use cutwise_topology::Tree;
+use cutwise_topology::{MAX_FRAME_PAYLOAD_BYTES, Tree};
 use cutwise_types::{Error, NodeId, Result};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::Communicator;
 
-/// A relay forwards a broadcast in pieces of this size, so that a hop adds one frame of delay.
-const PIECE_BYTES: usize = 1100;
+/// The largest piece of a broadcast fills a frame. Below the smallest, CPU time outweighs the gain.
+const PIECE_BYTES: (usize, usize) = (400, MAX_FRAME_PAYLOAD_BYTES - 40);
+/// The cost of one more piece. Its headers count four times, because other queries pay for them too.
+const PIECE_OVERHEAD_BYTES: usize = 400;
+
+/// Minimizes the pieces' overhead plus the transmission time that one piece adds at each hop.
+fn choose_piece_bytes(total_bytes: usize, tree: &Tree) -> usize {
+    let best_bytes = (total_bytes * PIECE_OVERHEAD_BYTES / tree.compute_height().max(1)).isqrt();
+    best_bytes.clamp(PIECE_BYTES.0, PIECE_BYTES.1)
+}
 
 impl Communicator {
     /// Receives one value from each child, in ascending order of the children.
@@ -48,8 +56,9 @@ impl Communicator {
         };
         let Some(parent) = tree.get_parent(self.rank()) else {
             let payload = payload.ok_or_else(|| Error::internal("a broadcast has no payload"))?;
-            for start in (0..payload.len().max(1)).step_by(PIECE_BYTES) {
-                let end = payload.len().min(start + PIECE_BYTES);
+            let piece_bytes = choose_piece_bytes(payload.len(), tree);
+            for start in (0..payload.len().max(1)).step_by(piece_bytes) {
+                let end = payload.len().min(start + piece_bytes);
                 forward_piece(encode_message(&(end == payload.len(), payload.slice(start..end))));
             }
             return Ok(payload);

@@ -24,6 +24,15 @@ impl Tree {
         self.iterate_indexes().filter(|&child| self.get_parent(child) == Some(node)).collect()
     }
 
+    /// Returns the hops from `node` to the root.
+    pub fn count_hops(&self, node: NodeId) -> usize {
+        std::iter::successors(self.get_parent(node), |&node| self.get_parent(node)).count()
+    }
+
+    pub fn compute_height(&self) -> usize {
+        self.list_members().iter().map(|node| self.count_hops(node)).max().unwrap_or(0)
+    }
+
     pub fn list_members(&self) -> NodeSet {
         self.iterate_indexes().filter(|&node| self.contains(node)).chain([self.root]).collect()
     }

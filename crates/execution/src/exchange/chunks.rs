@@ -14,7 +14,7 @@ use cutwise_types::{Batch, Error, Result, hash_rows};
 const SAMPLE_ROW_COUNT: usize = 1024;
 /// The headers of a chunk, its message, its frame, TLS and TCP.
 const CHUNK_OVERHEAD_BYTES: usize = 120;
-const MIN_CHUNK_BYTES: usize = 800;
+const MIN_CHUNK_BYTES: usize = 400;
 const MAX_CHUNK_FRAME_COUNT: usize = 6;
 /// Leaves room in a chunk's last frame for the message header and an error of the size estimate.
 const FRAME_MARGIN_BYTES: usize = 100;
@@ -60,7 +60,9 @@ pub(super) fn refine_encoded_bytes(rows: &Batch, max_bytes: u64) -> u64 {
 fn choose_chunk_bytes(total_bytes: usize, hop_count: usize) -> usize {
     let best_bytes = (total_bytes * CHUNK_OVERHEAD_BYTES / hop_count.max(1)).isqrt();
     let frame_count = (best_bytes / MAX_FRAME_PAYLOAD_BYTES).clamp(1, MAX_CHUNK_FRAME_COUNT);
-    best_bytes.clamp(MIN_CHUNK_BYTES, frame_count * MAX_FRAME_PAYLOAD_BYTES - FRAME_MARGIN_BYTES)
+    // The headers of a partly filled frame also delay other queries, so they count four times.
+    (2 * best_bytes)
+        .clamp(MIN_CHUNK_BYTES, frame_count * MAX_FRAME_PAYLOAD_BYTES - FRAME_MARGIN_BYTES)
 }
 
 /// Encodes `rows`, in their order, as chunks that a relay can forward one at a time.
@@ -98,6 +100,12 @@ fn split_by_content(rows: &Batch, max_row_count: usize) -> impl Iterator<Item = 
     })
 }
 
+pub(super) fn list_ascending_keys(fields: &[Field], key_count: usize) -> Vec<SortKey> {
+    let create_key =
+        |field: &Field| SortKey { expr: field.to_expr(), is_descending: false, nulls_first: false };
+    fields.iter().take(key_count).map(create_key).collect()
+}
+
 /// Sorts by the first `key_count` columns, in the order of `Column::compare_at`.
 pub(super) fn sort_rows(
     rows: Batch,
@@ -108,13 +116,7 @@ pub(super) fn sort_rows(
     if rows.row_count < 2 || key_count == 0 {
         return Ok(rows);
     }
-    let create_key =
-        |field: &Field| SortKey { expr: field.to_expr(), is_descending: false, nulls_first: false };
-    let plan = Plan::empty(fields.to_vec()).sort(
-        fields.iter().take(key_count).map(create_key).collect(),
-        0,
-        None,
-    );
+    let plan = Plan::empty(fields.to_vec()).sort(list_ascending_keys(fields, key_count), 0, None);
     Ok(apply_operator(&plan, vec![Relation::new(fields.to_vec(), rows)], context)?.batch)
 }
 

@@ -19,13 +19,14 @@ use serde::{Deserialize, Serialize};
 
 use super::ExchangeRun;
 use super::chunks::{
-    decode_rows, encode_chunks, estimate_encoded_bytes, sort_rows, split_by_weight,
+    decode_rows, encode_chunks, estimate_encoded_bytes, list_ascending_keys, sort_rows,
+    split_by_weight,
 };
 use super::merge_buffer::MergeBuffer;
 
 const HASH_RANGE: usize = 1 << 16;
 /// A streaming relay holds rows until they have this many bytes, so that they share a message.
-const COALESCED_BYTES: usize = 700;
+const COALESCED_BYTES: usize = 400;
 
 #[derive(Serialize, Deserialize)]
 struct Chunk {
@@ -86,6 +87,10 @@ impl ExchangeRun<'_> {
                 pending_children: tree.list_children(rank).into_iter().collect(),
                 contribution,
                 sent_bytes: 0,
+                remaining_row_count: match combine {
+                    Combine::Top { limit, .. } => (*limit).try_into().unwrap_or(usize::MAX),
+                    _ => usize::MAX,
+                },
                 byte_limit: limit.len() as u64,
             });
         let stripes: Vec<Stripe> = stripes.collect();
@@ -176,9 +181,14 @@ impl ExchangeRun<'_> {
     }
 }
 
-/// Rows without keys are sorted by their first column, which then encodes in fewer bits.
+/// Rows without keys are sorted by their first column, which then encodes in fewer bits. The first rows
+/// of an order stay in that order.
 fn count_sort_keys(combine: &Combine) -> usize {
-    if let Combine::Merge { key_count, .. } = combine { *key_count } else { 1 }
+    match combine {
+        Combine::Merge { key_count, .. } => *key_count,
+        Combine::Concatenate => 1,
+        Combine::Top { .. } => 0,
+    }
 }
 
 async fn relay_stripes(stripes: Vec<(Stripe<'_>, Batch)>) -> Result<()> {
@@ -226,13 +236,14 @@ struct Stripe<'a> {
     pending_children: NodeSet,
     contribution: Contribution,
     sent_bytes: u64,
+    /// How many more rows can be among the first of a `Top`.
+    remaining_row_count: usize,
     byte_limit: u64,
 }
 
 impl Stripe<'_> {
     fn count_hops(&self) -> usize {
-        let parent = self.tree.get_parent(self.channel.rank());
-        std::iter::successors(parent, |&node| self.tree.get_parent(node)).count()
+        self.tree.count_hops(self.channel.rank())
     }
 
     /// Returns the next chunk's sender and rows, and whether it is that sender's last.
@@ -276,24 +287,21 @@ impl Stripe<'_> {
 
     /// Returns the chunks that remain to be sent when all children have finished.
     async fn relay_rows(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Bytes>> {
-        let last_batches = match self.combine {
-            Combine::Merge { key_count, .. } if !self.is_streamed => {
-                self.merge_runs(parent, own_rows, *key_count).await?
-            }
-            _ => self.forward_chunks(parent, own_rows).await?,
+        let last_batches = match self.is_streamed {
+            true => self.forward_chunks(parent, own_rows).await?,
+            false => self.merge_runs(parent, own_rows).await?,
         };
         self.encode_batches(last_batches).await
     }
 
     /// Sends merged keys as they become complete. Returns the rows that remain at the end.
-    async fn merge_runs(
-        &mut self,
-        parent: NodeId,
-        own_rows: Batch,
-        key_count: usize,
-    ) -> Result<Vec<Batch>> {
-        let mut buffer = MergeBuffer::new(key_count, self.pending_children.iter());
-        buffer.push_run(self.channel.rank(), own_rows, true);
+    async fn merge_runs(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Batch>> {
+        let keys = match self.combine {
+            Combine::Top { keys, .. } => keys.clone(),
+            other => list_ascending_keys(self.run.fields, count_sort_keys(other)),
+        };
+        let mut buffer = MergeBuffer::new(&keys, self.run.fields, self.pending_children.iter());
+        buffer.push_run(self.channel.rank(), own_rows, true)?;
         let mut complete_rows = Vec::new();
         let mut reservation = self.run.interpreter.rank.local.reserve_memory(0)?;
         let mut unsent_chunk_count = 0;
@@ -304,7 +312,7 @@ impl Stripe<'_> {
                 unsent_chunk_count = 0;
             }
             let (child, rows, is_last) = self.receive_chunk().await?;
-            buffer.push_run(child, decode_rows(&rows, self.run.fields.len())?, is_last);
+            buffer.push_run(child, decode_rows(&rows, self.run.fields.len())?, is_last)?;
             complete_rows.extend(buffer.take_complete_rows());
             reservation.resize(buffer.byte_count)?;
             unsent_chunk_count += 1;
@@ -313,19 +321,19 @@ impl Stripe<'_> {
         Ok(complete_rows)
     }
 
-    /// Returns the rows that were not forwarded: all of them, unless `is_streamed`.
+    /// Returns the rows that were not forwarded.
     async fn forward_chunks(&mut self, parent: NodeId, own_rows: Batch) -> Result<Vec<Batch>> {
-        let may_forward = self.is_streamed && !self.pending_children.is_empty();
+        let may_forward = !self.pending_children.is_empty();
         let mut held_bytes =
             if may_forward { estimate_encoded_bytes(&own_rows) as usize } else { 0 };
         let mut held_rows = vec![own_rows];
         while !self.pending_children.is_empty() {
-            if may_forward && held_bytes >= COALESCED_BYTES {
+            if held_bytes >= COALESCED_BYTES {
                 self.send_batches(parent, std::mem::take(&mut held_rows)).await?;
                 held_bytes = 0;
             }
             match self.receive_chunk().await? {
-                (_, rows, false) if may_forward => self.send_chunk(parent, rows, false).await,
+                (_, rows, false) => self.send_chunk(parent, rows, false).await,
                 (_, rows, _) => {
                     held_bytes += rows.len();
                     held_rows.push(decode_rows(&rows, self.run.fields.len())?);
@@ -343,24 +351,31 @@ impl Stripe<'_> {
     }
 
     /// Each of `batches` is combined and sorted already.
-    async fn encode_batches(&self, mut batches: Vec<Batch>) -> Result<Vec<Bytes>> {
+    async fn encode_batches(&mut self, mut batches: Vec<Batch>) -> Result<Vec<Bytes>> {
         batches.retain(|batch| !batch.is_empty());
-        if batches.is_empty() || self.contribution.is_truncated {
+        if batches.is_empty() || self.remaining_row_count == 0 || self.contribution.is_truncated {
             return Ok(Vec::new());
         }
         let (combine, fields) = (self.combine.clone(), self.run.fields.to_vec());
         // The trees may share their busiest link, which then carries the headers of all of them.
         let hop_count = self.count_hops().div_ceil(self.tree_count);
         let row_count = batches.iter().map(|batch| batch.row_count).sum();
+        let max_row_count = self.remaining_row_count;
+        self.remaining_row_count = max_row_count.saturating_sub(row_count);
         self.run
             .interpreter
             .compute_rows(row_count, move |context| {
-                if let [rows] = batches.as_slice() {
-                    return Ok(encode_chunks(rows, hop_count));
+                let mut rows = match batches.as_slice() {
+                    [rows] => rows.clone(),
+                    _ => {
+                        let rows = combine_batches(&combine, &fields, &batches, context)?;
+                        sort_rows(rows, &fields, count_sort_keys(&combine), context)?
+                    }
+                };
+                if rows.row_count > max_row_count {
+                    rows = rows.slice(0..max_row_count);
                 }
-                let key_count = count_sort_keys(&combine);
-                let rows = combine_batches(&combine, &fields, &batches, context)?;
-                Ok(encode_chunks(&sort_rows(rows, &fields, key_count, context)?, hop_count))
+                Ok(encode_chunks(&rows, hop_count))
             })
             .await
     }
