@@ -49,23 +49,35 @@ pub fn partition_by_directory(
         return None;
     }
     let input = planner.share_rows(input);
-    let entries = planner.create_shared_value(&elect_nodes(planner, &input, keys));
-    let copies = planner.create_shared_value(&planner.broadcast_rows(&entries, &input.nodes)[0]);
-    let directory = Rc::new(Directory { entries, copies });
+    let (entries, parts) = elect_nodes(planner, &input, keys);
+    let copies = parts
+        .map(|part| planner.create_shared_value(&planner.broadcast_rows(&part, &input.nodes)[0]));
+    // Only another input needs the entries of the keys that a single node has.
+    let mut directory = Directory { entries, copies: copies[0].clone() };
     let mut rows = move_remote_rows(planner, &input, keys, &directory, moves_nulls);
+    let union = planner.create_union(copies.into(), &directory.entries.profile.list_fields());
+    let mut profile = directory.entries.profile.clone();
+    profile.clear_placement();
+    directory.copies = Rc::new(Candidate { profile, ..Rc::unwrap_or_clone(union) });
     let profile = &mut Rc::make_mut(&mut rows).profile;
     profile.partition_keys = keys.iter().map(Expr::as_column).collect();
-    profile.partitioner = Some(Partitioner::Directory(directory));
+    profile.partitioner = Some(Partitioner::Directory(Rc::new(directory)));
     profile.row_count = input.count_combined_rows();
     profile.limit_distinct_counts();
     Some(planner.merge_locally(&rows, &input.combine))
 }
 
-/// Each node votes with its row count followed by its index, and the greatest vote wins.
-fn elect_nodes(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -> Rc<Candidate> {
+/// Each node votes with its row count followed by its index, and the greatest vote wins. Returns
+/// all entries, and those of the keys with several voters and with one.
+fn elect_nodes(
+    planner: &Planner,
+    input: &Rc<Candidate>,
+    keys: &[Expr],
+) -> (Rc<Candidate>, [Rc<Candidate>; 2]) {
     let fields: Vec<Field> =
         keys.iter().map(|key| planner.allocate_field(key.get_type().clone())).collect();
-    let [count, vote, winner] = [(); 3].map(|()| planner.allocate_field(DataType::BigInt));
+    let [count, vote, voter_count, winner] =
+        [(); 4].map(|()| planner.allocate_field(DataType::BigInt));
     let counts = planner.aggregate_partially(
         input,
         fields.iter().map(|field| field.id).zip(keys.iter().cloned()).collect(),
@@ -81,12 +93,25 @@ fn elect_nodes(planner: &Planner, input: &Rc<Candidate>, keys: &[Expr]) -> Rc<Ca
         vec![combine_integers(Function::Add, weight, own_index)],
         DataType::BigInt,
     );
-    let votes =
-        planner.aggregate_partially(&counts, pass_fields(fields.clone()), vec![(vote.id, call)]);
+    let calls = vec![(vote.id, call), (voter_count.id, AggregateCall::count_rows())];
+    let votes = planner.aggregate_partially(&counts, pass_fields(fields.clone()), calls);
     let centre = planner.network.find_centre(&input.nodes).unwrap_or(planner.context.coordinator);
     let mut columns = pass_fields(fields);
     columns.push((winner.id, combine_integers(Function::Modulo, vote.to_expr(), index_count)));
-    planner.apply_project(&planner.gather_rows(&votes, centre), columns)
+    let results = planner.create_shared_value(&planner.gather_rows(&votes, centre));
+    let shared_share =
+        -(1.0 - votes.profile.row_count / results.profile.row_count).min(0.0).exp_m1();
+    let select_entries = |(comparison, share): (Function, f64)| {
+        let predicate = Expr::predicate(comparison, vec![voter_count.to_expr(), Expr::bigint(1)]);
+        let mut part = planner.derive_candidate(Plan::default().filter(predicate), &results);
+        part.profile = results.profile.clone();
+        part.profile.sample_rows(share);
+        part.lineage = compute_hash((part.lineage, comparison));
+        planner.apply_project(&Rc::new(part), columns.clone())
+    };
+    let parts = [(Function::Greater, shared_share), (Function::Equal, 1.0 - shared_share)]
+        .map(select_entries);
+    (planner.apply_project(&results, columns), parts)
 }
 
 fn create_node_index(planner: &Planner, nodes: &Rc<NodeSet>) -> (Rc<Candidate>, Expr) {
@@ -163,7 +188,9 @@ fn select_foreign_entries(
     receiver: &Field,
     nodes: &Rc<NodeSet>,
 ) -> Rc<Candidate> {
-    let entries = match nodes.is_subset(&directory.copies.nodes) {
+    let entries = match nodes.is_subset(&directory.copies.nodes)
+        && 2 * nodes.len() > directory.copies.nodes.len()
+    {
         true => directory.copies.clone(),
         false => planner.broadcast_rows(&directory.entries, nodes).swap_remove(0),
     };
