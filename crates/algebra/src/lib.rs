@@ -4,6 +4,7 @@ mod aggregate;
 mod builder;
 mod columns;
 mod display;
+mod distribution;
 mod exchange;
 mod marginals;
 mod plan;
@@ -16,6 +17,7 @@ mod window;
 pub use aggregate::{AggregateCall, AggregateFunction};
 pub use builder::pass_fields;
 pub use columns::{ColumnAllocator, rename_columns};
+pub use distribution::{FrequentValues, Histogram, convert_to_float};
 pub use exchange::{
     Combine, DistributedPlan, Exchange, ExchangeKind, KeySource, Lookup, RouteIndex, SizeLimit,
 };

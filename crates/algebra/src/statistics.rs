@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cutwise_types::{NodeId, TableId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::KeySource;
+use crate::{FrequentValues, Histogram, KeySource};
 
 /// A key with more holders is *widespread*: messages between each pair cost more than a tree.
 pub const MAX_LISTED_HOLDERS: usize = 16;
@@ -68,6 +68,8 @@ pub struct ColumnStatistics {
     pub encoded_bytes: f32,
     /// A low estimate of the probability that two rows have the same non-NULL value.
     pub collision_probability: f32,
+    pub histogram: Histogram,
+    pub frequent_values: FrequentValues,
 }
 
 /// What the sizing pass measured of one filtered scan, on all its homes.

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use cutwise_algebra::{FrequentValues, Histogram, convert_to_float};
 use cutwise_segment::{BLOCK_ROW_COUNT, Part, PartRows};
 use cutwise_types::{Value, hash_column, mix_bits};
 use hashbrown::HashTable;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// A sample has at least this many blocks, if the fragment does.
 pub(crate) const MIN_BLOCK_COUNT: usize = 16;
+const HISTOGRAM_SAMPLE_COUNT: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct SampledBlock<'a> {
@@ -91,6 +93,9 @@ impl EqualPairs {
 pub(crate) struct Frequencies {
     pub distinct_count: f64,
     pub equal_pairs: EqualPairs,
+    pub histogram: Histogram,
+    /// Without the values that were sampled once.
+    pub frequent_values: FrequentValues,
     /// The hash of each sampled value.
     pub hashes: Vec<u64>,
 }
@@ -117,6 +122,9 @@ pub(crate) fn estimate_frequencies(
 ) -> Option<Frequencies> {
     let mut counts = HashTable::<ValueCount>::new();
     let (mut read_row_count, mut text_count, mut block_number) = (0, 0, 0u16);
+    let selected_count: usize = blocks.iter().map(SampledBlock::count_selected_rows).sum();
+    let stride = selected_count.div_ceil(HISTOGRAM_SAMPLE_COUNT) as u64;
+    let (mut numbers, mut value_count) = (Vec::new(), 0);
     for part_blocks in blocks.chunk_by(|left, right| std::ptr::eq(left.part, right.part)) {
         let part = part_blocks[0].part;
         let mut reader = None;
@@ -147,13 +155,16 @@ pub(crate) fn estimate_frequencies(
             for (row, hash) in hash_column(&column).into_iter().enumerate() {
                 if !column.is_null(row) {
                     count_value(&mut counts, hash, block_number);
+                    value_count += 1;
+                    if mix_bits(value_count).is_multiple_of(stride) {
+                        numbers.extend(convert_to_float(&column.get_value(row)));
+                    }
                 }
             }
         }
     }
-    (read_row_count > 0 || blocks.is_empty()).then(|| {
-        extrapolate_counts(&counts, stored_row_count.max(1) as f64 / read_row_count.max(1) as f64)
-    })
+    let weight = stored_row_count.max(1) as f64 / read_row_count.max(1) as f64;
+    (read_row_count > 0 || blocks.is_empty()).then(|| extrapolate_counts(&counts, weight, numbers))
 }
 
 fn count_value(counts: &mut HashTable<ValueCount>, hash: u64, block_number: u16) {
@@ -170,7 +181,11 @@ fn count_value(counts: &mut HashTable<ValueCount>, hash: u64, block_number: u16)
 }
 
 /// Each sampled block stands for `weight` blocks.
-fn extrapolate_counts(counts: &HashTable<ValueCount>, weight: f64) -> Frequencies {
+fn extrapolate_counts(
+    counts: &HashTable<ValueCount>,
+    weight: f64,
+    numbers: Vec<f64>,
+) -> Frequencies {
     let (mut once_count, mut twice_count, mut all_pair_count, mut block_pair_count) =
         (0.0, 0.0, 0.0, 0.0);
     for count in counts {
@@ -184,9 +199,14 @@ fn extrapolate_counts(counts: &HashTable<ValueCount>, weight: f64) -> Frequencie
     let cross_pair_count: f64 = all_pair_count - block_pair_count;
     let cross_pair_count = (cross_pair_count - 2.0 * cross_pair_count.sqrt()).max(0.0);
     let pair_count = (2.0 * weight * (block_pair_count + weight * cross_pair_count)) as f32;
+    let row_count = weight * counts.iter().map(|count| f64::from(count.row_count)).sum::<f64>();
+    let repeated_counts = (counts.iter().filter(|count| count.row_count > 1))
+        .map(|count| (count.hash, count.row_count as f32 * weight as f32));
     Frequencies {
         distinct_count: counts.len() as f64 + unseen_count,
         equal_pairs: EqualPairs { sum: pair_count, square_root_sum: pair_count.sqrt() },
+        histogram: Histogram::new(numbers, row_count),
+        frequent_values: FrequentValues::new(repeated_counts, row_count as f32),
         hashes: counts.iter().map(|count| count.hash).collect(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use cutwise_algebra::{ColumnStatistics, TableStatistics};
+use cutwise_algebra::{ColumnStatistics, FrequentValues, Histogram, TableStatistics};
 use cutwise_encoding::encode_batch;
 use cutwise_segment::{DistinctSketch, Part, PartRows, TableSnapshot, Zone};
 use cutwise_types::{Batch, NodeId, Result, Value};
@@ -38,6 +38,8 @@ struct ColumnSummary {
     fragment_width_sum: f32,
     encoded_bytes: u64,
     equal_pairs: EqualPairs,
+    histogram: Histogram,
+    frequent_values: FrequentValues,
 }
 
 /// Reads only the footers of segments, a few blocks, and the rows that are in memory.
@@ -68,13 +70,14 @@ pub fn summarize_fragment(
         }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
         summary.fragment_width_sum = summary.compute_range_width();
-        summary.equal_pairs = estimate_frequencies(
-            &blocks,
-            column_index,
-            count_stored_rows(&all_blocks),
-            MAX_TEXT_COUNT,
-        )
-        .map_or_else(EqualPairs::default, |frequencies| frequencies.equal_pairs);
+        let stored_row_count = count_stored_rows(&all_blocks);
+        if let Some(frequencies) =
+            estimate_frequencies(&blocks, column_index, stored_row_count, MAX_TEXT_COUNT)
+        {
+            summary.equal_pairs = frequencies.equal_pairs;
+            summary.histogram = frequencies.histogram;
+            summary.frequent_values = frequencies.frequent_values;
+        }
         summary
     };
     FragmentSummary {
@@ -165,6 +168,8 @@ impl FragmentSummary {
                     .equal_pairs
                     .estimate_collision_probability(self.row_count as f64, holder_count)
                     as f32,
+                histogram: column.histogram.clone(),
+                frequent_values: column.frequent_values.clone(),
             }
         };
         TableStatistics {
@@ -191,6 +196,8 @@ impl ColumnSummary {
             self.fragment_distinct_sum.saturating_add(other.fragment_distinct_sum);
         self.encoded_bytes = self.encoded_bytes.saturating_add(other.encoded_bytes);
         self.equal_pairs.merge(other.equal_pairs);
+        self.histogram.merge(&other.histogram);
+        self.frequent_values.merge(&other.frequent_values);
     }
 
     /// Estimates the size of a text outside a dictionary from the least and the greatest one.

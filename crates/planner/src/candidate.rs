@@ -131,7 +131,7 @@ impl Planner<'_> {
             return self.create_leaf(Plan::empty(scan.get_fields()), 0.0);
         }
         let statistics = self.context.statistics.get_table(scan.table);
-        let mut profile = profile_scan(scan, statistics.as_deref(), self.names.allocate_index());
+        let mut profile = profile_scan(scan, statistics.as_ref(), self.names.allocate_index());
         self.estimator.match_factors.apply_to_scan(&mut profile);
         let nodes = Rc::new(scan.homes.clone());
         let mut candidate =

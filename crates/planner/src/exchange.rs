@@ -15,6 +15,7 @@ use crate::estimation::message_size::MessageSize;
 use crate::estimation::profile::Profile;
 use crate::output::simplify::build_merge;
 use crate::planner::Planner;
+use crate::search::exchange_cache::Receivers;
 use crate::strategies::directory::partition_by_directory;
 use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
 use crate::strategies::partitioning::Partitioner;
@@ -72,6 +73,39 @@ impl Planner<'_> {
         if input.get_only_node() == Some(sink) {
             return input.clone();
         }
+        self.search.exchanges.get_or_create(input, Receivers::Sink(sink), || {
+            let gathered = self.create_reduce(input, sink);
+            (self.redirect_reduce(input, sink))
+                .filter(|redirected| redirected.cost.get_score() < gathered.cost.get_score())
+                .unwrap_or(gathered)
+        })
+    }
+
+    /// If `input` only projects or filters rows that have met on another node, lets them meet on `sink`.
+    fn redirect_reduce(&self, input: &Candidate, sink: NodeId) -> Option<Rc<Candidate>> {
+        let redirected = match &input.operator {
+            Plan::Project { .. } | Plan::Filter { .. } => {
+                let rows = self.redirect_reduce(&input.inputs[0], sink)?;
+                self.derive_candidate(input.operator.clone(), &rows)
+            }
+            Plan::Exchange(exchange)
+                if matches!(exchange.kind, ExchangeKind::Reduce { .. })
+                    && input.inputs[0].nodes.len() > 1 =>
+            {
+                Rc::unwrap_or_clone(self.create_reduce(&input.inputs[0], sink))
+            }
+            _ => return None,
+        };
+        Some(Rc::new(Candidate {
+            profile: input.profile.clone(),
+            lineage: input.lineage,
+            combine: input.combine.clone(),
+            trace: input.trace.clone(),
+            ..redirected
+        }))
+    }
+
+    fn create_reduce(&self, input: &Rc<Candidate>, sink: NodeId) -> Rc<Candidate> {
         if !self.options.in_network_merging
             && matches!(input.combine, Combine::Merge { key_count: 1.., .. })
         {
@@ -81,7 +115,11 @@ impl Planner<'_> {
         }
         let size = self.estimator.estimate_message_size(input);
         let (remote_share, largest_sender) = input.profile.find_remote_shares(sink);
-        let get_bytes = |share: f64| (size.sent_bytes * share).min(size.combined_bytes).max(1.0);
+        let is_streamed = self.estimator.has_local_merge_key(input);
+        // A relay forwards streamed chunks as they are.
+        let is_merged = !is_streamed && input.combine != Combine::Concatenate;
+        let max_bytes = if is_merged { size.combined_bytes } else { size.sent_bytes };
+        let get_bytes = |share: f64| (size.sent_bytes * share).min(max_bytes).max(1.0);
         let sender_count = input.nodes.len() - usize::from(input.nodes.contains(sink));
         let collective = Collective {
             root: sink,
@@ -93,18 +131,9 @@ impl Planner<'_> {
         let largest_share = largest_sender
             .map_or(input.profile.largest_share.min(remote_share), |(_, share)| share);
         let largest_bytes = get_bytes(largest_share).max(collective.terminal_bytes);
-        let mut transfer =
+        let transfer =
             self.network.estimate_collective(collective, largest_bytes, size.known_share);
-        if matches!(input.combine, Combine::Top { .. }) && input.nodes.len() > 1 {
-            // Each relay receives all its rows before it sends the first ones.
-            transfer.latency_seconds +=
-                (self.network.get_span(sink, &input.nodes).hop_count - 1.0) * transfer.busy_seconds;
-        }
-        let kind = ExchangeKind::Reduce {
-            route: 0,
-            combine: input.combine.clone(),
-            is_streamed: self.estimator.has_local_merge_key(input),
-        };
+        let kind = ExchangeKind::Reduce { route: 0, combine: input.combine.clone(), is_streamed };
         let profile = profile_combined_rows(input, 1.0);
         let exchange =
             self.create_exchange(input, kind, Rc::new(NodeSet::single(sink)), profile, transfer);
@@ -146,6 +175,20 @@ impl Planner<'_> {
                 .flat_map(|sink| self.broadcast_rows(&self.gather_rows(input, sink), receivers))
                 .collect();
         };
+        let create_broadcast = || self.create_broadcast(input, root, receivers);
+        vec![self.search.exchanges.get_or_create(
+            input,
+            Receivers::Each(receivers.clone()),
+            create_broadcast,
+        )]
+    }
+
+    fn create_broadcast(
+        &self,
+        input: &Rc<Candidate>,
+        root: NodeId,
+        receivers: &Rc<NodeSet>,
+    ) -> Rc<Candidate> {
         let MessageSize { sent_bytes, known_share, .. } =
             self.estimator.estimate_message_size(input);
         let collective = Collective {
@@ -162,7 +205,7 @@ impl Planner<'_> {
         let mut exchange = self.create_exchange(input, kind, receivers.clone(), profile, transfer);
         exchange.cost.overhead_seconds +=
             self.network.price_mesh_bytes(sent_bytes * receivers.len() as f64);
-        vec![Rc::new(exchange)]
+        Rc::new(exchange)
     }
 
     /// Selects evenly spaced members of `nodes`.
@@ -182,9 +225,9 @@ impl Planner<'_> {
         let farthest_receiver =
             self.network.get_span(self.context.coordinator, receivers).farthest_terminal;
         let span = self.network.get_span(farthest_receiver, &input.nodes);
+        let endpoint_share = input.profile.largest_share.max(1.0 / receivers.len() as f64);
         let busiest_share =
-            (self.network.estimate_busiest_share(span.hop_count / 2.0, receivers.len() as f64))
-                .max(input.profile.largest_share);
+            self.network.estimate_busiest_share(span.hop_count / 2.0, endpoint_share);
         Transfer {
             collective: None,
             total_bytes,

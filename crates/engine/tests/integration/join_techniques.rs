@@ -95,7 +95,12 @@ async fn prefix_join_stops_early_or_is_repeated() {
         format!("SELECT score, class {join} AND {condition} ORDER BY score DESC, class LIMIT 5")
     };
     check_gain(&cluster, "early_stopping", &top_rows("true")).await;
-    check_gain(&cluster, "early_stopping", &format!("SELECT EXISTS (SELECT {join})")).await;
+    check_gain(
+        &cluster,
+        "early_stopping",
+        &format!("SELECT EXISTS (SELECT {join} AND score > class)"),
+    )
+    .await;
 
     // The planner cannot know that this condition rejects the greatest scores.
     let query = top_rows("score < 100 * class");

@@ -10,7 +10,8 @@ const SCHEMA: &str = "
     CREATE TABLE visits (customer BIGINT, status BIGINT, amount BIGINT) WITH (nodes = 's002');
     CREATE TABLE calls (status BIGINT, amount BIGINT);";
 
-/// Nearly all bills have status 0 and nearly no visit does, but both have 1,000 statuses.
+/// Nearly all bills have status 0 and nearly no visit does, but both have 1,000 statuses. The statistics
+/// tell that for the column, but not for an expression over it.
 async fn start_loaded_cluster() -> TestCluster {
     let cluster = TestCluster::start(build_ring(), SCHEMA, 1).await.unwrap();
     for (node, table, status) in [(1, "bills", 0), (2, "visits", 1)] {
@@ -33,12 +34,25 @@ async fn run_query(cluster: &TestCluster, sql: &str) -> (String, u32) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn skewed_columns_need_no_second_attempt() {
+    let cluster = start_loaded_cluster().await;
+    for predicate in
+        ["b.status < 1 AND v.status BETWEEN 2 AND 500", "b.status = 0 AND v.status IN (2, 3, 4)"]
+    {
+        let sql = format!(
+            "SELECT count(*) FROM bills b JOIN visits v USING (customer) WHERE {predicate}"
+        );
+        assert_eq!(run_query(&cluster, &sql).await, ("0".into(), 1), "{predicate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
     let cluster = start_loaded_cluster().await;
     let build_query = |limit: u32| {
         format!(
             "SELECT count(*) FROM bills b JOIN visits v USING (customer)
-             WHERE b.status < 1 AND v.status BETWEEN 2 AND {limit}"
+             WHERE b.status + 1 < 2 AND v.status + 1 BETWEEN 3 AND {limit}"
         )
     };
     let explain = format!("SET cutwise.shape_feedback = off; EXPLAIN ANALYZE {}", build_query(500));
@@ -60,7 +74,7 @@ async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
 async fn sizing_pass_replaces_a_slow_plan_that_overestimates_a_filter() {
     let cluster = start_loaded_cluster().await;
     let query = "SELECT count(*) FROM bills b JOIN visits v USING (customer)
-        WHERE b.status <> 0 AND v.status < 600";
+        WHERE b.status + 1 <> 1 AND v.status + 1 <= 600";
     let mut byte_counts = Vec::new();
     for (value, attempt_count) in [("off", 1), ("on", 2)] {
         let settings =

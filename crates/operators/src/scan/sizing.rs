@@ -126,7 +126,7 @@ impl ScanSummary {
 
 impl KeySummary {
     fn new(frequencies: Frequencies, home_count: usize) -> Self {
-        let Frequencies { distinct_count, equal_pairs, mut hashes } = frequencies;
+        let Frequencies { distinct_count, equal_pairs, mut hashes, .. } = frequencies;
         let sampled_sum = hashes.len() as f32;
         let hash_count = if home_count > 1 { MAX_HASH_COUNT } else { 0 };
         if hashes.len() > hash_count {

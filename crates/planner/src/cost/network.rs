@@ -165,11 +165,14 @@ impl<'a> Network<'a> {
         4.0 * link_bytes / self.graph.get_edges().len().max(1) as f64 / self.link_rate
     }
 
-    /// Estimates the share of individually routed traffic that crosses the busiest link. Long
-    /// paths concentrate on hub links, whereas paths between neighbours do not.
-    pub fn estimate_busiest_share(&self, mean_hop_count: f64, endpoint_count: f64) -> f64 {
-        let mean_share = mean_hop_count / self.graph.get_edges().len().max(1) as f64;
+    /// Estimates the share of individually routed traffic that crosses the busiest link, if one node
+    /// sends or receives `endpoint_share` of it. Long paths concentrate on hub links, whereas paths
+    /// between neighbours do not.
+    pub fn estimate_busiest_share(&self, mean_hop_count: f64, endpoint_share: f64) -> f64 {
+        let edge_count = self.graph.get_edges().len().max(1) as f64;
         let concentration = (2.0 + 2.0 * mean_hop_count).min(20.0);
-        (mean_share * concentration).min(0.25).max(1.0 / endpoint_count)
+        // Detours fill about half of a node's links.
+        let path_count = (edge_count / self.graph.get_nodes().len() as f64 / 2.0).max(1.0);
+        (mean_hop_count / edge_count * concentration).min(0.25).max(endpoint_share / path_count)
     }
 }

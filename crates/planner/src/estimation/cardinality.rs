@@ -52,6 +52,7 @@ impl Profile {
             node_shares: self.node_shares.clone(),
             reductions: self.reductions.clone(),
             partitioner: self.partitioner.clone(),
+            scanned_table: None,
             ..*self
         }
     }

@@ -145,7 +145,7 @@ impl Profile {
     pub fn join(&self, right: &Self, join: &Join) -> Self {
         let key_match = self.match_keys(right, &join.keys, join.kind);
         let matched_share = key_match.get_matched_share(0);
-        let mut profile = self.clone();
+        let mut profile = Self { scanned_table: None, ..self.clone() };
         profile.reductions = self.reductions.join(&right.reductions, removes_left_rows(join.kind));
         if removes_left_rows(join.kind) {
             profile.keep_matches(&join.keys, &key_match, 0, matched_share);

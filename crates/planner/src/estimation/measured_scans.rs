@@ -48,7 +48,7 @@ pub fn list_filtered_scans(
             && let Plan::Scan(scan) = &**input
             && !scan.homes.is_empty()
         {
-            let mut profile = profile_scan(scan, get_statistics(scan.table).as_deref(), 0);
+            let mut profile = profile_scan(scan, get_statistics(scan.table).as_ref(), 0);
             let is_guessed = !profile.decides_predicate(predicate);
             profile.apply_filter(predicate);
             let keys = (profile.columns.iter())

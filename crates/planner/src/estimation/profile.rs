@@ -2,8 +2,9 @@
 //! placement facts, on which the correctness of an exchange depends.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use cutwise_algebra::KeySource;
+use cutwise_algebra::{KeySource, TableStatistics};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, NodeId, TableId};
 use itertools::Itertools;
@@ -31,6 +32,8 @@ pub struct Profile {
     /// Fact: that node is this function of `partition_keys`.
     pub partitioner: Option<Partitioner>,
     pub reductions: Reductions,
+    /// `Some` only for the unfiltered rows of a scan.
+    pub scanned_table: Option<Arc<TableStatistics>>,
 }
 
 #[derive(Clone, Debug)]
@@ -135,6 +138,17 @@ impl ColumnEstimate {
     }
 }
 
+/// Returns the bits for each of some sorted random values that are `2^gap_bits` apart on average.
+/// Unless `is_set`, they may repeat.
+fn estimate_gap_entropy(gap_bits: f64, is_set: bool) -> f64 {
+    if gap_bits > 4.0 {
+        return gap_bits + std::f64::consts::LOG2_E;
+    }
+    // Distinct counts are too inexact to prove that a set is complete.
+    let gap = (gap_bits.exp2() - f64::from(is_set)).max(0.05);
+    (gap + 1.0) * (gap + 1.0).log2() - gap * gap.log2()
+}
+
 impl Origin {
     /// Returns the origin of a value that has the same index code, but need not be identical.
     pub fn restrict_to_code(mut self) -> Self {
@@ -189,6 +203,7 @@ impl Profile {
             partition_keys: None,
             partitioner: None,
             reductions: Reductions::default(),
+            scanned_table: None,
         }
     }
 
@@ -210,9 +225,10 @@ impl Profile {
     pub fn estimate_bytes(&self, row_count: f64) -> f64 {
         let bytes: f64 =
             self.columns.iter().map(|column| column.estimate.estimate_bytes(row_count)).sum();
-        // A message is a bag, so sorting it saves the bits of a permutation.
-        let permutation_bytes = row_count * (row_count.log2() - 2.5).max(0.0) / 8.0;
-        (bytes - permutation_bytes).max(bytes * 0.2)
+        // A message is sorted, so a row takes only the bits of the gap to the previous one.
+        let gap_bits = 8.0 * bytes / row_count - row_count.max(1.0).log2();
+        let is_set = matches!(&self.columns[..], [column] if column.estimate.distinct_count >= UNIQUE_RATIO * row_count);
+        bytes.min(row_count * estimate_gap_entropy(gap_bits, is_set) / 8.0)
     }
 
     pub fn get_largest_row_count(&self) -> f64 {
@@ -317,7 +333,7 @@ impl Profile {
             count.local = count_remaining(count.local, local_row_count);
         });
         self.row_count *= selectivity;
-        self.known_row_count = 0.0;
+        (self.known_row_count, self.scanned_table) = (0.0, None);
         self.limit_distinct_counts();
     }
 

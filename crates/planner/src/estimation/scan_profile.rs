@@ -1,19 +1,24 @@
 //! Derives the [`Profile`] of a scan from its table's statistics.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics};
+use cutwise_algebra::{ColumnStatistics, Scan, ScanColumn, TableStatistics, convert_to_float};
 use cutwise_expression::{ColumnId, Expr, Field};
+use cutwise_types::DataType;
 
 use crate::candidate::compute_hash;
 use crate::estimation::profile::{ColumnEstimate, Origin, Profile, UNIQUE_RATIO};
-use crate::estimation::selectivity::convert_to_float;
 use crate::estimation::tuple_count::{Determinant, TupleCount};
 
 /// The assumed size of a fragment of a table without statistics.
 const DEFAULT_FRAGMENT_ROW_COUNT: f64 = 100.0;
 
-pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_index: u32) -> Profile {
+pub fn profile_scan(
+    scan: &Scan,
+    statistics: Option<&Arc<TableStatistics>>,
+    scan_index: u32,
+) -> Profile {
     let home_count = scan.homes.len() as f64;
     let mut profile = Profile::guess(&scan.get_fields(), home_count * DEFAULT_FRAGMENT_ROW_COUNT);
     profile.redistribute(home_count);
@@ -54,7 +59,7 @@ pub fn profile_scan(scan: &Scan, statistics: Option<&TableStatistics>, scan_inde
         }
     }
     profile.limit_distinct_counts();
-    profile
+    Profile { scanned_table: statistics.cloned(), ..profile }
 }
 
 fn size_scan(profile: &mut Profile, scan: &Scan, statistics: &TableStatistics) {
@@ -81,17 +86,26 @@ fn estimate_stored_column(
     let range = column.range.as_ref();
     let numeric_range =
         range.and_then(|(low, high)| convert_to_float(low).zip(convert_to_float(high)));
-    // Stored values compress by their order and repetition, which a message may lack.
-    let unordered_bytes = match numeric_range {
-        Some((low, high)) if field.data_type.is_integer() => (high - low + 1.0).log2() / 8.0,
-        _ => domain_size.log2() / 8.0,
-    };
+    // Stored values compress by their order and repetition, which a message may lack, and the size
+    // of a small segment is mostly headers.
+    let stored_bytes = f64::from(column.encoded_bytes);
+    let range_bytes =
+        |(low, high): (f64, f64), scale: i32| ((high - low) * 10f64.powi(scale) + 1.0).log2() / 8.0;
+    let value_bytes =
+        match (column.histogram.get_trimmed_range().or(numeric_range), &field.data_type) {
+            (Some(range), data_type) if data_type.is_integer() => range_bytes(range, 0),
+            (Some(range), DataType::Date) => stored_bytes.min(range_bytes(range, 0)),
+            (Some(range), &DataType::Numeric(Some((_, scale)))) => {
+                stored_bytes.min(range_bytes(range, scale.into()))
+            }
+            _ => stored_bytes,
+        };
     ColumnEstimate {
         distinct_count: domain_size.min(distinct_sum * scanned_row_count / table_row_count),
         local_distinct_count: distinct_sum / table.fragment_row_counts.len().max(1) as f64,
         domain_size,
         null_fraction: (column.null_count as f64 / table_row_count).min(0.999),
-        value_bytes: unordered_bytes.max(column.encoded_bytes.into()).max(0.125),
+        value_bytes: value_bytes.max(domain_size.max(2.0).log2() / 8.0),
         range: numeric_range,
         skew: (f64::from(column.collision_probability) - 1.0 / domain_size).max(0.0),
         is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,

@@ -1,6 +1,7 @@
-//! Estimates for scalar expressions and predicates. They assume uniform columns, and the
+//! Estimates for scalar expressions and predicates. They assume independent columns, and the
 //! sizing pass corrects them.
 
+use cutwise_algebra::{ColumnStatistics, convert_to_float};
 use cutwise_expression::{DatetimeFunction, Expr, Function, ZonedFunction};
 use cutwise_types::{DataType, Value};
 use itertools::izip;
@@ -27,18 +28,6 @@ const DATETIME_UNITS: [(&str, f64, f64); 11] = [
     ("quarter", 7_889_400.0, 4.0),
     ("year", 31_557_600.0, f64::MAX),
 ];
-
-pub fn convert_to_float(value: &Value) -> Option<f64> {
-    let number = match value {
-        Value::Integer(integer) => *integer as f64,
-        Value::Float(float) => *float,
-        Value::Numeric(numeric) => {
-            numeric.mantissa.to_f64().value() / 10f64.powi(numeric.scale.into())
-        }
-        _ => return None,
-    };
-    (number.abs() < 1e100).then_some(number)
-}
 
 impl Profile {
     pub fn estimate_expr(&self, expr: &Expr) -> ColumnEstimate {
@@ -204,10 +193,23 @@ impl Profile {
         }
     }
 
+    fn find_stored_column(&self, value: &Expr) -> Option<&ColumnStatistics> {
+        let (_, index) = self.find_column(value.as_column()?)?.determinants.source?;
+        self.scanned_table.as_ref()?.columns.get(index as usize)
+    }
+
     fn narrow_to_values(&mut self, value: &Expr, list: &[Expr]) -> f64 {
         let (estimate, value_count) = (self.estimate_expr(value), list.len() as f64);
         let domain_fraction = (value_count / estimate.domain_size).min(1.0);
         self.narrow_domain(value, domain_fraction, estimate.range);
+        if let Some(column) = self.find_stored_column(value)
+            && let Some(literals) = list.iter().map(Expr::as_literal).collect::<Option<Vec<_>>>()
+        {
+            let shares = literals.into_iter().map(|literal| {
+                column.frequent_values.estimate_share(literal, column.distinct_count)
+            });
+            return shares.sum::<f64>().min(1.0) * (1.0 - estimate.null_fraction);
+        }
         // A query is more likely to name a frequent value than a rare one.
         (domain_fraction * (1.0 - estimate.null_fraction) + estimate.skew).min(1.0)
     }
@@ -216,10 +218,23 @@ impl Profile {
         let estimate = self.estimate_expr(value);
         let (low, high) = estimate.range.filter(|(low, high)| low < high)?;
         let bound = convert_to_float(bound)?.clamp(low, high);
-        let is_upper_bound = matches!(comparison, Function::Less | Function::LessOrEqual);
-        let range = if is_upper_bound { (low, bound) } else { (bound, high) };
+        let range = match comparison {
+            Function::Less => (low, bound.next_down().max(low)),
+            Function::LessOrEqual => (low, bound),
+            Function::Greater => (bound.next_up().min(high), high),
+            _ => (bound, high),
+        };
+        let histogram_share = self.find_stored_column(value).and_then(|column| {
+            Some(
+                column.histogram.estimate_share(range)?
+                    / column.histogram.estimate_share((low, high))?.max(f64::EPSILON),
+            )
+        });
         let min_fraction = (1.0 / estimate.domain_size).max(MIN_RANGE_SELECTIVITY);
-        let fraction = ((range.1 - range.0) / (high - low)).max(min_fraction);
+        let fraction = histogram_share
+            .filter(|&share| share > 0.0)
+            .unwrap_or((range.1 - range.0) / (high - low))
+            .max(min_fraction);
         self.narrow_domain(value, fraction, Some(range));
         Some(fraction * (1.0 - estimate.null_fraction))
     }

@@ -1,11 +1,10 @@
 //! Derives the [`Profile`] of an operator with one input.
 
-use cutwise_algebra::{Plan, WindowFunction};
+use cutwise_algebra::{Plan, WindowFunction, convert_to_float};
 use cutwise_expression::{ArrayFunction, Expr, Function, ZonedFunction};
 use cutwise_types::Value;
 
 use crate::estimation::profile::{ColumnEstimate, ColumnProfile, Profile};
-use crate::estimation::selectivity::convert_to_float;
 
 pub fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
     let mut profile = match operator {

@@ -6,14 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{Join, JoinKey, JoinKind, Plan, has_distinguishable_equal_values};
+use cutwise_algebra::{
+    Join, JoinKey, JoinKind, Plan, convert_to_float, has_distinguishable_equal_values,
+};
 use cutwise_expression::{
     ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, TextFunction, ZonedFunction,
 };
 use cutwise_types::{DataType, Error, Result, SqlState};
 
 use crate::candidate::Candidates;
-use crate::estimation::selectivity::convert_to_float;
 use crate::hypergraph::{AtomSet, Hypergraph};
 use crate::output::simplify::find_definition;
 use crate::planner::Planner;

@@ -244,9 +244,12 @@ impl<'a> BlockSearch<'a> {
             self.planner.check_limits()?;
             let needs_join = is_required && joins.is_empty();
             joins.extend(self.join_sets(atoms.difference(right), right, needs_join, sub_plans));
+            self.planner.search.exchanges.clear();
             joins = self.prune_sub_plans(joins);
         }
-        joins.retain(|join| is_required || self.planner.may_improve(&join.candidate.cost));
+        joins.retain(|join| {
+            is_required || self.planner.may_improve(&join.candidate.cost, &[&join.candidate])
+        });
         if atoms != self.block.get_all_atoms() {
             joins = self.eliminate_columns(joins, atoms);
         }
@@ -385,7 +388,9 @@ impl<'a> BlockSearch<'a> {
             sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms])
         {
             let (cost, _) = join_input_costs(&[left.candidate.clone(), right.candidate.clone()]);
-            if !(planner.may_improve(&cost) || needs_join && joins.is_empty()) {
+            if !(planner.may_improve(&cost, &[&left.candidate, &right.candidate])
+                || needs_join && joins.is_empty())
+            {
                 continue;
             }
             let products =

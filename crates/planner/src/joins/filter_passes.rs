@@ -129,7 +129,7 @@ impl<'a> FilterPasses<'a> {
     fn select_variants(&self, mut variants: Candidates, unfiltered: &Rc<Candidate>) -> Candidates {
         let planner = self.block.planner;
         variants.retain(|variant| {
-            Rc::ptr_eq(variant, unfiltered) || planner.may_improve(&variant.cost)
+            Rc::ptr_eq(variant, unfiltered) || planner.may_improve(&variant.cost, &[variant])
         });
         let row_seconds = planner.get_best_score() / unfiltered.profile.row_count;
         let find_best = |share: f64| {

@@ -3,6 +3,7 @@
 //! The first pass is narrow. Each wider pass runs only if the best plan so far is slow enough to
 //! repay it, and drops every sub-plan that alone costs more than that plan.
 
+pub mod exchange_cache;
 pub mod policy;
 mod pruning;
 
@@ -16,6 +17,7 @@ use crate::candidate::Candidate;
 use crate::common_subplans::share_common_subplans;
 use crate::cost::Cost;
 use crate::planner::Planner;
+use crate::search::exchange_cache::ExchangeCache;
 use crate::search::policy::MAX_CANDIDATE_COUNT;
 
 /// The share of a plan's time above one round trip that may be spent on improving it.
@@ -34,6 +36,7 @@ pub struct SearchState {
     pub frontier_width: usize,
     /// Whether a block has joins that the current pass did not try.
     pub has_untried_joins: Cell<bool>,
+    pub exchanges: ExchangeCache,
     pub has_priced_setup: Cell<bool>,
     /// Whether the sub-plan that is being planned is part of a prefix join.
     pub is_in_prefix_join: Cell<bool>,
@@ -103,8 +106,16 @@ impl Planner<'_> {
         self.search.best_score.unwrap_or_default()
     }
 
-    /// Whether a sub-plan of `cost` can be part of a better plan than the best so far.
-    pub fn may_improve(&self, cost: &Cost) -> bool {
-        self.search.best_score.is_none_or(|score| cost.get_score() < score)
+    /// Whether `inputs`, which together have `cost`, can be part of a better plan than the best so far.
+    /// Their rows have yet to reach the coordinator.
+    pub fn may_improve(&self, cost: &Cost, inputs: &[&Candidate]) -> bool {
+        let get_arrival_seconds = |input: &&Candidate| {
+            let span = self.network.get_span(self.context.coordinator, &input.nodes);
+            input.cost.latency_seconds + span.latency_seconds
+        };
+        self.search.best_score.is_none_or(|score| {
+            let latency_seconds = inputs.iter().map(get_arrival_seconds).fold(0.0, f64::max);
+            cost.get_score() + latency_seconds - cost.latency_seconds < score
+        })
     }
 }

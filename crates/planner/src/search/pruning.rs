@@ -41,7 +41,7 @@ impl Planner<'_> {
                     || self.policy.keeps_all_candidates()
                     || candidate.nodes == self.coordinator_nodes;
                 if !is_within_beam
-                    || !kept.is_empty() && !self.may_improve(&candidate.cost)
+                    || !kept.is_empty() && !self.may_improve(&candidate.cost, &[candidate])
                     || beam.iter().any(|other| self.is_replacement(other, candidate))
                 {
                     continue;

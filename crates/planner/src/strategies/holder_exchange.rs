@@ -91,14 +91,13 @@ fn price_holder_exchange(
     }
     let network = &planner.network;
     let span = network.get_span(planner.context.coordinator, &receiver.nodes);
-    let node_count = sender.nodes.len() as f64;
     let (holders, setup) = match planner.context.statistics.get_holders(source, target) {
         Some(holders) => (holders, None),
         None => {
             let (holders, build_bytes) =
                 planner.estimator.guess_holders(sender, receiver, source, target, span.hop_count);
-            let busiest_bytes =
-                build_bytes * network.estimate_busiest_share(span.hop_count, node_count);
+            let busiest_bytes = build_bytes
+                * network.estimate_busiest_share(span.hop_count, 1.0 / sender.nodes.len() as f64);
             let sources = [source, target].into_iter().dedup();
             let seconds = BUILD_PASS_COUNT * span.latency_seconds
                 + busiest_bytes / network.link_rate
@@ -123,9 +122,9 @@ fn price_holder_exchange(
     let widespread_share = (holders.widespread_key_count as f64 / key_count).min(1.0);
     let widespread_bytes = size.sent_bytes * widespread_share;
     let max_hop_count = f64::from(holders.max_hop_count);
+    let endpoint_share = sender.profile.largest_share.max(receiver.profile.largest_share);
     let busiest_bytes = (routed_bytes
-        * network.estimate_busiest_share(max_hop_count / 2.0, node_count))
-    .max(shared_bytes * sender.profile.largest_share)
+        * network.estimate_busiest_share(max_hop_count / 2.0, endpoint_share))
     .max(observed.max_routed_byte_count as f64);
 
     let widespread_seconds = if widespread_share > 0.0 { 2.0 * span.latency_seconds } else { 0.0 };

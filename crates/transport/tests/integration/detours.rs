@@ -27,18 +27,19 @@ async fn a_large_message_takes_both_halves_of_a_ring() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn relays_spread_many_small_messages_over_the_links_of_their_receiver() {
-    let mesh = TestMesh::start(TopologyKind::Ring, 64).await;
+async fn relays_spread_small_messages_over_the_links_of_their_receiver() {
+    // Nodes 3 and above are leaves of node 1, which also reaches node 0 through node 2.
+    let links = Vec::from_iter([(0, 1), (0, 2)].into_iter().chain((2..30).map(|node| (1, node))));
+    let mesh = TestMesh::start_with(Topology::from_pairs(30, &links).unwrap(), true).await;
     let mut subscription = mesh[0].subscribe(SERVICE);
-    for source in 2..30 {
-        mesh[source].send(NodeId(0), SERVICE, QUERY, vec![0; 5000].into()).unwrap();
+    for source in 3..30 {
+        mesh[source].send(NodeId(0), SERVICE, QUERY, vec![0; 4000].into()).unwrap();
     }
-    mesh[1].send(NodeId(0), SERVICE, QUERY, create_payload()).unwrap();
-    for _ in 1..30 {
+    for _ in 3..30 {
         subscription.recv().await.unwrap();
     }
-    let [(NodeId(0), byte_count)] = mesh[63].get_flow_bytes(FLOW)[..] else { panic!("no detour") };
-    assert!(byte_count > 100_000, "{byte_count}");
+    let [(NodeId(0), byte_count)] = mesh[2].get_flow_bytes(FLOW)[..] else { panic!("no detour") };
+    assert!((45_000..60_000).contains(&byte_count), "{byte_count}");
 }
 
 #[tokio::test(start_paused = true)]
