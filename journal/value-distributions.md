@@ -34,4 +34,5 @@ Correlated columns, patterns and expressions still need the sizing pass.
 | A streamed `Reduce` | Priced as one sorted message, although relays forward each sender's chunks | The sum of the senders' messages |
 
 With these changes and [detours](detours.md), but no histogram, query 16 of seed 805377 went from 62 to 35 rounds. Query 43 got worse,
-from 97 to 189: it now gathers a dense key set, whose merging at each hop has no price.
+from 97 to 189: it gathered a key set that is dense only after its last merge. A merging `Reduce` is therefore priced by the
+sparser sets on each link of its root.

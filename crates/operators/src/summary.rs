@@ -69,7 +69,6 @@ pub fn summarize_fragment(
             }
         }
         summary.fragment_distinct_sum = summary.estimate_distinct_count(row_count);
-        summary.fragment_width_sum = summary.compute_range_width();
         let stored_row_count = count_stored_rows(&all_blocks);
         if let Some(frequencies) =
             estimate_frequencies(&blocks, column_index, stored_row_count, MAX_TEXT_COUNT)
@@ -78,6 +77,7 @@ pub fn summarize_fragment(
             summary.histogram = frequencies.histogram;
             summary.frequent_values = frequencies.frequent_values;
         }
+        summary.fragment_width_sum = summary.compute_range_width();
         summary
     };
     FragmentSummary {
@@ -181,11 +181,13 @@ impl FragmentSummary {
 }
 
 impl ColumnSummary {
+    /// Leaves out outliers, unless the histogram's bounds are too coarse to tell the values apart.
     fn compute_range_width(&self) -> f32 {
-        match self.zone.range {
-            Some((Value::Integer(low), Value::Integer(high))) => high.abs_diff(low) as f32,
-            _ => 0.0,
-        }
+        let Some((Value::Integer(low), Value::Integer(high))) = self.zone.range else { return 0.0 };
+        let trimmed_range = self.histogram.get_trimmed_range().filter(|(low, high)| low < high);
+        trimmed_range
+            .map_or(f32::MAX, |(low, high)| (high - low) as f32)
+            .min(high.abs_diff(low) as f32)
     }
 
     fn merge(&mut self, other: &Self) {

@@ -116,9 +116,16 @@ impl Planner<'_> {
         let size = self.estimator.estimate_message_size(input);
         let (remote_share, largest_sender) = input.profile.find_remote_shares(sink);
         let is_streamed = self.estimator.has_local_merge_key(input);
-        // A relay forwards streamed chunks as they are.
-        let is_merged = !is_streamed && input.combine != Combine::Concatenate;
-        let max_bytes = if is_merged { size.combined_bytes } else { size.sent_bytes };
+        // A relay forwards streamed chunks as they are. Merged rows are sparser on each link of the
+        // sink than all together.
+        let link_count =
+            self.context.graph.get_outgoing_edges(sink).len().clamp(1, input.nodes.len()) as f64;
+        let max_bytes = match is_streamed || input.combine == Combine::Concatenate {
+            true => size.sent_bytes,
+            false => (link_count
+                * input.profile.estimate_bytes(input.count_combined_rows() / link_count))
+            .max(size.combined_bytes),
+        };
         let get_bytes = |share: f64| (size.sent_bytes * share).min(max_bytes).max(1.0);
         let sender_count = input.nodes.len() - usize::from(input.nodes.contains(sink));
         let collective = Collective {

@@ -18,9 +18,12 @@ impl Estimator<'_> {
     pub fn estimate_message_size(&self, input: &Candidate) -> MessageSize {
         let profile = &input.profile;
         let combined_row_count = input.count_combined_rows();
-        let local_bytes = profile.estimate_bytes(profile.row_count / profile.node_count);
+        // Clustered values are as dense on each node as they are together.
+        let is_clustered = profile.columns.iter().any(|column| column.estimate.is_clustered);
+        let message_count = if is_clustered { 1.0 } else { profile.node_count };
+        let message_bytes = profile.estimate_bytes(profile.row_count / message_count);
         let mut combined_bytes = profile.estimate_bytes(combined_row_count).max(1.0);
-        let mut sent_bytes = (local_bytes * profile.node_count).max(combined_bytes);
+        let mut sent_bytes = (message_bytes * message_count).max(combined_bytes);
         let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
         let mut known_sent_share = known_share;
         if let Some(observed) = self.find_observed_size(input).filter(|size| size.row_count > 0) {

@@ -76,6 +76,8 @@ pub struct ColumnEstimate {
     pub skew: f64,
     /// Whether grouping by this column would remove few rows, whatever the filters select.
     pub is_nearly_unique: bool,
+    /// Whether each node has its own range of the values.
+    pub is_clustered: bool,
     /// The least share of the rows that are not on the node with most rows of their value. `None`
     /// if no statistic of a fragmented table bounds it.
     pub remote_share: Option<f32>,
@@ -112,6 +114,7 @@ impl ColumnEstimate {
             range: None,
             skew: 0.0,
             is_nearly_unique: false,
+            is_clustered: false,
             remote_share: None,
             match_factor: 1.0,
         }
@@ -145,7 +148,7 @@ fn estimate_gap_entropy(gap_bits: f64, is_set: bool) -> f64 {
         return gap_bits + std::f64::consts::LOG2_E;
     }
     // Distinct counts are too inexact to prove that a set is complete.
-    let gap = (gap_bits.exp2() - f64::from(is_set)).max(0.05);
+    let gap = (gap_bits.exp2() - f64::from(is_set)).max(0.2);
     (gap + 1.0) * (gap + 1.0).log2() - gap * gap.log2()
 }
 
@@ -314,7 +317,9 @@ impl Profile {
         self.node_count = node_count;
         self.largest_share = 1.0 / node_count;
         self.node_shares = Rc::default();
-        self.columns.iter_mut().for_each(|column| column.estimate.remote_share = None);
+        for ColumnProfile { estimate, .. } in &mut self.columns {
+            (estimate.remote_share, estimate.is_clustered) = (None, false);
+        }
         self.update_counts(|count| count.local = count.total);
         self.limit_distinct_counts();
     }

@@ -109,6 +109,7 @@ fn estimate_stored_column(
         range: numeric_range,
         skew: (f64::from(column.collision_probability) - 1.0 / domain_size).max(0.0),
         is_nearly_unique: domain_size >= UNIQUE_RATIO * table_row_count && table.row_count > 1,
+        is_clustered: column.is_clustered,
         match_factor: 1.0,
         remote_share: estimate_remote_share(table, domain_size, distinct_sum),
     }
