@@ -60,9 +60,9 @@ pub(super) fn refine_encoded_bytes(rows: &Batch, max_bytes: u64) -> u64 {
 fn choose_chunk_bytes(total_bytes: usize, hop_count: usize) -> usize {
     let best_bytes = (total_bytes * CHUNK_OVERHEAD_BYTES / hop_count.max(1)).isqrt();
     let frame_count = (best_bytes / MAX_FRAME_PAYLOAD_BYTES).clamp(1, MAX_CHUNK_FRAME_COUNT);
-    // The headers of a partly filled frame also delay other queries, so they count four times.
-    (2 * best_bytes)
-        .clamp(MIN_CHUNK_BYTES, frame_count * MAX_FRAME_PAYLOAD_BYTES - FRAME_MARGIN_BYTES)
+    // A short chunk also costs CPU time at every hop, so its headers count four times.
+    let min_bytes = (2 * best_bytes).clamp(MIN_CHUNK_BYTES, 2 * MIN_CHUNK_BYTES);
+    best_bytes.clamp(min_bytes, frame_count * MAX_FRAME_PAYLOAD_BYTES - FRAME_MARGIN_BYTES)
 }
 
 /// Encodes `rows`, in their order, as chunks that a relay can forward one at a time.
