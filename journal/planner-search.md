@@ -80,3 +80,11 @@ indexes or slices. Each query was written to need its technique, so these are no
 | A composite key that is nearly unique is local | TPC-H Q20 took 43 s on its first run and 1.3 s on its second, whose plan uses no index. We attribute that to a useless index build. | A composite key counts as local only if a column does. Not timed again. |
 | 100 queries share the filling of lookup slices | On 640 machines one query took 27 s to fill slices of a table of which it needed 1.5%, and one with filtered keys missed on every new literal. | Ten queries share it, and it covers the keys' whole domain. Checked on a golden plan only. |
 | Exact floating-point products always distribute | `inf * (2 - 1)` is infinite, but `inf * 2 - inf` is NaN. Grouping by sign would repair it and slow every scan. | A non-finite operand restarts the query unfactored. |
+
+## The share of the time for searching
+
+On 640 nodes, joins of five to nine tables took 20 to 300 ms to plan, of first runs that took 0.5 to 2 s. The profile is flat, with
+27% in the allocator. A log of each pass over three generated seeds showed that a wider pass which gained anything mostly took under
+60 ms, and that those of 90 to 500 ms gained at most 0.03 s of cost. The search now gets an eighth of the plan's time above one round
+trip instead of a fifth. It also builds each exchange of an input once for all joins of that input, and counts the way back to
+the coordinator when it compares a sub-plan with the best plan. Those two changes were not timed alone.

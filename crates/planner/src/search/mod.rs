@@ -21,7 +21,7 @@ use crate::search::exchange_cache::ExchangeCache;
 use crate::search::policy::MAX_CANDIDATE_COUNT;
 
 /// The share of a plan's time above one round trip that may be spent on improving it.
-const SEARCH_TIME_SHARE: f64 = 0.2;
+const SEARCH_TIME_SHARE: f64 = 0.125;
 /// The [`SearchState::frontier_width`] of each pass after the first.
 const FRONTIER_WIDTHS: [usize; 3] = [0, 3, 12];
 
