@@ -2,11 +2,13 @@
 """Measures the upkeep of a holder index while every node adds join values and deletes as many.
 
 One new key in ten is shared with a neighbour. Each minute has one half with joins, whose answers are
-checked, and one without, in which the CPU time is that of the writes and the upkeep.
+checked, and one without. That half gives the cost of the writes and the upkeep together: the CPU time,
+link traffic and index memory of the median and of the busiest node or link.
 """
 
 import argparse
 import json
+import re
 import statistics
 import subprocess
 import tempfile
@@ -15,18 +17,28 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
+import duckdb
 from background import wait_until_idle
 from cluster import Cluster, start_cluster
+from report import format_distribution
 
 TABLES = ["faults", "acks"]
 # The first keys of each node are never deleted, and only they are counted.
 STABLE_KEY_COUNT = 1000
 NODE_KEY_SPACE = 10**9
 HALF_SECONDS = 30
+JOIN_INTERVAL_SECONDS = 0.6
 JOIN = "SELECT sum(faults.weight * acks.weight) FROM faults JOIN acks USING (id)"
+# The type of each kind of key, and its value for the number n.
+KEY_KINDS = {
+    "sequential": ("BIGINT", "n"),
+    "random": (
+        "BIGINT",
+        "(n % 2147483647) * (n % 2147483629) % 2147483587 * 1103515245 % 2147483579"
+        " * 2147483648 + n % 2147483629 * 1664525 % 2147483629",
+    ),
+    "text": ("TEXT", "'fault-' || n"),
+}
 
 
 def write_bundle(arguments: argparse.Namespace, bundle: Path) -> dict[str, str]:
@@ -35,71 +47,91 @@ def write_bundle(arguments: argparse.Namespace, bundle: Path) -> dict[str, str]:
     path = bundle / "topology.json"
     options = ["--kind=mesh", f"--nodes={arguments.nodes}", f"--output={path}"]
     subprocess.run([arguments.binary, "generate", "topology", *options], check=True)
-    statements = [
-        f"CREATE TABLE {name} (id BIGINT, weight INTEGER);" for name in TABLES
-    ]
+    key_type, key = KEY_KINDS[arguments.key_kind]
+    columns = f"id {key_type}, ordinal BIGINT, weight INTEGER"
+    statements = [f"CREATE TABLE {name} ({columns});" for name in TABLES]
     (bundle / "schema.sql").write_text("\n".join(statements))
     topology = json.loads(path.read_text())
-    offsets = np.arange(arguments.keys)
-    weights = (offsets < STABLE_KEY_COUNT).astype(np.int32)
     for index, name in enumerate(sorted(node["id"] for node in topology["nodes"])):
         (directory := bundle / "data" / name).mkdir(parents=True)
-        rows = pa.table({"id": index * NODE_KEY_SPACE + offsets, "weight": weights})
+        rows = duckdb.sql(
+            f"SELECT {key} AS id, i AS ordinal, (i < {STABLE_KEY_COUNT})::integer AS weight"
+            f" FROM (SELECT range AS i, {index * NODE_KEY_SPACE} + i AS n FROM range({arguments.keys}))"
+        )
         for table in TABLES:
-            pq.write_table(rows, directory / f"{table}.parquet")
+            rows.write_parquet(str(directory / f"{table}.parquet"))
     neighbours = {link["source"]: link["target"] for link in topology["links"]}
     return {link["target"]: link["source"] for link in topology["links"]} | neighbours
 
 
 def replace_keys(
     cluster: Cluster, nodes: tuple[str, str], arguments: argparse.Namespace, stop: Event
-) -> None:
-    """Writes once a second on the first of `nodes`, and shares keys with the second."""
-    base, other_base = (
-        sorted(cluster.nodes).index(name) * NODE_KEY_SPACE for name in nodes
-    )
-    step, offset, start_time = arguments.rate // arguments.nodes, 0, time.monotonic()
+) -> list[float]:
+    """Writes once a second on the first of `nodes`, and shares keys with the second.
+
+    Returns the latency of each INSERT.
+    """
+    index, other_index = (sorted(cluster.nodes).index(name) for name in nodes)
+    origins = [index, f"CASE WHEN i % 10 = 0 THEN {other_index} ELSE {index} END"]
+    step, offset, latencies = arguments.rate // arguments.nodes, 0, []
     with cluster.connect_to_node(nodes[0]) as connection:
         connection.execute("SET cutwise.scope = 'local'")
+        start_time = time.monotonic() + index / arguments.nodes
         while not stop.wait(start_time + offset / step - time.monotonic()):
             first, offset = arguments.keys + offset, offset + step
-            series = f"generate_series({first}::bigint, {first + step - 1}) AS i"
-            owner = f"CASE WHEN i % 10 = 0 THEN {other_base} ELSE {base} END"
-            connection.execute(f"INSERT INTO faults SELECT {base} + i, 0 FROM {series}")
-            connection.execute(f"INSERT INTO acks SELECT {owner} + i, 0 FROM {series}")
-            for table, start in [
-                ("faults", base),
-                ("acks", base),
-                ("acks", other_base),
-            ]:
-                low = start + STABLE_KEY_COUNT
+            for table, origin in zip(TABLES, origins, strict=True):
+                insert_time = time.monotonic()
                 connection.execute(
-                    f"DELETE FROM {table} WHERE id >= {low} AND id < {low + offset}"
+                    f"INSERT INTO {table} SELECT {KEY_KINDS[arguments.key_kind][1]}, i, 0"
+                    f" FROM (SELECT i, {origin} * {NODE_KEY_SPACE}::bigint + i AS n"
+                    f" FROM generate_series({first}::bigint, {first + step - 1}) AS i) AS numbers"
                 )
+                latencies.append(time.monotonic() - insert_time)
+            for table in TABLES:
+                connection.execute(
+                    f"DELETE FROM {table} WHERE ordinal >= {STABLE_KEY_COUNT}"
+                    f" AND ordinal < {STABLE_KEY_COUNT + offset}"
+                )
+    return latencies
 
 
-def measure_minute(cluster: Cluster, label: str) -> None:
-    durations, deadline = [], time.monotonic() + HALF_SECONDS
+def measure_joins(cluster: Cluster) -> str:
+    durations, rounds, deadline = [], [], time.monotonic() + HALF_SECONDS
     with cluster.connect_to_node(min(cluster.nodes)) as connection:
         while (start_time := time.monotonic()) < deadline:
             [(actual,)] = connection.execute(JOIN).fetchall()
             durations.append(time.monotonic() - start_time)
             if actual != (expected := STABLE_KEY_COUNT * len(cluster.nodes)):
                 raise RuntimeError(f"{JOIN}: expected {expected}, got {actual}")
-            time.sleep(1.7)
+            time.sleep(JOIN_INTERVAL_SECONDS)
+            lines = connection.execute(f"EXPLAIN ANALYZE {JOIN}").fetchall()
+            rounds += map(float, re.findall(r"Measured[^\d]*([\d.]+)", str(lines))[:1])
+            time.sleep(JOIN_INTERVAL_SECONDS)
+    return (
+        f"join median {statistics.median(durations):.3f} s, maximum {max(durations):.3f} s;"
+        f" rounds median {statistics.median(rounds):.0f}, maximum {max(rounds):.0f}"
+    )
+
+
+def measure_upkeep(cluster: Cluster) -> str:
+    names = list(cluster.nodes)
+    start_time, start_bytes = time.monotonic(), cluster.read_link_bytes(names)
     start_cpu = cluster.read_cpu_seconds()
     time.sleep(HALF_SECONDS)
-    cpu_seconds = max(
-        end - start_cpu[name] for name, end in cluster.read_cpu_seconds().items()
+    end_cpu = cluster.read_cpu_seconds()
+    seconds, end_bytes = time.monotonic() - start_time, cluster.read_link_bytes(names)
+    shares = [(end_cpu[name] - start_cpu[name]) / HALF_SECONDS for name in names]
+    rates = [(end_bytes[link] - start_bytes[link]) / seconds for link in end_bytes]
+    memory = [cluster.read_metric(name, "holder_index_bytes") for name in names]
+    return (
+        f"{statistics.median(shares):.1%} and {max(shares):.1%} of a core,"
+        f" {statistics.median(rates) / 1e3:.1f} and {max(rates) / 1e3:.1f} kB/s,"
+        f" {statistics.median(memory) / 1e6:.1f} and {max(memory) / 1e6:.1f} MB"
     )
-    memory_bytes = max(
-        cluster.read_metric(name, "holder_index_bytes") for name in cluster.nodes
-    )
-    print(
-        f"{label:10} join median {statistics.median(durations):.3f} s, maximum {max(durations):.3f} s;"
-        f" {cpu_seconds / HALF_SECONDS:.1%} of a core and {memory_bytes / 1e6:.1f} MB on the busiest node",
-        flush=True,
-    )
+
+
+def measure_minute(cluster: Cluster, label: str) -> None:
+    print(f"{label:10} {measure_joins(cluster)}; {measure_upkeep(cluster)}", flush=True)
 
 
 def main() -> None:
@@ -110,6 +142,7 @@ def main() -> None:
     parser.add_argument(
         "--rate", type=int, default=20_000, help="new keys a second, over all nodes"
     )
+    parser.add_argument("--key-kind", choices=KEY_KINDS, default="sequential")
     parser.add_argument("--minutes", type=int, default=15)
     parser.add_argument("--base-port", type=int, default=26000)
     arguments = parser.parse_args()
@@ -134,8 +167,8 @@ def main() -> None:
                     measure_minute(cluster, f"minute {minute}")
             finally:
                 stop.set()
-            for writer in writers:
-                writer.result()
+            latencies = [value for writer in writers for value in writer.result()]
+            print(f"INSERT latency in seconds: {format_distribution(latencies)}")
 
 
 if __name__ == "__main__":
