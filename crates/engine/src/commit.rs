@@ -130,6 +130,7 @@ impl Session {
         for (schema, deletion, rows) in changes {
             find_committed_table(&catalog, &schema)?;
             guard.delete_staged_rows(&schema, deletion);
+            self.node.executor.register_rows(schema.id, &rows);
             guard.insert_rows(&schema, rows);
         }
         Ok((guard, table_guards))

@@ -7,7 +7,7 @@ use cutwise_inference::InferenceCache;
 use cutwise_job::{JobNode, JobResult, Program, ProgramKind, ProgramRunner, Rank};
 use cutwise_metadata::{Metadata, RefreshProgram, prepare_all_subjects};
 use cutwise_runtime::decode_message;
-use cutwise_types::{Error, Result};
+use cutwise_types::{Batch, Error, Result, TableId};
 use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
@@ -104,6 +104,11 @@ impl Executor {
     /// Gathers every table's statistics and builds the missing holder indexes, for the whole cluster.
     pub async fn prepare_metadata(&self) -> Result<()> {
         prepare_all_subjects(&self.state.metadata).await
+    }
+
+    /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
+    pub fn register_rows(&self, table: TableId, rows: &Batch) {
+        self.state.metadata.register_rows(table, rows);
     }
 
     /// Returns the last 100 queries that this node coordinated, newest first.

@@ -1,17 +1,20 @@
 //! The holders of every key of an epoch, on one node.
 //!
 //! With it, the root of a query's tree checks the pending keys alone, instead of asking every rank.
+//! Ranks also register their new keys with it, before any query needs them.
 
 use std::sync::{Arc, OnceLock};
 
 use cutwise_collective::Communicator;
 use cutwise_runtime::Reservation;
 use cutwise_topology::Tree;
-use cutwise_types::{Result, mix_bits};
+use cutwise_types::{NodeId, Result, mix_bits};
 use itertools::Itertools;
+use parking_lot::Mutex;
 
+use crate::registry::KeyRegistry;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
-use crate::{HolderMap, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
+use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
 
 /// The changes are merged into the base once they have this share of its keys.
 const MERGE_DIVISOR: usize = 8;
@@ -33,6 +36,8 @@ pub struct KeyDirectory {
     /// The keys of an earlier epoch. They may still be on their way while later epochs are made.
     base: Arc<OnceLock<ChargedMap>>,
     changes: Option<ChargedMap>,
+    /// Only the root of the refresh that made the epoch has one, so an epoch never has two.
+    registry: Option<Mutex<KeyRegistry>>,
 }
 
 impl KeyDirectory {
@@ -42,29 +47,56 @@ impl KeyDirectory {
             Some(changes) => changes.map.append_changes(entries),
             None => entries.clone(),
         };
-        match self.base.get().filter(|base| changes.len() > base.map.len() / MERGE_DIVISOR) {
-            Some(base) => {
-                let map = base.map.combine_entries(&changes, |old, new| {
-                    new.or(old).filter(|holders| holders.count_holders() > 0).cloned()
-                });
-                Ok(Self { base: Arc::new(ChargedMap::new(map, memory)?.into()), changes: None })
-            }
-            None => Ok(Self {
-                base: self.base.clone(),
-                changes: Some(ChargedMap::new(changes, memory)?),
-            }),
-        }
+        let (base, changes) =
+            match self.base.get().filter(|base| changes.len() > base.map.len() / MERGE_DIVISOR) {
+                Some(base) => {
+                    let map = base.map.combine_entries(&changes, |old, new| {
+                        new.or(old).filter(|holders| holders.count_holders() > 0).cloned()
+                    });
+                    (Arc::new(ChargedMap::new(map, memory)?.into()), None)
+                }
+                None => (self.base.clone(), Some(ChargedMap::new(changes, memory)?)),
+            };
+        Ok(Self { base, changes, registry: Some(Mutex::default()) })
     }
 
-    /// Returns `None` until the directory is complete.
-    pub(crate) fn find_holders(&self, codes: &[KeyCode], sides: Sides) -> Option<HolderMap> {
-        let base = self.base.get()?;
+    /// Adds `rank` to the holders of `keys`, and returns the entries of those that are then shared.
+    /// A key whose returned entry is widespread was not added. Returns `None` if the directory is
+    /// incomplete, or its registry is missing or full.
+    pub fn register_keys(
+        &self,
+        rank: NodeId,
+        keys: &KeySet,
+        memory: &IndexMemory,
+    ) -> Option<HolderMap> {
+        self.base.get()?;
+        self.registry.as_ref()?.lock().add_keys(rank, keys, |code| self.get_entry(code), memory)
+    }
+
+    /// Returns `None` if the directory is incomplete, or if it `needs_registry` and has none.
+    pub(crate) fn find_holders(
+        &self,
+        codes: &[KeyCode],
+        sides: Sides,
+        needs_registry: bool,
+    ) -> Option<HolderMap> {
+        self.base.get()?;
+        let registry = if needs_registry { Some(self.registry.as_ref()?) } else { None };
         let find_entry = |&code: &KeyCode| {
-            let holders =
-                self.changes.iter().chain([base]).find_map(|layer| layer.map.get(code))?;
-            Some((code, holders.select_sides(sides)))
+            let registered = registry.and_then(|registry| registry.lock().find_holders(code));
+            Some((code, registered.as_ref().or_else(|| self.get_entry(code))?.select_sides(sides)))
         };
         Some(codes.iter().filter_map(find_entry).collect())
+    }
+
+    /// Returns the registered keys that have several holders on any sides.
+    pub(crate) fn list_registered_keys(&self, sides: Sides) -> HolderMap {
+        let registry = self.registry.as_ref();
+        registry.map(|registry| registry.lock().list_shared_keys(sides)).unwrap_or_default()
+    }
+
+    fn get_entry(&self, code: KeyCode) -> Option<&Holders> {
+        self.changes.iter().chain(self.base.get()).find_map(|layer| layer.map.get(code))
     }
 }
 

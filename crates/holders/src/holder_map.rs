@@ -93,6 +93,17 @@ impl HolderMap {
             .collect()
     }
 
+    /// Returns the listed holders of all non-NULL keys.
+    pub fn list_ranks(&self) -> NodeSet {
+        let lists = self.iterate_lists();
+        lists.flat_map(|(holders, _)| holders.get_listed_holders()).map(|holder| holder.0).collect()
+    }
+
+    /// Returns the entries that list `rank`.
+    pub fn select_rank(&self, rank: NodeId) -> Self {
+        self.map_lists(|holders| holders.lists_rank(rank).then(|| holders.clone()))
+    }
+
     /// Returns the entries that differ from those of `base`. A removed key has no holders.
     pub fn find_changes(&self, base: &Self) -> Self {
         self.combine_entries(base, |current, base| {
@@ -103,6 +114,14 @@ impl HolderMap {
     /// Replaces the holders of each key in `changes`, and removes the keys that are then private.
     pub fn apply_changes(&self, changes: &Self) -> Self {
         self.combine_entries(changes, |old, new| new.or(old).cloned().filter(Holders::is_shared))
+    }
+
+    pub(crate) fn select_shared(&self) -> Self {
+        self.map_lists(|holders| holders.is_shared().then(|| holders.clone()))
+    }
+
+    pub(crate) fn remove_ranks(&self, ranks: &NodeSet) -> Self {
+        self.map_lists(|holders| Some(holders.clone().remove_ranks(ranks)))
     }
 
     /// Returns the changes that have the effect of these and then `later_changes`.

@@ -53,6 +53,10 @@ impl Holders {
         if let Self::Listed(holders) = self { holders } else { &[] }
     }
 
+    pub(crate) fn lists_rank(&self, rank: NodeId) -> bool {
+        self.get_listed_holders().iter().any(|holder| holder.0 == rank)
+    }
+
     pub(crate) fn get_widespread_sides(&self) -> Sides {
         if let Self::Widespread { sides, .. } = self { *sides } else { Sides::default() }
     }

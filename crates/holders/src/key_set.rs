@@ -106,6 +106,15 @@ impl KeySet {
         Self::from_sorted(self.iter().filter(|(code, _)| *code != NULL_CODE))
     }
 
+    /// Gives every key exactly `sides`.
+    pub(crate) fn with_sides(&self, sides: Sides) -> Self {
+        Self::from_sorted(self.iter().map(|(code, _)| (code, sides)))
+    }
+
+    pub(crate) fn select_sides(&self, sides: Sides) -> Self {
+        self.combine_sides(&Self::default(), |own, _| own & sides)
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         match (self.is_empty(), other.is_empty()) {
             (true, _) => other.clone(),

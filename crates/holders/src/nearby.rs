@@ -9,7 +9,6 @@ use std::sync::Arc;
 use cutwise_collective::Communicator;
 use cutwise_types::{NodeId, Result};
 
-use crate::synchronize::hash_entry;
 use crate::wire::{EncodedKeys, compute_keys};
 use crate::{HolderMap, Holders, RankKeys, Sides};
 
@@ -18,9 +17,9 @@ const SEARCH_HOP_COUNT: usize = 2;
 /// A longer message would delay the exchanges by over two rounds, so it is left out.
 const MAX_MESSAGE_BYTES: usize = 2500;
 
-/// Returns `keys` with its map corrected for the pending keys of the ranks nearby. Each of `neighbours`
+/// Returns `keys` with further guesses, for the pending keys of the ranks nearby. Each of `neighbours`
 /// must call this too, with this rank among its own.
-pub async fn guess_holders(
+pub async fn search_nearby(
     channel: &Communicator,
     neighbours: &[NodeId],
     keys: &RankKeys,
@@ -34,7 +33,7 @@ pub async fn guess_holders(
         (search, message) = compute_keys(search.count_keys(&messages), move || {
             let mut news = search.merge_messages(&messages)?;
             if round >= SEARCH_HOP_COUNT {
-                news = HolderMap::default().apply_changes(&news);
+                news = news.select_shared();
             }
             let message = (!news.is_empty()).then(|| EncodedKeys::new(news.len(), &news));
             let message = message.filter(|message| message.bytes.len() <= MAX_MESSAGE_BYTES);
@@ -47,7 +46,7 @@ pub async fn guess_holders(
             messages.push(channel.receive(neighbour).await?);
         }
     }
-    compute_keys(search.count_keys(&messages) + keys.holders.len() / 4, move || {
+    compute_keys(search.count_keys(&messages) + keys.guesses.len() / 4, move || {
         search.merge_messages(&messages)?;
         let held_keys = search.list_own_entries(&search.entries);
         let changes = search.entries.combine_entries(&held_keys, |entry, held| {
@@ -55,14 +54,7 @@ pub async fn guess_holders(
         });
         let mut keys = search.keys;
         if !changes.is_empty() {
-            keys.holders = Arc::new(keys.holders.apply_changes(&changes));
-            // Most holders of a widespread key hear nothing of it, so only its new holders count.
-            let pending = HolderMap::from_keys(search.rank, &keys.pending);
-            let entries = changes.iter().filter(|(code, holders)| {
-                holders.get_widespread_sides().is_empty() || pending.get(*code).is_some()
-            });
-            let hashes = entries.map(|(code, holders)| hash_entry(code, holders));
-            keys.guess_checksum = hashes.fold(0, u64::wrapping_add);
+            keys.guesses = Arc::new(keys.guesses.append_changes(&changes));
         }
         Ok(keys)
     })
@@ -104,8 +96,10 @@ impl Search {
     /// Returns those of the keys of `entries` that this rank holds, with the holders that it knows of.
     fn list_own_entries(&self, entries: &HolderMap) -> HolderMap {
         let held_keys = self.keys.find_held(&entries.to_key_set(self.sides));
-        let find_entry =
-            |(code, _)| Some((code, self.keys.holders.get(code)?.select_sides(self.sides)));
+        let find_entry = |(code, _)| {
+            let holders = self.keys.guesses.get(code).or_else(|| self.keys.holders.get(code))?;
+            Some((code, holders.select_sides(self.sides)))
+        };
         HolderMap::from_keys(self.rank, &held_keys)
             .merge(&held_keys.iter().filter_map(find_entry).collect())
     }

@@ -5,9 +5,9 @@
 //! true holders, the maps are valid as they are. Otherwise each entry comes down toward its holders.
 //!
 //! A root that has the epoch's [`KeyDirectory`] needs no reports. It compares the checksums of the
-//! ranks' guesses, which come up with the keys, and broadcasts the entries if those differ.
+//! ranks' guesses, which come up with the keys, and broadcasts the entries if those differ. For a new
+//! epoch, it sends down only the codes that may have several holders.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,8 +16,8 @@ use cutwise_runtime::{decode_message, encode_message};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, Result};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
+use crate::guesses::hash_entry;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
 use crate::{HolderMap, Holders, KeyCode, KeyDirectory, KeySet, KnownKeys, Sides, WidespreadKeys};
 
@@ -27,17 +27,19 @@ pub struct RankKeys {
     pub holders: Arc<HolderMap>,
     /// The keys that the rank has published up to the epoch, without `deleted`.
     pub known: KnownKeys,
-    /// Includes every key of the snapshot, on the synchronized sides, that is not in `known`.
+    /// Includes every key of the snapshot, on the synchronized sides, that is not known or registered.
     pub pending: KeySet,
     /// Published keys that the rank withdraws.
     pub deleted: KeySet,
     /// Whether the rank lacks the epoch. Then `holders` and `known` are empty.
     pub is_reset: bool,
-    /// Whether the root must learn of all `deleted` keys, for its directory.
-    pub reports_private_deletions: bool,
-    /// Of the entries of `holders` that were guessed for pending keys.
-    pub guess_checksum: u64,
-    /// Used on the root, if no rank has `deleted` keys.
+    /// Whether the root must learn all holdings of each changed key, for the next directory.
+    pub extends_directory: bool,
+    /// The rank's confirmed keys, if it relies on the registry of the root's directory.
+    pub registered: Option<KnownKeys>,
+    /// The entries that the rank presumes for pending and registered keys, on the synchronized sides.
+    pub guesses: Arc<HolderMap>,
+    /// Used on the root.
     pub directory: Option<Arc<KeyDirectory>>,
 }
 
@@ -53,13 +55,15 @@ pub struct Synchronization {
     pub holders: Arc<HolderMap>,
     /// Whether the map of any rank had to be corrected.
     pub is_patched: bool,
+    /// Whether ranks relied on a registry that the root no longer has. Then all else is void.
+    pub is_registry_lost: bool,
     /// Whether any changed key has several holders.
     pub has_shared_keys: bool,
     /// Among the changed keys of all ranks.
     pub widespread_keys: WidespreadKeys,
     /// Over all ranks.
     pub pending_count: usize,
-    /// The holders of every changed key. Only on a root without a directory, if no rank is reset.
+    /// The holders of every changed key. Only on a root that collected reports, if no rank is reset.
     pub changed_entries: Option<HolderMap>,
 }
 
@@ -69,8 +73,9 @@ struct Report {
     entries: HolderMap,
     /// Ranks whose earlier holdings are void.
     reset_ranks: NodeSet,
-    /// The sum over ranks and changed keys of the hash of the rank's entry.
+    /// The sum over ranks of a checksum of their entries for the changed keys.
     checksum: u64,
+    needs_registry: bool,
     has_deleted_keys: bool,
     is_oversize: bool,
 }
@@ -90,6 +95,7 @@ struct Patch {
 enum Announcement {
     Unchanged,
     Oversize,
+    RegistryLost,
     ChangedCodes(EncodedKeys),
     /// The patch for all ranks, and the number of pending keys.
     Resolved(EncodedKeys, usize),
@@ -108,6 +114,7 @@ pub async fn synchronize_keys(
     let mut outcome = Synchronization {
         holders: keys.holders.clone(),
         is_patched: false,
+        is_registry_lost: false,
         has_shared_keys: false,
         widespread_keys: WidespreadKeys::default(),
         pending_count: 0,
@@ -121,6 +128,9 @@ pub async fn synchronize_keys(
             return Ok(Some(outcome));
         }
         Announcement::Oversize => return Ok(None),
+        Announcement::RegistryLost => {
+            return Ok(Some(Synchronization { is_registry_lost: true, ..outcome }));
+        }
         Announcement::Resolved(patch, pending_count) => {
             outcome.pending_count = pending_count;
             let (codes, patch) = compute_keys(patch.key_count, move || {
@@ -145,7 +155,8 @@ pub async fn synchronize_keys(
         Some(parent) => Some(communicator.receive_bytes(parent).await),
         None => None,
     };
-    let (patch, child_patches, changed_entries) = compute_keys(codes.len(), move || {
+    let key_count = codes.len() + changes.entries.len();
+    let (patch, child_patches, changed_entries) = compute_keys(key_count, move || {
         let (patch, entries): (Patch, _) = match parent_patch {
             Some(patch) => (decode_message(&patch)?, None),
             None => {
@@ -200,18 +211,16 @@ async fn announce_changes(
     limit: PendingLimit,
 ) -> Result<(Announcement, Arc<Report>, Vec<Report>)> {
     let rank = communicator.rank();
-    let (own_keys, own_count) = (keys.clone(), keys.pending.len() + keys.deleted.len());
+    let own_count = keys.pending.len() + keys.deleted.len() + keys.guesses.len();
+    let own_keys = keys.clone();
     let changes = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
     let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
     let (changes, mut announcement) = (Arc::new(changes), None);
     if rank == tree.root {
-        let (changes, directory) = (changes.clone(), keys.directory.clone());
+        let (changes, keys) = (changes.clone(), keys.clone());
         let key_count = changes.entries.len();
         announcement = Some(
-            compute_keys(key_count, move || {
-                Ok(changes.create_announcement(sides, directory.as_deref()))
-            })
-            .await?,
+            compute_keys(key_count, move || Ok(changes.create_announcement(sides, &keys))).await?,
         );
     }
     Ok((communicator.broadcast(tree, announcement).await?, changes, child_changes))
@@ -232,6 +241,7 @@ async fn merge_reports(
             total.entries = total.entries.merge(&report.entries);
             total.reset_ranks = total.reset_ranks.union(&report.reset_ranks);
             total.checksum = total.checksum.wrapping_add(report.checksum);
+            total.needs_registry |= report.needs_registry;
             total.has_deleted_keys |= report.has_deleted_keys;
             total.is_oversize |= report.is_oversize;
         }
@@ -253,34 +263,48 @@ async fn merge_reports(
 }
 
 impl Report {
-    fn create_announcement(&self, sides: Sides, directory: Option<&KeyDirectory>) -> Announcement {
+    fn create_announcement(&self, sides: Sides, root_keys: &RankKeys) -> Announcement {
         if self.is_oversize {
             return Announcement::Oversize;
         }
-        if self.entries.is_empty() && self.reset_ranks.is_empty() {
+        if self.entries.is_empty() && self.reset_ranks.is_empty() && self.checksum == 0 {
             return Announcement::Unchanged;
         }
-        let directory = directory.filter(|_| !self.has_deleted_keys);
-        if let Some(known) =
-            directory.and_then(|keys| keys.find_holders(self.entries.get_codes(), sides))
-        {
+        let lookup = root_keys.directory.as_deref().and_then(|directory| {
             let known =
-                known.map_lists(|holders| Some(holders.clone().remove_ranks(&self.reset_ranks)));
-            let entries = known.merge(&self.entries);
-            // If the key has only now become widespread on a side, its earlier holders need a patch.
-            let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
-                sides if sides.is_empty() => Some(holders.count_holders()),
-                sides if known.get(code)?.get_widespread_sides() != sides => None,
-                _ => Some(self.entries.get(code)?.count_holders()),
-            };
-            let patch = create_patch(self, &entries, self.checksum, count_guesses);
-            return Announcement::Resolved(
-                EncodedKeys::new(patch.entries.len(), &patch),
-                self.entries.len(),
-            );
-        }
-        let codes = self.entries.to_key_set(sides);
+                directory.find_holders(self.entries.get_codes(), sides, self.needs_registry);
+            Some((directory, known?))
+        });
+        let codes = match lookup {
+            None if self.needs_registry => return Announcement::RegistryLost,
+            Some((_, known)) if root_keys.extends_directory => {
+                known.merge(&self.entries).select_shared().to_key_set(sides)
+            }
+            Some((directory, known)) if !self.has_deleted_keys => {
+                let patch = self.check_guesses(&known, directory, sides);
+                let patch = EncodedKeys::new(patch.entries.len(), &patch);
+                return Announcement::Resolved(patch, self.entries.len());
+            }
+            _ => self.entries.to_key_set(sides),
+        };
         Announcement::ChangedCodes(EncodedKeys::new(codes.len(), &codes))
+    }
+
+    /// `known` has the entries of `directory` for the changed keys.
+    fn check_guesses(&self, known: &HolderMap, directory: &KeyDirectory, sides: Sides) -> Patch {
+        let entries = known.remove_ranks(&self.reset_ranks).merge(&self.entries);
+        // If the key has only now become widespread on a side, its earlier holders need a patch.
+        let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
+            sides if !sides.is_empty() && known.get(code)?.get_widespread_sides() != sides => None,
+            _ => Some(self.entries.get(code)?.count_holders()),
+        };
+        let mut patch = create_patch(self, &entries, self.checksum, count_guesses);
+        if patch.is_needed && self.needs_registry {
+            // The checksum does not tell which guess was wrong.
+            let registered = directory.list_registered_keys(sides).remove_ranks(&self.reset_ranks);
+            patch.entries = registered.apply_changes(&patch.entries);
+        }
+        patch
     }
 }
 
@@ -292,7 +316,7 @@ fn create_patch(
     checksum: u64,
     count_terms: impl Fn(KeyCode, &Holders) -> Option<usize>,
 ) -> Patch {
-    let entries = HolderMap::default().apply_changes(entries);
+    let entries = entries.select_shared();
     let expected_checksum = entries.iter().try_fold(0u64, |sum, (code, holders)| {
         let term_count = count_terms(code, holders)? as u64;
         Some(sum.wrapping_add(hash_entry(code, holders).wrapping_mul(term_count)))
@@ -306,11 +330,6 @@ fn create_patch(
         widespread_keys: WidespreadKeys::from_map(&entries),
         entries: if is_needed { entries } else { HolderMap::default() },
     }
-}
-
-pub(crate) fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
-    let entry = (code, holders.get_listed_holders(), holders.get_widespread_sides());
-    Xxh3DefaultBuilder::new().hash_one(entry)
 }
 
 impl Patch {
@@ -327,7 +346,8 @@ impl Patch {
 impl RankKeys {
     /// Returns those of `keys` that the rank holds, each with the sides on which it does.
     pub fn find_held(&self, keys: &KeySet) -> KeySet {
-        self.known.find_known(keys).union(&keys.intersection(&self.pending))
+        let sets = self.registered.iter().chain([&self.known]);
+        sets.fold(keys.intersection(&self.pending), |held, set| held.union(&set.find_known(keys)))
     }
 
     /// Returns those of `keys` that have an entry in the map, without sides.
@@ -340,13 +360,17 @@ impl RankKeys {
         if self.pending.len() > limit.key_count {
             return Report { is_oversize: true, ..Report::default() };
         }
-        let deleted_keys = match self.reports_private_deletions {
-            true => KeySet::from_sorted(self.deleted.iter().map(|key| (key.0, Sides::default()))),
-            false => self.find_mapped(&self.deleted),
+        let (deleted_keys, held_keys) = match self.extends_directory {
+            true => (
+                self.deleted.with_sides(Sides::default()),
+                self.find_held(&self.pending.union(&self.deleted).with_sides(Sides::ALL)),
+            ),
+            false => (self.find_mapped(&self.deleted), self.pending.clone()),
         };
         Report {
-            entries: HolderMap::from_keys(rank, &self.pending.union(&deleted_keys)),
-            checksum: self.guess_checksum,
+            entries: HolderMap::from_keys(rank, &held_keys.union(&deleted_keys)),
+            checksum: self.compute_guess_checksum(rank),
+            needs_registry: self.registered.is_some(),
             has_deleted_keys: !deleted_keys.is_empty(),
             reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
             ..Report::default()
@@ -375,13 +399,13 @@ impl RankKeys {
 
     fn apply_patch(&self, rank: NodeId, codes: &KeySet, patch: &Patch) -> Arc<HolderMap> {
         let held_keys = HolderMap::from_keys(rank, &self.find_held(codes));
+        // The registry may list this rank for a key that it gained after its snapshot.
         let changes = HolderMap::from_keys(rank, &self.find_mapped(codes))
+            .append_changes(&patch.entries.select_rank(rank))
             .append_changes(&patch.select_keys(&held_keys).entries);
         let mut holders = self.holders.clone();
         if !patch.reset_ranks.is_empty() {
-            holders = Arc::new(holders.map_lists(|list| {
-                Some(list.clone().remove_ranks(&patch.reset_ranks)).filter(Holders::is_shared)
-            }));
+            holders = Arc::new(holders.remove_ranks(&patch.reset_ranks).select_shared());
         }
         if changes.is_empty() { holders } else { Arc::new(holders.apply_changes(&changes)) }
     }

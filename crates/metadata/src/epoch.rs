@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::coverage::Coverage;
 use crate::files::{EncodedHolders, StoredKeys};
+use crate::registration::RegistrationState;
 use crate::{IndexDefinition, Metadata, Version};
 
 /// A side is searched for deleted keys once its keys have grown, or its rows have shrunk, by this
@@ -51,6 +52,7 @@ pub(crate) struct Epoch {
     pub version: Version,
     pub holders: Arc<ChargedHolders>,
     pub keys: Mutex<EpochKeys>,
+    pub registration: RegistrationState,
     /// Held while keys are read, so that concurrent queries share the work.
     scan_lock: tokio::sync::Mutex<()>,
 }
@@ -89,7 +91,8 @@ impl SideScan {
 
 impl Epoch {
     pub fn new(version: Version, holders: Arc<ChargedHolders>, keys: EpochKeys) -> Arc<Self> {
-        Arc::new(Self { version, holders, keys: keys.into(), scan_lock: Default::default() })
+        let (registration, scan_lock) = Default::default();
+        Arc::new(Self { version, holders, keys: keys.into(), registration, scan_lock })
     }
 
     /// Returns `None` if the keys are not in memory, and their files are unreadable.

@@ -139,6 +139,19 @@ impl IndexDefinition {
             .collect()
     }
 
+    /// Returns the keys of `sides` in `context`. A side may be incomplete if it has more than `max_count`.
+    pub(crate) fn read_sides(
+        &self,
+        context: &LocalContext,
+        sides: Sides,
+        max_count: usize,
+    ) -> Result<KeySet> {
+        let mut snapshots = self.list_snapshots(context, sides).into_iter();
+        snapshots.try_fold(KeySet::default(), |keys, (side, snapshot)| {
+            Ok(keys.union(&self.read_keys(context, side, &snapshot, max_count)?))
+        })
+    }
+
     /// The result may be incomplete if it has more than `max_count` keys.
     pub(crate) fn read_keys(
         &self,

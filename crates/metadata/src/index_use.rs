@@ -4,18 +4,21 @@ use std::sync::Arc;
 
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, PendingLimit, RankKeys, WidespreadKeys, compute_keys, guess_holders,
-    synchronize_keys,
+    HolderMap, PendingLimit, RankKeys, Synchronization, WidespreadKeys, compute_keys,
+    search_nearby, synchronize_keys,
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
+use cutwise_types::Result;
 use tokio::sync::oneshot;
 
+use crate::epoch::Epoch;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
 use crate::{Metadata, NamedIndex, SubjectId, suggest_refresh};
 
 const TREE_CHANNEL: usize = 0;
 const NEIGHBOUR_CHANNEL: usize = 1;
+const FALLBACK_CHANNEL: usize = 2;
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
 /// `max_pending_count` counts random keys. Keys that compress cost only CPU time, so more are allowed.
@@ -53,22 +56,18 @@ impl IndexUse<'_> {
         first_view: oneshot::Sender<HolderView>,
     ) -> JobResult<HolderView> {
         let subject = self.index.definition.compute_id();
-        let (mut keys, sides) = (self.load_keys(subject).await?, self.index.sides);
+        let (epoch, mut keys) = self.load_keys(subject).await?;
+        let sides = self.index.sides;
         if !self.index.consults_null && !keys.pending.is_empty() {
             let pending = keys.pending;
             keys.pending =
                 compute_keys(pending.len() / 8, move || Ok(pending.without_null())).await?;
         }
         keys.directory = self.metadata.directories.find_directory(subject, self.index.version);
-        if self.index.searches_nearby {
-            let mut neighbours = self.rank.catalog.topology.get_neighbours(self.rank.id()).to_vec();
-            neighbours.retain(|&neighbour| tree.contains(neighbour));
-            keys =
-                guess_holders(&channel.open_channel(NEIGHBOUR_CHANNEL), &neighbours, &keys, sides)
-                    .await?;
-        }
+        let guessed_keys =
+            self.guess_holders(&channel, tree, epoch.as_deref(), keys.clone()).await?;
         let mut view = HolderView {
-            map: keys.holders.clone(),
+            map: guessed_keys.holders.clone(),
             widespread_keys: self.index.widespread_keys.clone(),
             is_patched: false,
             logical_time: channel.get_logical_time(),
@@ -80,13 +79,13 @@ impl IndexUse<'_> {
         if self.index.is_speculative {
             send_first_view(&view);
         }
-        let channel = channel.open_channel(TREE_CHANNEL);
-        let Some(outcome) =
-            synchronize_keys(&channel, tree, &keys, sides, self.get_limit()).await?
-        else {
-            let failure = Stale::PendingKeys { index_position: self.index_position }.into();
-            return self.rank.fail_on_coordinator(failure).await;
-        };
+        let mut outcome =
+            self.check_keys(channel.open_channel(TREE_CHANNEL), tree, &guessed_keys).await?;
+        if outcome.is_registry_lost {
+            epoch.inspect(|epoch| epoch.registration.discard_registrations());
+            outcome = self.check_keys(channel.open_channel(FALLBACK_CHANNEL), tree, &keys).await?;
+            outcome.is_patched = true;
+        }
         if outcome.has_shared_keys {
             self.metadata.record_shared_keys(subject);
         }
@@ -104,6 +103,49 @@ impl IndexUse<'_> {
         Ok(view)
     }
 
+    /// Returns `keys` with a map that has the registered holders, and those found nearby.
+    async fn guess_holders(
+        &self,
+        channel: &Communicator,
+        tree: &Tree,
+        epoch: Option<&Epoch>,
+        mut keys: RankKeys,
+    ) -> Result<RankKeys> {
+        let (rank, sides, topology) =
+            (self.rank.id(), self.index.sides, &self.rank.catalog.topology);
+        // The checksum of a registered key needs all of its holders.
+        if let Some(registrations) =
+            epoch.and_then(|epoch| epoch.registration.find_registrations(tree.root))
+            && tree.list_members().len() == topology.get_node_count()
+        {
+            let key_count = (keys.pending.len() + registrations.entries.len()) / 4;
+            let add_registrations = move || Ok(keys.with_registrations(rank, registrations, sides));
+            keys = compute_keys(key_count, add_registrations).await?;
+        }
+        if self.index.searches_nearby {
+            let mut neighbours = topology.get_neighbours(rank).to_vec();
+            neighbours.retain(|&neighbour| tree.contains(neighbour));
+            let channel = channel.open_channel(NEIGHBOUR_CHANNEL);
+            keys = search_nearby(&channel, &neighbours, &keys, sides).await?;
+        }
+        keys.apply_guesses().await
+    }
+
+    async fn check_keys(
+        &self,
+        channel: Communicator,
+        tree: &Tree,
+        keys: &RankKeys,
+    ) -> JobResult<Synchronization> {
+        match synchronize_keys(&channel, tree, keys, self.index.sides, self.get_limit()).await? {
+            Some(outcome) => Ok(outcome),
+            None => {
+                let failure = Stale::PendingKeys { index_position: self.index_position }.into();
+                self.rank.fail_on_coordinator(failure).await
+            }
+        }
+    }
+
     fn get_limit(&self) -> PendingLimit {
         PendingLimit {
             key_count: self.max_pending_count.saturating_mul(CLUSTERED_KEY_RATIO),
@@ -111,23 +153,24 @@ impl IndexUse<'_> {
         }
     }
 
-    async fn load_keys(&self, subject: SubjectId) -> JobResult<RankKeys> {
+    async fn load_keys(&self, subject: SubjectId) -> JobResult<(Option<Arc<Epoch>>, RankKeys)> {
         let NamedIndex { ref definition, version, sides, .. } = *self.index;
         if !holds_fragment(self.rank, definition, sides) {
-            return Ok(RankKeys::default());
+            return Ok(Default::default());
         }
         if let Some((epoch, keys)) =
             scan_rank_keys(self.metadata, self.rank, definition, sides, version).await?
         {
             let key_count = keys.count_pending_keys(sides);
-            let merge_sides = move || Ok(keys.to_rank_keys(epoch.holders.map.clone(), sides));
-            return Ok(compute_keys(key_count, merge_sides).await?);
+            let map = epoch.holders.map.clone();
+            let merge_sides = move || Ok(keys.to_rank_keys(map, sides));
+            return Ok((Some(epoch), compute_keys(key_count, merge_sides).await?));
         }
         let publication = self.metadata.find_publication(subject);
         if publication.is_some_and(|publication| publication.version > version) {
             return Err(Stale::Epoch { index_position: self.index_position }.into());
         }
-        Ok(reset_rank_keys(self.metadata, self.rank, definition, sides, self.get_limit().key_count)
-            .await?)
+        let max_count = self.get_limit().key_count;
+        Ok((None, reset_rank_keys(self.metadata, self.rank, definition, sides, max_count).await?))
     }
 }

@@ -22,8 +22,8 @@ mod persistence;
 mod preparation;
 mod rank_keys;
 mod refresh;
+mod registration;
 mod requests;
-
 mod statistics;
 
 use std::collections::BTreeMap;

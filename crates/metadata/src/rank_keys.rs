@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cutwise_holders::{KeySet, RankKeys, Sides};
+use cutwise_holders::{RankKeys, Sides};
 use cutwise_job::Rank;
 use cutwise_runtime::run_compute;
 use cutwise_types::Result;
@@ -48,12 +48,7 @@ pub(crate) async fn reset_rank_keys(
 ) -> Result<RankKeys> {
     tracing::debug!(rank = ?rank.id(), host = ?rank.node.id, "all keys are pending");
     let (definition, context) = (definition.clone(), rank.local.clone());
-    let read_keys = move || {
-        let snapshots = definition.list_snapshots(&context, sides);
-        snapshots.into_iter().try_fold(KeySet::default(), |keys, (side, snapshot)| {
-            Ok(keys.union(&definition.read_keys(&context, side, &snapshot, max_count)?))
-        })
-    };
+    let read_keys = move || definition.read_sides(&context, sides, max_count);
     let pending = run_compute(read_keys).await?.charge_memory(&metadata.epochs.memory)?;
     Ok(RankKeys { pending, is_reset: true, ..RankKeys::default() })
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::epoch_copy::start_copy;
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
+use crate::registration::start_registration;
 use crate::{Content, DescribedRows, IndexDefinition, Metadata, Publication, Subject, Version};
 
 /// Every node decodes each folded key, and has it in memory.
@@ -109,7 +110,9 @@ impl RefreshProgram {
         let keys = &mut state.keys;
         match &self.method {
             &Method::Fold { base, max_bytes, extends_directory } => {
-                keys.reports_private_deletions = extends_directory;
+                keys.extends_directory = extends_directory;
+                let directory = metadata.directories.find_directory(definition.compute_id(), base);
+                keys.directory = directory.filter(|_| extends_directory);
                 let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
                 match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
                     Some(outcome) => {
@@ -142,7 +145,7 @@ impl RefreshProgram {
                 }
             }
         }
-        let (version, base_version) = (self.version, state.base.as_ref().map(|base| base.version));
+        let (version, base) = (self.version, state.base.clone());
         let (own_definition, context) = (definition.clone(), rank.local.clone());
         let link_state = rank.node.mesh.get_link_state();
         let key_count = state.keys.known.count_entries() / 4 + state.keys.pending.len();
@@ -162,7 +165,12 @@ impl RefreshProgram {
         if holds_fragment(rank, definition, Sides::ALL) {
             let subject = definition.compute_id();
             metadata.epochs.insert_epoch(subject, rank.id(), epoch.clone());
-            start_copy(metadata, rank, subject, epoch, base_version);
+            if rank.id() == rank.node.id
+                && matches!(self.method, Method::Fold { extends_directory: true, .. })
+            {
+                start_registration(metadata, subject, epoch.clone(), base.as_deref(), tree.root);
+            }
+            start_copy(metadata, rank, subject, epoch, base.map(|base| base.version));
         }
         // The summary arrives only after every rank has installed the epoch.
         Ok(Content::Index(Arc::new(

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catch_up::list_newer_publications;
 use crate::domains::{KeyColumn, measure_overlaps};
 use crate::epoch_copy::{CopyPiece, CopyRequest, serve_copy, store_piece};
+use crate::registration::{RegistrationMessage, record_holders, record_keys};
 use crate::{Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,10 @@ pub(crate) enum MetadataRequest {
     FetchNewerPublications(BTreeMap<SubjectId, Version>),
     /// The reply is `Result<Overlaps>`.
     MeasureOverlaps(Vec<KeyColumn>),
+    /// Sent to the leader. The reply is `Result<HolderMap>`.
+    RegisterKeys(RegistrationMessage),
+    /// The reply is `Result<()>`.
+    AddHolders(RegistrationMessage),
 }
 
 impl Request for MetadataRequest {
@@ -39,6 +44,8 @@ impl Request for MetadataRequest {
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
             Self::StoreEpochCopy(_)
             | Self::FetchNewerPublications(_)
+            | Self::RegisterKeys(_)
+            | Self::AddHolders(_)
             | Self::MeasureOverlaps(_) => Class::Background,
         }
     }
@@ -62,6 +69,10 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         MetadataRequest::MeasureOverlaps(columns) => {
             encode_message(&measure_overlaps(&metadata, columns).await)
         }
+        MetadataRequest::RegisterKeys(message) => {
+            encode_message(&record_keys(&metadata, message).await)
+        }
+        MetadataRequest::AddHolders(message) => encode_message(&record_holders(&metadata, message)),
         MetadataRequest::FetchPublication(subject) => {
             encode_message(&metadata.find_publication(subject))
         }

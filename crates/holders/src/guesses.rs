@@ -1,0 +1,118 @@
+//! A rank's guesses of the holders of new keys, and the checksum that proves them right.
+//!
+//! The guesses of all ranks are right if both conditions hold:
+//!
+//! 1. Every rank that a guess lists has the same guess.
+//! 2. Each rank's guess for its own pending keys is the entry that the root finds.
+//!
+//! A key that is pending nowhere needs only the first, because the rank that registered it last has
+//! learned all of its holders. So registered keys need not be sent again for each query.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use cutwise_types::{NodeId, NodeSet, Result, mix_bits};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
+
+use crate::{
+    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, RankKeys, Sides, compute_keys,
+};
+
+/// What one rank has registered, or has been told, since an epoch.
+#[derive(Clone, Default)]
+pub struct Registrations {
+    /// Keys that the registry has recorded, and whose other holders have been told.
+    pub confirmed: KnownKeys,
+    /// Keys for which other ranks may already list this one, although they are not `confirmed`.
+    pub unconfirmed: KeySet,
+    /// The holders of the shared keys that this rank, or a later holder, has registered.
+    pub entries: Arc<HolderMap>,
+}
+
+impl Registrations {
+    /// Takes the registry's reply `entries` for `keys`. A key stays unconfirmed if it is widespread, or
+    /// if one of its holders is among `uninformed_ranks`.
+    pub fn confirm_keys(
+        &mut self,
+        keys: &KeySet,
+        entries: &HolderMap,
+        uninformed_ranks: &NodeSet,
+        memory: &IndexMemory,
+    ) -> Result<()> {
+        self.add_entries(entries);
+        let is_incomplete = |holders: &&Holders| {
+            matches!(holders, Holders::Widespread { .. })
+                || uninformed_ranks.iter().any(|rank| holders.lists_rank(rank))
+        };
+        let incomplete = entries.map_lists(|holders| Some(holders).filter(is_incomplete).cloned());
+        let keys = keys.difference(&incomplete.to_key_set(Sides::ALL));
+        self.confirmed = self.confirmed.clone().with_keys(keys.clone(), memory)?;
+        self.unconfirmed = self.unconfirmed.difference(&keys);
+        Ok(())
+    }
+
+    /// Entries from the registry may arrive in any order.
+    pub fn add_entries(&mut self, entries: &HolderMap) {
+        let entries = entries
+            .map_lists(|holders| matches!(holders, Holders::Listed(_)).then(|| holders.clone()));
+        if !entries.is_empty() {
+            self.entries = Arc::new(self.entries.merge(&entries));
+        }
+    }
+
+    pub fn list_unknown_keys(&self, known: &KnownKeys) -> KeySet {
+        self.confirmed.difference(known).union(&known.find_unknown(&self.unconfirmed))
+    }
+}
+
+impl RankKeys {
+    /// Replaces the registered ones of the pending keys by guesses.
+    pub fn with_registrations(
+        mut self,
+        rank: NodeId,
+        registrations: Registrations,
+        sides: Sides,
+    ) -> Self {
+        let Registrations { confirmed, unconfirmed, entries } = registrations;
+        self.pending =
+            confirmed.find_unknown(&self.pending).union(&unconfirmed.select_sides(sides));
+        self.guesses = Arc::new(entries.map_lists(|holders| {
+            Some(holders.select_sides(sides))
+                .filter(|holders| holders.is_shared() && holders.lists_rank(rank))
+        }));
+        self.registered = Some(confirmed);
+        self
+    }
+
+    /// Writes the guesses into the map.
+    pub async fn apply_guesses(mut self) -> Result<Self> {
+        if self.guesses.is_empty() {
+            return Ok(self);
+        }
+        compute_keys((self.holders.len() + self.guesses.len()) / 4, move || {
+            self.holders = Arc::new(self.holders.apply_changes(&self.guesses));
+            Ok(self)
+        })
+        .await
+    }
+
+    /// If all guesses are right, the sum over ranks is that of [`hash_entry`] over the pending holders
+    /// of each shared key. The other terms cancel only if all listed ranks contribute them.
+    pub(crate) fn compute_guess_checksum(&self, rank: NodeId) -> u64 {
+        let pending_terms = self
+            .pending
+            .iter()
+            .filter_map(|(code, _)| Some(hash_entry(code, self.guesses.get(code)?)));
+        let agreement_terms = self.guesses.iter().filter_map(|(code, holders)| {
+            let (first, others) = holders.get_listed_holders().split_first()?;
+            let factor = if first.0 == rank { (others.len() as u64).wrapping_neg() } else { 1 };
+            Some(mix_bits(hash_entry(code, holders)).wrapping_mul(factor))
+        });
+        pending_terms.chain(agreement_terms).fold(0, u64::wrapping_add)
+    }
+}
+
+pub(crate) fn hash_entry(code: KeyCode, holders: &Holders) -> u64 {
+    let entry = (code, holders.get_listed_holders(), holders.get_widespread_sides());
+    Xxh3DefaultBuilder::new().hash_one(entry)
+}

@@ -1,0 +1,67 @@
+//! The keys that ranks have registered with the directory's node since an epoch.
+
+use cutwise_runtime::Reservation;
+use cutwise_types::NodeId;
+use foldhash::HashMap;
+
+use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet, Sides};
+
+/// A correction sends every shared key to all ranks.
+const MAX_SHARED_KEY_COUNT: usize = 100_000;
+const MAX_PRIVATE_KEY_COUNT: usize = 1_000_000;
+/// The memory of one key in a hash table that is two thirds full.
+const PRIVATE_KEY_BYTES: usize = 26;
+const SHARED_KEY_BYTES: usize = 80;
+
+/// Invariant: holders are only added, and no entry is widespread.
+#[derive(Default)]
+pub(crate) struct KeyRegistry {
+    private_keys: HashMap<KeyCode, (NodeId, Sides)>,
+    shared_keys: HashMap<KeyCode, Holders>,
+    reservation: Option<Reservation>,
+}
+
+impl KeyRegistry {
+    /// Includes the holders at the epoch.
+    pub fn find_holders(&self, code: KeyCode) -> Option<Holders> {
+        let find_private =
+            || self.private_keys.get(&code).map(|&(rank, sides)| Holders::single(rank, sides));
+        self.shared_keys.get(&code).cloned().or_else(find_private)
+    }
+
+    pub fn list_shared_keys(&self, sides: Sides) -> HolderMap {
+        let entries = self.shared_keys.iter();
+        entries.map(|(&code, holders)| (code, holders.select_sides(sides))).collect()
+    }
+
+    /// See [`crate::KeyDirectory::register_keys`].
+    pub fn add_keys<'a>(
+        &mut self,
+        rank: NodeId,
+        keys: &KeySet,
+        find_published: impl Fn(KeyCode) -> Option<&'a Holders>,
+        memory: &IndexMemory,
+    ) -> Option<HolderMap> {
+        let (private_count, shared_count) =
+            (self.private_keys.len() + keys.len(), self.shared_keys.len());
+        if private_count > MAX_PRIVATE_KEY_COUNT || shared_count > MAX_SHARED_KEY_COUNT {
+            return None;
+        }
+        let byte_count = private_count * PRIVATE_KEY_BYTES + shared_count * SHARED_KEY_BYTES;
+        self.reservation = Some(memory.reserve(byte_count).ok()?);
+        let mut entries = Vec::new();
+        for (code, sides) in keys.iter() {
+            let holders = self.find_holders(code).or_else(|| find_published(code).cloned());
+            let holders = holders.unwrap_or_default().merge(&Holders::single(rank, sides));
+            match *holders.get_listed_holders() {
+                [holder] => self.private_keys.extend([(code, holder)]),
+                [] => entries.push((code, holders)),
+                _ => {
+                    self.shared_keys.insert(code, holders.clone());
+                    entries.push((code, holders));
+                }
+            }
+        }
+        Some(entries.into_iter().collect())
+    }
+}

@@ -1,0 +1,246 @@
+//! Registers the new keys of a write with the leader, and tells their other holders.
+//!
+//! A query then resolves only the keys of the last round trip to the leader. It verifies all others by a
+//! checksum, so no write waits for its registration, and a lost one costs time only.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_holders::{EncodedKeys, HolderMap, KeySet, Registrations, Sides, compute_keys};
+use cutwise_segment::{Part, PartRows, TableSnapshot};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::epoch::Epoch;
+use crate::requests::MetadataRequest;
+use crate::{Metadata, Subject, SubjectId, Version};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Further keys stay pending, so that a load sends the leader at most this many in each round trip.
+const MAX_UNCONFIRMED_KEY_COUNT: usize = 16_384;
+
+/// One rank's registrations for one epoch.
+#[derive(Default)]
+pub(crate) struct RegistrationState {
+    /// `None` if the epoch has no registry.
+    session: Mutex<Option<Session>>,
+    /// Held during a call to the registry, so that the keys of later writes share the next one.
+    call_lock: tokio::sync::Mutex<()>,
+}
+
+struct Session {
+    registry_node: NodeId,
+    registrations: Registrations,
+    unsent_keys: KeySet,
+    /// Those taken over from the previous epoch. If the next one lacks them too, they have no rows.
+    inherited_keys: KeySet,
+    /// After a failed call, all further keys stay pending.
+    has_failed: bool,
+}
+
+/// Has a `KeySet` of `rank` on its way to the registry, and a `HolderMap` on that to another holder.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RegistrationMessage {
+    subject: SubjectId,
+    version: Version,
+    rank: NodeId,
+    keys: EncodedKeys,
+}
+
+impl RegistrationState {
+    /// Returns `None` unless the registry is on `root`.
+    pub fn find_registrations(&self, root: NodeId) -> Option<Registrations> {
+        let session = self.session.lock();
+        let session = session.as_ref().filter(|session| session.registry_node == root)?;
+        Some(session.registrations.clone())
+    }
+
+    pub fn discard_registrations(&self) {
+        self.session.lock().take();
+    }
+
+    fn update_session<T>(&self, update: impl FnOnce(&mut Session) -> T) -> Option<T> {
+        self.session.lock().as_mut().map(update)
+    }
+}
+
+/// Starts to register this node's keys for `epoch`, first those that were written during its refresh.
+pub(crate) fn start_registration(
+    metadata: &Arc<Metadata>,
+    subject: SubjectId,
+    epoch: Arc<Epoch>,
+    base: Option<&Epoch>,
+    registry_node: NodeId,
+) {
+    let Some(keys) = epoch.keys.lock().loaded.clone() else { return };
+    let list_keys = |session: &mut Session| {
+        session.registrations.list_unknown_keys(&keys.known).difference(&session.inherited_keys)
+    };
+    let inherited_keys =
+        base.and_then(|base| base.registration.update_session(list_keys)).unwrap_or_default();
+    *epoch.registration.session.lock() = Some(Session {
+        registry_node,
+        registrations: Registrations::default(),
+        unsent_keys: KeySet::default(),
+        inherited_keys: inherited_keys.clone(),
+        has_failed: false,
+    });
+    let registrant = Registrant { metadata: metadata.clone(), subject, epoch };
+    metadata.node.spawn_task(registrant.register_keys(inherited_keys));
+}
+
+impl Metadata {
+    /// Registers in the background the keys of `rows`, which this node is about to insert into `table`.
+    pub fn register_rows(self: &Arc<Self>, table: TableId, rows: &Batch) {
+        if rows.is_empty() {
+            return;
+        }
+        for (&id, entry) in self.entries.lock().iter() {
+            let Some((definition, _)) = entry.get_index() else { continue };
+            if definition.iterate_sources(Sides::ALL).all(|(_, source)| source.table != table) {
+                continue;
+            }
+            // Queries will soon name an epoch that is installed, but not yet published.
+            let published = entry.publication.version;
+            let mut epochs = self.epochs.list_epochs(id, self.node.id);
+            epochs.retain(|epoch| {
+                (epoch.version == published || epoch.version.generation > published.generation)
+                    && epoch.registration.update_session(|session| session.has_failed)
+                        == Some(false)
+            });
+            for epoch in epochs {
+                let registrant = Registrant { metadata: self.clone(), subject: id, epoch };
+                let subject = entry.subject.clone();
+                self.node.spawn_task(registrant.register_rows(subject, table, rows.clone()));
+            }
+        }
+    }
+}
+
+/// This node's part of one epoch.
+struct Registrant {
+    metadata: Arc<Metadata>,
+    subject: SubjectId,
+    epoch: Arc<Epoch>,
+}
+
+impl Registrant {
+    async fn register_rows(self, subject: Arc<Subject>, table: TableId, rows: Batch) {
+        let (mut context, row_count) =
+            (self.metadata.open_local_copy(self.metadata.node.id, &[]), rows.row_count);
+        let parts = vec![Part { first_row_id: 0, rows: PartRows::Memory(rows), deleted: None }];
+        context.tables.insert(table, Arc::new(TableSnapshot { parts }));
+        let read_keys = move || match &*subject {
+            Subject::Index(definition) => definition.read_sides(&context, Sides::ALL, usize::MAX),
+            Subject::Table(_) => unreachable!("a table has no epochs"),
+        };
+        if let Ok(keys) = compute_keys(row_count, read_keys).await {
+            self.register_keys(keys.without_null()).await;
+        }
+    }
+
+    async fn register_keys(self, keys: KeySet) {
+        let state = &self.epoch.registration;
+        let Some(loaded) = self.epoch.keys.lock().loaded.clone() else { return };
+        let add_keys = |session: &mut Session| {
+            let Registrations { confirmed, unconfirmed, .. } = &mut session.registrations;
+            let keys = confirmed.find_unknown(&loaded.known.find_unknown(&keys));
+            let keys = keys.difference(unconfirmed);
+            let is_added =
+                !keys.is_empty() && unconfirmed.len() + keys.len() <= MAX_UNCONFIRMED_KEY_COUNT;
+            if is_added {
+                *unconfirmed = unconfirmed.union(&keys);
+                session.unsent_keys = session.unsent_keys.union(&keys);
+            }
+            is_added
+        };
+        if state.update_session(add_keys) == Some(true)
+            && let Err(error) = self.send_keys().await
+        {
+            tracing::debug!(%error, "cannot register new keys");
+            state.update_session(|session| session.has_failed = true);
+        }
+    }
+
+    async fn send_keys(&self) -> Result<()> {
+        let (node, state) = (&self.metadata.node, &self.epoch.registration);
+        let guard = state.call_lock.lock().await;
+        let take_keys = |session: &mut Session| {
+            let keys = std::mem::take(&mut session.unsent_keys);
+            (!session.has_failed && !keys.is_empty()).then_some((session.registry_node, keys))
+        };
+        let Some((registry_node, keys)) = state.update_session(take_keys).flatten() else {
+            return Ok(());
+        };
+        let request = MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys));
+        let entries: HolderMap =
+            node.call::<Result<_>, _>(registry_node, &request, CALL_TIMEOUT).await??;
+        drop(guard);
+        let uninformed_ranks = self.inform_holders(&entries).await;
+        let memory = &self.metadata.epochs.memory;
+        let confirm_keys = |session: &mut Session| {
+            session.registrations.confirm_keys(&keys, &entries, &uninformed_ranks, memory)
+        };
+        state.update_session(confirm_keys).unwrap_or(Ok(()))
+    }
+
+    /// Sends each other holder its `entries`, and returns those that did not record them.
+    async fn inform_holders(&self, entries: &HolderMap) -> NodeSet {
+        let node = &self.metadata.node;
+        let inform_holder = |holder| async move {
+            let entries = entries.select_rank(holder);
+            let request = MetadataRequest::AddHolders(self.create_message(entries.len(), &entries));
+            let reply: Result<Result<()>> = node.call(holder, &request, CALL_TIMEOUT).await;
+            reply.flatten().is_err().then_some(holder)
+        };
+        let holders = entries.list_ranks();
+        let calls = holders.iter().filter(|&holder| holder != node.id).map(inform_holder);
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
+    }
+
+    fn create_message(&self, key_count: usize, keys: &impl Serialize) -> RegistrationMessage {
+        RegistrationMessage {
+            subject: self.subject,
+            version: self.epoch.version,
+            rank: self.metadata.node.id,
+            keys: EncodedKeys::new(key_count, keys),
+        }
+    }
+}
+
+/// Runs on the registry's node. Returns the holders of those of the keys that are shared.
+pub(crate) async fn record_keys(
+    metadata: &Metadata,
+    message: RegistrationMessage,
+) -> Result<HolderMap> {
+    let RegistrationMessage { subject, version, rank, keys } = message;
+    let find_directory = || metadata.directories.find_directory(subject, version);
+    if find_directory().is_none() {
+        // A rank may install an epoch before the root has extended the directory.
+        metadata.refreshes.wait_until_idle(subject).await;
+    }
+    let directory = find_directory().ok_or_else(create_missing_error)?;
+    let memory = metadata.epochs.memory.clone();
+    compute_keys(keys.key_count, move || {
+        directory
+            .register_keys(rank, &keys.decode_value()?, &memory)
+            .ok_or_else(create_missing_error)
+    })
+    .await
+}
+
+/// Runs on another holder of registered keys.
+pub(crate) fn record_holders(metadata: &Metadata, message: RegistrationMessage) -> Result<()> {
+    let entries: HolderMap = message.keys.decode_value()?;
+    let add_entries = |session: &mut Session| session.registrations.add_entries(&entries);
+    let epoch = metadata.epochs.find_epoch(message.subject, metadata.node.id, message.version);
+    epoch
+        .and_then(|epoch| epoch.registration.update_session(add_entries))
+        .ok_or_else(create_missing_error)
+}
+
+fn create_missing_error() -> Error {
+    Error::new(SqlState::UNAVAILABLE, "the epoch accepts no registration")
+}
