@@ -109,6 +109,7 @@ impl Session {
         for writes in transaction.writes.tables.values_mut() {
             let writes = Arc::make_mut(writes);
             let rows = writes.take_inserted_rows()?;
+            self.node.executor.register_rows(writes.schema.id, &rows).await;
             let deletion =
                 self.node.store.stage_deletion(writes.get_deleted_rows().clone()).await?;
             changes.push((writes.schema.clone(), deletion, rows));
@@ -130,7 +131,6 @@ impl Session {
         for (schema, deletion, rows) in changes {
             find_committed_table(&catalog, &schema)?;
             guard.delete_staged_rows(&schema, deletion);
-            self.node.executor.register_rows(schema.id, &rows);
             guard.insert_rows(&schema, rows);
         }
         Ok((guard, table_guards))

@@ -107,8 +107,8 @@ impl Executor {
     }
 
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
-    pub fn register_rows(&self, table: TableId, rows: &Batch) {
-        self.state.metadata.register_rows(table, rows);
+    pub async fn register_rows(&self, table: TableId, rows: &Batch) {
+        self.state.metadata.register_rows(table, rows).await;
     }
 
     /// Returns the last 100 queries that this node coordinated, newest first.

@@ -12,8 +12,6 @@ use cutwise_types::{NodeId, Result};
 use crate::wire::{EncodedKeys, compute_keys};
 use crate::{HolderMap, Holders, RankKeys, Sides};
 
-/// Pending keys travel this many hops, and their holders as many back.
-const SEARCH_HOP_COUNT: usize = 2;
 /// A longer message would delay the exchanges by over two rounds, so it is left out.
 const MAX_MESSAGE_BYTES: usize = 2500;
 
@@ -24,15 +22,16 @@ pub async fn search_nearby(
     neighbours: &[NodeId],
     keys: &RankKeys,
     sides: Sides,
+    hop_count: usize,
 ) -> Result<RankKeys> {
     let mut search =
         Search { rank: channel.rank(), keys: keys.clone(), sides, entries: HolderMap::default() };
     let mut messages: Vec<EncodedKeys> = Vec::new();
-    for round in 0..2 * SEARCH_HOP_COUNT {
+    for round in 0..2 * hop_count {
         let message;
         (search, message) = compute_keys(search.count_keys(&messages), move || {
             let mut news = search.merge_messages(&messages)?;
-            if round >= SEARCH_HOP_COUNT {
+            if round >= hop_count {
                 news = news.select_shared();
             }
             let message = (!news.is_empty()).then(|| EncodedKeys::new(news.len(), &news));

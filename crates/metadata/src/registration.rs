@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::Epoch;
+use crate::experiment::{DESIGN, Design};
 use crate::requests::MetadataRequest;
 use crate::{Metadata, Subject, SubjectId, Version};
 
@@ -34,6 +35,8 @@ struct Session {
     registry_node: NodeId,
     registrations: Registrations,
     unsent_keys: KeySet,
+    /// The owners and senders that are no neighbours.
+    distant_partners: NodeSet,
     /// Those taken over from the previous epoch. If the next one lacks them too, they have no rows.
     inherited_keys: KeySet,
     /// After a failed call, all further keys stay pending.
@@ -55,6 +58,10 @@ impl RegistrationState {
         let session = self.session.lock();
         let session = session.as_ref().filter(|session| session.registry_node == root)?;
         Some(session.registrations.clone())
+    }
+
+    pub fn list_distant_partners(&self) -> NodeSet {
+        self.update_session(|session| session.distant_partners.clone()).unwrap_or_default()
     }
 
     pub fn discard_registrations(&self) {
@@ -85,6 +92,7 @@ pub(crate) fn start_registration(
         registrations: Registrations::default(),
         unsent_keys: KeySet::default(),
         inherited_keys: inherited_keys.clone(),
+        distant_partners: NodeSet::new(),
         has_failed: false,
     });
     let registrant = Registrant { metadata: metadata.clone(), subject, epoch };
@@ -93,8 +101,21 @@ pub(crate) fn start_registration(
 
 impl Metadata {
     /// Registers in the background the keys of `rows`, which this node is about to insert into `table`.
-    pub fn register_rows(self: &Arc<Self>, table: TableId, rows: &Batch) {
-        if rows.is_empty() {
+    pub async fn register_rows(self: &Arc<Self>, table: TableId, rows: &Batch) {
+        let (token, mut tokens) = tokio::sync::mpsc::channel::<()>(1);
+        self.spawn_registrations(table, rows, token);
+        if DESIGN.delays_writes() {
+            tokio::time::timeout(Duration::from_millis(300), tokens.recv()).await.ok();
+        }
+    }
+
+    fn spawn_registrations(
+        self: &Arc<Self>,
+        table: TableId,
+        rows: &Batch,
+        token: tokio::sync::mpsc::Sender<()>,
+    ) {
+        if rows.is_empty() || *DESIGN == Design::QuerySide {
             return;
         }
         for (&id, entry) in self.entries.lock().iter() {
@@ -113,7 +134,12 @@ impl Metadata {
             for epoch in epochs {
                 let registrant = Registrant { metadata: self.clone(), subject: id, epoch };
                 let subject = entry.subject.clone();
-                self.node.spawn_task(registrant.register_rows(subject, table, rows.clone()));
+                let (task, token) =
+                    (registrant.register_rows(subject, table, rows.clone()), token.clone());
+                self.node.spawn_task(async move {
+                    task.await;
+                    drop(token)
+                });
             }
         }
     }
@@ -175,10 +201,13 @@ impl Registrant {
             return Ok(());
         };
         let request = MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys));
-        let entries: HolderMap =
+        let (entries, pairs): (HolderMap, Vec<[NodeId; 2]>) =
             node.call::<Result<_>, _>(registry_node, &request, CALL_TIMEOUT).await??;
         drop(guard);
-        let uninformed_ranks = self.inform_holders(&entries).await;
+        let uninformed_ranks = match *DESIGN {
+            Design::Owners => self.inform_partners(pairs).await,
+            _ => self.inform_holders(&entries).await,
+        };
         let memory = &self.metadata.epochs.memory;
         let confirm_keys = |session: &mut Session| {
             session.registrations.confirm_keys(&keys, &entries, &uninformed_ranks, memory)
@@ -200,6 +229,25 @@ impl Registrant {
         join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
     }
 
+    /// Neighbours always expect each other's claims, so only distant senders are new.
+    async fn inform_partners(&self, mut pairs: Vec<[NodeId; 2]>) -> NodeSet {
+        let (node, partners) =
+            (&self.metadata.node, self.epoch.registration.list_distant_partners());
+        let topology = node.mesh.get_topology();
+        pairs.retain(|&[owner, sender]| {
+            topology.find_link(owner, sender).is_none()
+                && !(sender == node.id && partners.contains(owner))
+        });
+        let inform_partner = |[holder, partner]: [NodeId; 2]| async move {
+            let request = MetadataRequest::AddPartner(self.create_message(0, &partner));
+            let reply: Result<Result<()>> = node.call(holder, &request, CALL_TIMEOUT).await;
+            reply.flatten().is_err().then_some(holder)
+        };
+        let calls =
+            pairs.into_iter().flat_map(|pair| [pair, [pair[1], pair[0]]]).map(inform_partner);
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
+    }
+
     fn create_message(&self, key_count: usize, keys: &impl Serialize) -> RegistrationMessage {
         RegistrationMessage {
             subject: self.subject,
@@ -214,7 +262,7 @@ impl Registrant {
 pub(crate) async fn record_keys(
     metadata: &Metadata,
     message: RegistrationMessage,
-) -> Result<HolderMap> {
+) -> Result<(HolderMap, Vec<[NodeId; 2]>)> {
     let RegistrationMessage { subject, version, rank, keys } = message;
     let find_directory = || metadata.directories.find_directory(subject, version);
     if find_directory().is_none() {
@@ -224,9 +272,12 @@ pub(crate) async fn record_keys(
     let directory = find_directory().ok_or_else(create_missing_error)?;
     let memory = metadata.epochs.memory.clone();
     compute_keys(keys.key_count, move || {
-        directory
+        let entries = directory
             .register_keys(rank, &keys.decode_value()?, &memory)
-            .ok_or_else(create_missing_error)
+            .ok_or_else(create_missing_error)?;
+        let pairs =
+            if *DESIGN == Design::Owners { directory.list_senders(&entries) } else { Vec::new() };
+        Ok((entries, pairs))
     })
     .await
 }
@@ -239,6 +290,41 @@ pub(crate) fn record_holders(metadata: &Metadata, message: RegistrationMessage) 
     epoch
         .and_then(|epoch| epoch.registration.update_session(add_entries))
         .ok_or_else(create_missing_error)
+}
+
+pub(crate) fn record_partner(metadata: &Metadata, message: RegistrationMessage) -> Result<()> {
+    let partner: NodeId = message.keys.decode_value()?;
+    let add_partner = |session: &mut Session| {
+        session.distant_partners.insert(partner);
+    };
+    let epoch = metadata.epochs.find_epoch(message.subject, metadata.node.id, message.version);
+    epoch
+        .and_then(|epoch| epoch.registration.update_session(add_partner))
+        .ok_or_else(create_missing_error)
+}
+
+/// Sends this rank's `claims` to their owners, which send each holder the merged lists.
+pub(crate) async fn exchange_claims(
+    channel: &cutwise_collective::Communicator,
+    neighbours: &[NodeId],
+    distant_partners: &NodeSet,
+    mut claims: HolderMap,
+) -> Result<HolderMap> {
+    let partners = distant_partners.union(&neighbours.iter().copied().collect());
+    // A distant partner may have started the query before it learned of this rank.
+    let deadline = tokio::time::Instant::now() + Duration::from_millis(120);
+    for _ in 0..2 {
+        partners.iter().for_each(|partner| channel.send(partner, &claims.select_rank(partner)));
+        for &neighbour in neighbours {
+            claims = claims.merge(&channel.receive(neighbour).await?);
+        }
+        for partner in distant_partners.iter() {
+            if let Ok(entries) = tokio::time::timeout_at(deadline, channel.receive(partner)).await {
+                claims = claims.merge(&entries?);
+            }
+        }
+    }
+    Ok(claims)
 }
 
 fn create_missing_error() -> Error {

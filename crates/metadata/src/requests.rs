@@ -34,6 +34,8 @@ pub(crate) enum MetadataRequest {
     RegisterKeys(RegistrationMessage),
     /// The reply is `Result<()>`.
     AddHolders(RegistrationMessage),
+    /// Has the other end of a pair of an owner and a sender. The reply is `Result<()>`.
+    AddPartner(RegistrationMessage),
 }
 
 impl Request for MetadataRequest {
@@ -41,6 +43,12 @@ impl Request for MetadataRequest {
 
     fn get_class(&self) -> Class {
         match self {
+            Self::RegisterKeys(_) | Self::AddHolders(_)
+                if crate::experiment::DESIGN.delays_writes() =>
+            {
+                Class::Write
+            }
+            Self::AddPartner(_) => Class::Write,
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
             Self::StoreEpochCopy(_)
             | Self::FetchNewerPublications(_)
@@ -71,6 +79,9 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         }
         MetadataRequest::RegisterKeys(message) => {
             encode_message(&record_keys(&metadata, message).await)
+        }
+        MetadataRequest::AddPartner(message) => {
+            encode_message(&crate::registration::record_partner(&metadata, message))
         }
         MetadataRequest::AddHolders(message) => encode_message(&record_holders(&metadata, message)),
         MetadataRequest::FetchPublication(subject) => {

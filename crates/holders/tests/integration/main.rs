@@ -233,7 +233,7 @@ async fn guess_is_confirmed_exactly_if_it_found_every_holder() {
             let communicator = network.create_communicator(NodeId(rank));
             let channels = [0, 1].map(|label| communicator.open_channel(label));
             let neighbours = [1, RANK_COUNT - 1].map(|step| NodeId((rank + step) % RANK_COUNT));
-            let guess = search_nearby(&channels[0], &neighbours, state, sides).await?;
+            let guess = search_nearby(&channels[0], &neighbours, state, sides, 2).await?;
             let guess = guess.apply_guesses().await?;
             let limit = PendingLimit { key_count: usize::MAX, byte_count: usize::MAX };
             synchronize_keys(&channels[1], tree, &guess, sides, limit).await.map(Option::unwrap)
