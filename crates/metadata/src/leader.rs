@@ -12,6 +12,7 @@ use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::refresh::Method;
 use crate::requests::MetadataRequest;
@@ -65,7 +66,7 @@ impl RunningRefreshes {
 }
 
 /// What a refresh job does.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Task {
     Compute,
     Fold { base: Version },
@@ -222,10 +223,7 @@ async fn refresh_subject(
         let task = base.map_or(Task::Compute, |base| Task::Fold { base });
         let result = run_refresh_job(metadata, request, version, task, &mut retrier).await;
         let failure = match result.map(|()| metadata.get_publication(subject)) {
-            Ok(Some(publication)) => {
-                tracing::debug!(generation, is_fold = base.is_some(), "a refresh finished");
-                return Ok(publication);
-            }
+            Ok(Some(publication)) => return Ok(publication),
             Ok(None) => Failure::DISCONNECTED,
             Err(failure) => failure,
         };
@@ -294,10 +292,8 @@ async fn run_refresh_job(
     let method = match task {
         Task::FillDirectory { chunk_count } => Method::FillDirectory { chunk_count },
         Task::Fold { base } => {
-            let key_count = match metadata.get_publication(subject).map(|current| current.content) {
-                Some(Content::Index(summary)) => summary.count_keys() as usize,
-                _ => 0,
-            };
+            let key_count =
+                metadata.find_summary(subject).map_or(0, |summary| summary.count_keys() as usize);
             Method::Fold {
                 base,
                 max_bytes: MIN_FOLD_LIMIT_BYTES.max(key_count / BUILT_KEYS_PER_BYTE),
@@ -323,7 +319,7 @@ async fn run_refresh_job(
         trees: trees.iter().collect(),
         hosts,
         homes: homes.difference(&unavailable_homes),
-        tables: tables.into_iter().map(|table| (table, u64::MAX)).collect(),
+        tables: tables.iter().map(|&table| (table, u64::MAX)).collect(),
         view_names: &[],
         is_fenced: false,
         is_new_query: false,
@@ -335,7 +331,11 @@ async fn run_refresh_job(
         timeout: JOB_TIMEOUT,
         waits_for_completion: false,
     };
-    retrier.run_job(job).await.map(drop)
+    let start_time = Instant::now();
+    let result = retrier.run_job(job).await.map(drop);
+    let size = metadata.find_summary(subject).map(|index| (index.entry_count, index.encoded_bytes));
+    tracing::debug!(?tables, ?task, ?size, duration = ?start_time.elapsed(), ?result, "a refresh ended");
+    result
 }
 
 /// Returns well-connected nodes near the centre, whose links share the bytes of a build.

@@ -201,6 +201,10 @@ impl Metadata {
         }
     }
 
+    fn find_summary(&self, subject: &Subject) -> Option<Arc<IndexSummary>> {
+        Some(self.entries.lock().get(&subject.compute_id())?.get_index()?.1.clone())
+    }
+
     pub fn find_publication(&self, subject: SubjectId) -> Option<Publication> {
         self.entries.lock().get(&subject).map(|entry| entry.publication.clone())
     }
