@@ -105,10 +105,8 @@ impl Level<'_> {
         let stripes = stripes.into_iter().enumerate();
         let maps = stripes.map(|(index, codes)| self.resolve_stripe(index, codes, keys.clone()));
         let maps = try_join_all(maps).await?;
-        compute_keys(maps.iter().map(HolderMap::len).sum(), move || {
-            Ok(maps.into_iter().tree_reduce(|left, right| left.merge(&right)).unwrap_or_default())
-        })
-        .await
+        compute_keys(maps.iter().map(HolderMap::len).sum(), move || Ok(HolderMap::merge_all(maps)))
+            .await
     }
 
     /// Merges holder lists up the stripe's tree, and sends down the lists that grew above each

@@ -73,20 +73,34 @@ impl KeyDirectory {
         self.registry.as_ref()?.lock().add_keys(rank, keys, |code| self.get_entry(code), memory)
     }
 
-    /// Returns `None` if the directory is incomplete, or if it `needs_registry` and has none.
-    pub(crate) fn find_holders(
-        &self,
-        codes: &[KeyCode],
-        sides: Sides,
-        needs_registry: bool,
-    ) -> Option<HolderMap> {
-        self.base.get()?;
-        let registry = if needs_registry { Some(self.registry.as_ref()?) } else { None };
-        let find_entry = |&code: &KeyCode| {
-            let registered = registry.and_then(|registry| registry.lock().find_holders(code));
-            Some((code, registered.as_ref().or_else(|| self.get_entry(code))?.select_sides(sides)))
+    /// Returns `None` until the directory is complete.
+    pub(crate) fn find_holders(&self, codes: &[KeyCode]) -> Option<HolderMap> {
+        let entries = self.base.get()?.map.select_codes(codes);
+        let changes = self.changes.as_ref().map(|changes| changes.map.select_codes(codes));
+        Some(entries.append_changes(&changes.unwrap_or_default()))
+    }
+
+    /// As [`Self::find_holders`], with the registered holders too. Returns `None` without a registry.
+    pub(crate) fn find_registered_holders(&self, codes: &[KeyCode]) -> Option<HolderMap> {
+        let registry = self.registry.as_ref()?;
+        let find_entry = |&code: &KeyCode| Some((code, registry.lock().find_holders(code)?));
+        Some(
+            self.find_holders(codes)?
+                .append_changes(&codes.iter().filter_map(find_entry).collect()),
+        )
+    }
+
+    /// Returns what each rank of `call_counts` has registered in that many calls.
+    pub(crate) fn collect_calls(&self, call_counts: &[(NodeId, usize)]) -> Option<HolderMap> {
+        let collect_keys = |&(rank, call_count): &(NodeId, usize)| {
+            let calls = self.registry.as_ref()?.lock().list_calls(rank, call_count)?;
+            Some(HolderMap::from_keys(rank, &KeySet::union_all(calls)))
         };
-        Some(codes.iter().filter_map(find_entry).collect())
+        call_counts.iter().map(collect_keys).collect::<Option<_>>().map(HolderMap::merge_all)
+    }
+
+    pub fn has_registry(&self) -> bool {
+        self.registry.is_some()
     }
 
     /// Returns the registered keys that have several holders on any sides.
@@ -150,8 +164,7 @@ pub async fn fill_directory(
     let Some(directory) = directory.filter(|_| parent.is_none()) else { return Ok(()) };
     let memory = memory.clone();
     compute_keys(maps.iter().map(HolderMap::len).sum(), move || {
-        let map = maps.into_iter().tree_reduce(|left, right| left.merge(&right));
-        directory.base.set(ChargedMap::new(map.unwrap_or_default(), &memory)?).ok();
+        directory.base.set(ChargedMap::new(HolderMap::merge_all(maps), &memory)?).ok();
         Ok(())
     })
     .await

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::key_set::search_exponentially;
 use crate::wire::{decode_columns, encode_columns};
 use crate::{Holders, KeyCode, KeySet, NULL_CODE, Side, Sides};
 
@@ -116,6 +117,16 @@ impl HolderMap {
         self.combine_entries(changes, |old, new| new.or(old).cloned().filter(Holders::is_shared))
     }
 
+    /// Returns the entries of the ascending `codes`, in a time that depends little on the map's size.
+    pub(crate) fn select_codes(&self, codes: &[KeyCode]) -> Self {
+        let mut start = 0;
+        let keys = codes.iter().filter_map(|&code| {
+            start += search_exponentially(&self.codes[start..], |&other| other < code);
+            (*self.codes.get(start)? == code).then(|| (code, self.list_indexes[start]))
+        });
+        Self::from_classes(keys, |index| Some(self.get_list(index).clone()))
+    }
+
     pub(crate) fn select_shared(&self) -> Self {
         self.map_lists(|holders| holders.is_shared().then(|| holders.clone()))
     }
@@ -134,6 +145,10 @@ impl HolderMap {
         self.combine_entries(other, |own, other| {
             own.into_iter().chain(other).cloned().reduce(|own, other| own.merge(&other))
         })
+    }
+
+    pub(crate) fn merge_all(maps: Vec<Self>) -> Self {
+        maps.into_iter().tree_reduce(|left, right| left.merge(&right)).unwrap_or_default()
     }
 
     pub(crate) fn to_key_set(&self, sides: Sides) -> KeySet {

@@ -50,6 +50,15 @@ fn decode_entry(&[code @ .., first, second, third, fourth]: &Entry) -> (KeyCode,
     (KeyCode::from_le_bytes(code), Sides(u32::from_le_bytes([first, second, third, fourth])))
 }
 
+/// As `partition_point`, in a time that is logarithmic in the result.
+pub(crate) fn search_exponentially<T>(items: &[T], is_below: impl Fn(&T) -> bool) -> usize {
+    let mut end = 0;
+    while items.get(end).is_some_and(&is_below) {
+        end = 2 * end + 1;
+    }
+    items[..end.min(items.len())].partition_point(is_below)
+}
+
 impl KeySet {
     pub fn from_codes(side: Side, mut codes: Vec<KeyCode>) -> Self {
         codes.sort_unstable();
@@ -123,6 +132,10 @@ impl KeySet {
         }
     }
 
+    pub(crate) fn union_all(sets: Vec<Self>) -> Self {
+        sets.into_iter().tree_reduce(|left, right| left.union(&right)).unwrap_or_default()
+    }
+
     /// Returns each key with those of its sides on which `other` lacks it.
     pub fn difference(&self, other: &Self) -> Self {
         self.combine_sides(other, |own, other| own - other)
@@ -137,12 +150,8 @@ impl KeySet {
     fn combine_sides(&self, other: &Self, combine: impl Fn(Sides, Sides) -> Sides) -> Self {
         let mut entries = other.get_entries();
         Self::from_sorted(self.iter().filter_map(|(code, sides)| {
-            let is_below = |entry: &Entry| decode_entry(entry).0 < code;
-            let mut end = 0;
-            while entries.get(end).is_some_and(is_below) {
-                end = 2 * end + 1;
-            }
-            entries = &entries[entries[..end.min(entries.len())].partition_point(is_below)..];
+            entries =
+                &entries[search_exponentially(entries, |entry| decode_entry(entry).0 < code)..];
             let found = entries.first().map(decode_entry).filter(|entry| entry.0 == code);
             let sides = combine(sides, found.unwrap_or_default().1);
             (!sides.is_empty()).then_some((code, sides))

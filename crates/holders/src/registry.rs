@@ -8,9 +8,9 @@ use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet, Sides};
 
 /// A correction sends every shared key to all ranks.
 const MAX_SHARED_KEY_COUNT: usize = 100_000;
-const MAX_PRIVATE_KEY_COUNT: usize = 1_000_000;
-/// The memory of one key in a hash table that is two thirds full.
-const PRIVATE_KEY_BYTES: usize = 26;
+const MAX_KEY_COUNT: usize = 1_000_000;
+/// The memory of one key in its call and in a hash table that is two thirds full.
+const KEY_BYTES: usize = 38;
 const SHARED_KEY_BYTES: usize = 80;
 
 /// Invariant: holders are only added, and no entry is widespread.
@@ -18,6 +18,9 @@ const SHARED_KEY_BYTES: usize = 80;
 pub(crate) struct KeyRegistry {
     private_keys: HashMap<KeyCode, (NodeId, Sides)>,
     shared_keys: HashMap<KeyCode, Holders>,
+    /// The keys of each accepted call of each rank, in order.
+    calls: HashMap<NodeId, Vec<KeySet>>,
+    call_key_count: usize,
     /// The first claimant of each shared key.
     pub owners: HashMap<KeyCode, NodeId>,
     reservation: Option<Reservation>,
@@ -36,6 +39,10 @@ impl KeyRegistry {
         entries.map(|(&code, holders)| (code, holders.select_sides(sides))).collect()
     }
 
+    pub fn list_calls(&self, rank: NodeId, call_count: usize) -> Option<Vec<KeySet>> {
+        Some(self.calls.get(&rank)?.get(..call_count)?.to_vec())
+    }
+
     /// See [`crate::KeyDirectory::register_keys`].
     pub fn add_keys<'a>(
         &mut self,
@@ -44,13 +51,14 @@ impl KeyRegistry {
         find_published: impl Fn(KeyCode) -> Option<&'a Holders>,
         memory: &IndexMemory,
     ) -> Option<HolderMap> {
-        let (private_count, shared_count) =
-            (self.private_keys.len() + keys.len(), self.shared_keys.len());
-        if private_count > MAX_PRIVATE_KEY_COUNT || shared_count > MAX_SHARED_KEY_COUNT {
+        let (key_count, shared_count) = (self.call_key_count + keys.len(), self.shared_keys.len());
+        if key_count > MAX_KEY_COUNT || shared_count > MAX_SHARED_KEY_COUNT {
             return None;
         }
-        let byte_count = private_count * PRIVATE_KEY_BYTES + shared_count * SHARED_KEY_BYTES;
+        let byte_count = key_count * KEY_BYTES + shared_count * SHARED_KEY_BYTES;
         self.reservation = Some(memory.reserve(byte_count).ok()?);
+        self.call_key_count = key_count;
+        self.calls.entry(rank).or_default().push(keys.clone());
         let mut entries = Vec::new();
         for (code, sides) in keys.iter() {
             let holders = self.find_holders(code).or_else(|| find_published(code).cloned());

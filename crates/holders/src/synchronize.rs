@@ -35,6 +35,8 @@ pub struct RankKeys {
     pub is_reset: bool,
     /// Whether the root must learn all holdings of each changed key, for the next directory.
     pub extends_directory: bool,
+    /// How many of the rank's calls to the root's registry have their keys in `known` already.
+    pub folded_call_count: usize,
     /// The rank's confirmed keys, if it relies on the registry of the root's directory.
     pub registered: Option<KnownKeys>,
     /// The entries that the rank presumes for pending and registered keys, on the synchronized sides.
@@ -76,6 +78,8 @@ struct Report {
     /// The sum over ranks of a checksum of their entries for the changed keys.
     checksum: u64,
     needs_registry: bool,
+    /// Each rank with its `folded_call_count`, unless that is zero.
+    call_counts: Vec<(NodeId, usize)>,
     has_deleted_keys: bool,
     is_oversize: bool,
 }
@@ -120,7 +124,7 @@ pub async fn synchronize_keys(
         pending_count: 0,
         changed_entries: None,
     };
-    let (announcement, changes, child_changes) =
+    let Changes { announcement, report: changes, child_reports: child_changes, folded_entries } =
         announce_changes(communicator, tree, keys, sides, limit).await?;
     let codes = match announcement {
         Announcement::Unchanged => {
@@ -155,7 +159,7 @@ pub async fn synchronize_keys(
         Some(parent) => Some(communicator.receive_bytes(parent).await),
         None => None,
     };
-    let key_count = codes.len() + changes.entries.len();
+    let key_count = codes.len() + changes.entries.len() + folded_entries.len();
     let (patch, child_patches, changed_entries) = compute_keys(key_count, move || {
         let (patch, entries): (Patch, _) = match parent_patch {
             Some(patch) => (decode_message(&patch)?, None),
@@ -164,7 +168,10 @@ pub async fn synchronize_keys(
                 let patch = create_patch(&changes, &entries, holdings.checksum, |_, holders| {
                     Some(holders.count_holders())
                 });
-                (patch, changes.reset_ranks.is_empty().then_some(entries))
+                (
+                    patch,
+                    changes.reset_ranks.is_empty().then(|| folded_entries.append_changes(&entries)),
+                )
             }
         };
         let encode_patch = |(changes, holdings): (&Report, &Report)| match patch.is_needed {
@@ -202,28 +209,45 @@ impl Synchronization {
     }
 }
 
-/// Returns the announcement of all changes, and those of this rank's subtree and of each child's.
+/// What a rank knows after the first two passes.
+struct Changes {
+    announcement: Announcement,
+    /// Of the rank's subtree, and of each child's.
+    report: Report,
+    child_reports: Vec<Report>,
+    /// On the root, the holders of the keys of the folded calls, without the changes of `report`.
+    folded_entries: HolderMap,
+}
+
 async fn announce_changes(
     communicator: &Communicator,
     tree: &Tree,
     keys: &RankKeys,
     sides: Sides,
     limit: PendingLimit,
-) -> Result<(Announcement, Arc<Report>, Vec<Report>)> {
+) -> Result<Changes> {
     let rank = communicator.rank();
     let own_count = keys.pending.len() + keys.deleted.len() + keys.guesses.len();
     let own_keys = keys.clone();
-    let changes = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
-    let (changes, child_changes) = merge_reports(communicator, tree, changes, Some(limit)).await?;
-    let (changes, mut announcement) = (Arc::new(changes), None);
+    let report = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
+    let (mut report, child_reports) =
+        merge_reports(communicator, tree, report, Some(limit)).await?;
+    let mut decision = None;
     if rank == tree.root {
-        let (changes, keys) = (changes.clone(), keys.clone());
-        let key_count = changes.entries.len();
-        announcement = Some(
-            compute_keys(key_count, move || Ok(changes.create_announcement(sides, &keys))).await?,
-        );
+        let key_count =
+            if report.call_counts.is_empty() { report.entries.len() } else { usize::MAX };
+        let keys = keys.clone();
+        let decide = move || Ok((Some(report.create_announcement(sides, &keys)), report));
+        (decision, report) = compute_keys(key_count, decide).await?;
     }
-    Ok((communicator.broadcast(tree, announcement).await?, changes, child_changes))
+    let (announcement, folded_entries) = decision.unzip();
+    let announcement = communicator.broadcast(tree, announcement).await?;
+    Ok(Changes {
+        announcement,
+        report,
+        child_reports,
+        folded_entries: folded_entries.unwrap_or_default(),
+    })
 }
 
 /// Returns the report of this rank's subtree, which it sends to its parent, and those of its children.
@@ -242,6 +266,7 @@ async fn merge_reports(
             total.reset_ranks = total.reset_ranks.union(&report.reset_ranks);
             total.checksum = total.checksum.wrapping_add(report.checksum);
             total.needs_registry |= report.needs_registry;
+            total.call_counts.extend(&report.call_counts);
             total.has_deleted_keys |= report.has_deleted_keys;
             total.is_oversize |= report.is_oversize;
         }
@@ -263,35 +288,45 @@ async fn merge_reports(
 }
 
 impl Report {
-    fn create_announcement(&self, sides: Sides, root_keys: &RankKeys) -> Announcement {
-        if self.is_oversize {
-            return Announcement::Oversize;
-        }
-        if self.entries.is_empty() && self.reset_ranks.is_empty() && self.checksum == 0 {
-            return Announcement::Unchanged;
-        }
-        let lookup = root_keys.directory.as_deref().and_then(|directory| {
-            let known =
-                directory.find_holders(self.entries.get_codes(), sides, self.needs_registry);
-            Some((directory, known?))
-        });
-        let codes = match lookup {
-            None if self.needs_registry => return Announcement::RegistryLost,
-            Some((_, known)) if root_keys.extends_directory => {
-                known.merge(&self.entries).select_shared().to_key_set(sides)
-            }
-            Some((directory, known)) if !self.has_deleted_keys => {
-                let patch = self.check_guesses(&known, directory, sides);
-                let patch = EncodedKeys::new(patch.entries.len(), &patch);
-                return Announcement::Resolved(patch, self.entries.len());
-            }
-            _ => self.entries.to_key_set(sides),
+    /// Also returns [`Changes::folded_entries`].
+    fn create_announcement(&self, sides: Sides, root_keys: &RankKeys) -> (Announcement, HolderMap) {
+        let is_unchanged = self.entries.is_empty()
+            && self.reset_ranks.is_empty()
+            && self.call_counts.is_empty()
+            && self.checksum == 0;
+        let consult_directory = |directory| match root_keys.extends_directory {
+            true => self.announce_shared_keys(directory),
+            false => Some((self.check_guesses(directory, sides)?, HolderMap::default())),
         };
-        Announcement::ChangedCodes(EncodedKeys::new(codes.len(), &codes))
+        let announcement = if self.is_oversize {
+            Announcement::Oversize
+        } else if is_unchanged {
+            Announcement::Unchanged
+        } else if let Some(decision) = root_keys.directory.as_deref().and_then(consult_directory) {
+            return decision;
+        } else if self.needs_registry || !self.call_counts.is_empty() {
+            Announcement::RegistryLost
+        } else {
+            Announcement::from_codes(&self.entries.to_key_set(sides))
+        };
+        (announcement, HolderMap::default())
     }
 
-    /// `known` has the entries of `directory` for the changed keys.
-    fn check_guesses(&self, known: &HolderMap, directory: &KeyDirectory, sides: Sides) -> Patch {
+    fn announce_shared_keys(&self, directory: &KeyDirectory) -> Option<(Announcement, HolderMap)> {
+        let calls = directory.collect_calls(&self.call_counts)?;
+        let folded_entries = directory.find_holders(calls.get_codes())?.merge(&calls);
+        let entries = directory.find_holders(self.entries.get_codes())?.merge(&self.entries);
+        let codes = entries.merge(&folded_entries).select_shared().to_key_set(Sides::ALL);
+        Some((Announcement::from_codes(&codes), folded_entries))
+    }
+
+    fn check_guesses(&self, directory: &KeyDirectory, sides: Sides) -> Option<Announcement> {
+        let known = match self.needs_registry {
+            _ if self.has_deleted_keys => return None,
+            true => directory.find_registered_holders(self.entries.get_codes())?,
+            false => directory.find_holders(self.entries.get_codes())?,
+        };
+        let known = known.map_lists(|holders| Some(holders.select_sides(sides)));
         let entries = known.remove_ranks(&self.reset_ranks).merge(&self.entries);
         // If the key has only now become widespread on a side, its earlier holders need a patch.
         let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
@@ -304,7 +339,16 @@ impl Report {
             let registered = directory.list_registered_keys(sides).remove_ranks(&self.reset_ranks);
             patch.entries = registered.apply_changes(&patch.entries);
         }
-        patch
+        Some(Announcement::Resolved(
+            EncodedKeys::new(patch.entries.len(), &patch),
+            self.entries.len(),
+        ))
+    }
+}
+
+impl Announcement {
+    fn from_codes(codes: &KeySet) -> Self {
+        Self::ChangedCodes(EncodedKeys::new(codes.len(), codes))
     }
 }
 
@@ -371,6 +415,9 @@ impl RankKeys {
             entries: HolderMap::from_keys(rank, &held_keys.union(&deleted_keys)),
             checksum: self.compute_guess_checksum(rank),
             needs_registry: self.registered.is_some(),
+            call_counts: Vec::from_iter(
+                (self.folded_call_count > 0).then_some((rank, self.folded_call_count)),
+            ),
             has_deleted_keys: !deleted_keys.is_empty(),
             reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
             ..Report::default()

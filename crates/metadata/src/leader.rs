@@ -29,7 +29,7 @@ const EXTRA_TREE_COUNT: usize = 7;
 const DIRECT_KEYS_PER_HOP: u64 = 600;
 /// A fold sends each changed key over every link of its tree. It is abandoned for a build if that
 /// sends fewer bytes over its busiest link, and the fold more than `MIN_FOLD_LIMIT_BYTES`.
-const BUILT_KEYS_PER_BYTE: usize = 4;
+const BUILT_KEYS_PER_BYTE: u64 = 4;
 const MIN_FOLD_LIMIT_BYTES: usize = 120_000;
 
 #[derive(Serialize, Deserialize)]
@@ -292,15 +292,16 @@ async fn run_refresh_job(
     let method = match task {
         Task::FillDirectory { chunk_count } => Method::FillDirectory { chunk_count },
         Task::Fold { base } => {
-            let key_count =
-                metadata.find_summary(subject).map_or(0, |summary| summary.count_keys() as usize);
+            let summary = metadata.find_summary(subject).unwrap_or_default();
+            let directory = metadata.directories.find_directory(subject.compute_id(), base);
+            // After a build, the directory would have to be filled again.
+            let fill_bytes = directory.as_ref().map_or(0, |_| summary.encoded_bytes);
+            let build_bytes = (summary.count_keys() / BUILT_KEYS_PER_BYTE + fill_bytes) as usize;
             Method::Fold {
                 base,
-                max_bytes: MIN_FOLD_LIMIT_BYTES.max(key_count / BUILT_KEYS_PER_BYTE),
-                extends_directory: metadata
-                    .directories
-                    .find_directory(subject.compute_id(), base)
-                    .is_some(),
+                max_bytes: MIN_FOLD_LIMIT_BYTES.max(build_bytes),
+                extends_directory: directory.is_some(),
+                has_registry: directory.is_some_and(|directory| directory.has_registry()),
             }
         }
         Task::Compute => Method::Build {

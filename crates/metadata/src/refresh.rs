@@ -35,7 +35,7 @@ pub struct RefreshProgram {
 #[derive(Serialize, Deserialize)]
 pub enum Method {
     /// Applies the changed keys to the epoch `base`, unless they take over `max_bytes`.
-    Fold { base: Version, max_bytes: usize, extends_directory: bool },
+    Fold { base: Version, max_bytes: usize, extends_directory: bool, has_registry: bool },
     /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
     Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
     /// Sends the keys of the existing epoch to the leader's directory, and publishes nothing.
@@ -109,12 +109,15 @@ impl RefreshProgram {
         let mut state = self.read_changes(metadata, rank, definition).await?;
         let keys = &mut state.keys;
         match &self.method {
-            &Method::Fold { base, max_bytes, extends_directory } => {
+            &Method::Fold { base, max_bytes, extends_directory, .. } => {
                 keys.extends_directory = extends_directory;
                 let directory = metadata.directories.find_directory(definition.compute_id(), base);
                 keys.directory = directory.filter(|_| extends_directory);
                 let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
                 match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
+                    Some(outcome) if outcome.is_registry_lost => {
+                        return rank.fail_on_coordinator(Failure::DISCONNECTED).await;
+                    }
                     Some(outcome) => {
                         if outcome.has_shared_keys {
                             metadata.record_shared_keys(definition.compute_id());
@@ -203,10 +206,17 @@ impl RefreshProgram {
             .retain(|(side, snapshot)| loaded.needs_pruning(*side, snapshot.count_live_rows()));
         let key_count =
             if snapshots.is_empty() { loaded.count_pending_keys(Sides::ALL) } else { usize::MAX };
+        let calls = match self.method {
+            Method::Fold { has_registry: true, .. } => {
+                base.registration.list_calls(rank.control_tree.root)
+            }
+            _ => Vec::new(),
+        };
         let (definition, context) = (definition.clone(), rank.local.clone());
         let memory = metadata.epochs.memory.clone();
         compute_keys(key_count, move || {
             let mut keys = loaded.to_rank_keys(base.holders.map.clone(), Sides::ALL);
+            keys.fold_calls(calls, &memory)?;
             let mut pruned_sides = Sides::default();
             for (side, snapshot) in snapshots {
                 let live_keys = definition.read_keys(&context, side, &snapshot, usize::MAX)?;

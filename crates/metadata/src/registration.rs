@@ -35,11 +35,13 @@ struct Session {
     registry_node: NodeId,
     registrations: Registrations,
     unsent_keys: KeySet,
+    /// The keys of each call that the registry has answered, in order.
+    calls: Vec<KeySet>,
     /// The owners and senders that are no neighbours.
     distant_partners: NodeSet,
     /// Those taken over from the previous epoch. If the next one lacks them too, they have no rows.
     inherited_keys: KeySet,
-    /// After a failed call, all further keys stay pending.
+    /// A failed call may have reached the registry, so no further one may follow it.
     has_failed: bool,
 }
 
@@ -58,6 +60,13 @@ impl RegistrationState {
         let session = self.session.lock();
         let session = session.as_ref().filter(|session| session.registry_node == root)?;
         Some(session.registrations.clone())
+    }
+
+    /// Returns the keys of each call that a registry on `root` has answered.
+    pub fn list_calls(&self, root: NodeId) -> Vec<KeySet> {
+        let list_calls =
+            |session: &mut Session| (session.registry_node == root).then(|| session.calls.clone());
+        self.update_session(list_calls).flatten().unwrap_or_default()
     }
 
     pub fn list_distant_partners(&self) -> NodeSet {
@@ -93,6 +102,7 @@ pub(crate) fn start_registration(
         unsent_keys: KeySet::default(),
         inherited_keys: inherited_keys.clone(),
         distant_partners: NodeSet::new(),
+        calls: Vec::new(),
         has_failed: false,
     });
     let registrant = Registrant { metadata: metadata.clone(), subject, epoch };
@@ -203,6 +213,7 @@ impl Registrant {
         let request = MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys));
         let (entries, pairs): (HolderMap, Vec<[NodeId; 2]>) =
             node.call::<Result<_>, _>(registry_node, &request, CALL_TIMEOUT).await??;
+        state.update_session(|session| session.calls.push(keys.clone()));
         drop(guard);
         let uninformed_ranks = match *DESIGN {
             Design::Owners => self.inform_partners(pairs).await,
