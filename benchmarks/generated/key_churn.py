@@ -29,14 +29,14 @@ NODE_KEY_SPACE = 10**9
 HALF_SECONDS = 30
 JOIN_INTERVAL_SECONDS = 0.6
 JOIN = "SELECT sum(faults.weight * acks.weight) FROM faults JOIN acks USING (id)"
+RANDOM_KEY = (
+    "(n % 2147483647) * (n % 2147483629) % 2147483587 * 1103515245 % 2147483579"
+    " * 2147483648 + n % 2147483629 * 1664525 % 2147483629"
+)
 # The type of each kind of key, and its value for the number n.
 KEY_KINDS = {
     "sequential": ("BIGINT", "n"),
-    "random": (
-        "BIGINT",
-        "(n % 2147483647) * (n % 2147483629) % 2147483587 * 1103515245 % 2147483579"
-        " * 2147483648 + n % 2147483629 * 1664525 % 2147483629",
-    ),
+    "random": ("BIGINT", RANDOM_KEY),
     "text": ("TEXT", "'fault-' || n"),
 }
 
@@ -54,12 +54,12 @@ def write_bundle(arguments: argparse.Namespace, bundle: Path) -> dict[str, str]:
     topology = json.loads(path.read_text())
     for index, name in enumerate(sorted(node["id"] for node in topology["nodes"])):
         (directory := bundle / "data" / name).mkdir(parents=True)
-        rows = duckdb.sql(
+        rows = (
             f"SELECT {key} AS id, i AS ordinal, (i < {STABLE_KEY_COUNT})::integer AS weight"
             f" FROM (SELECT range AS i, {index * NODE_KEY_SPACE} + i AS n FROM range({arguments.keys}))"
         )
         for table in TABLES:
-            rows.write_parquet(str(directory / f"{table}.parquet"))
+            duckdb.execute(f"COPY ({rows}) TO '{directory / table}.parquet'")
     neighbours = {link["source"]: link["target"] for link in topology["links"]}
     return {link["target"]: link["source"] for link in topology["links"]} | neighbours
 
@@ -96,7 +96,8 @@ def replace_keys(
 
 
 def measure_joins(cluster: Cluster) -> str:
-    durations, rounds, deadline = [], [], time.monotonic() + HALF_SECONDS
+    rounds: list[float] = []
+    durations, deadline = [], time.monotonic() + HALF_SECONDS
     with cluster.connect_to_node(min(cluster.nodes)) as connection:
         while (start_time := time.monotonic()) < deadline:
             [(actual,)] = connection.execute(JOIN).fetchall()

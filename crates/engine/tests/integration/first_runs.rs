@@ -133,6 +133,20 @@ async fn new_shared_key_costs_a_further_round_trip_only_if_its_holders_are_dista
 }
 
 #[tokio::test(start_paused = true)]
+async fn key_from_a_distant_node_needs_no_second_run_once_it_is_registered() {
+    let cluster = start_ring(20).await;
+    let mut round_counts = Vec::new();
+    // The first key makes an epoch that has a registry.
+    for (count, milliseconds) in (1u32..).zip([15_000, 300, 300, 300]) {
+        let insert = format!("INSERT INTO readings VALUES ({count} * {count} * 7919, 0, 0)");
+        cluster.run_sql(NodeId(10), &insert).await.unwrap();
+        sleep(Duration::from_millis(milliseconds)).await;
+        round_counts.push(check_query(&cluster, JOIN, 48_000 + count).await.measurements.rounds);
+    }
+    assert!(round_counts.iter().all(|&count| count < round_counts[0] + 1.0), "{round_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn join_on_clustered_keys_is_not_refused_for_the_bytes_of_its_build() {
     let schema = "CREATE TABLE faults (id BIGINT); CREATE TABLE acks (id BIGINT)";
     let cluster = TestCluster::start(build_ring(), schema, 1).await.unwrap();

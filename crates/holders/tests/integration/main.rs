@@ -1,5 +1,7 @@
 //! Compares the maps that the protocols compute with those computed from all keys in one place.
 
+mod registration;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
