@@ -23,6 +23,8 @@ const MAX_DELAY: Duration = Duration::from_secs(60);
 /// Preparation is repeated no sooner than this multiple of the time that it took.
 const IDLE_TIME_RATIO: u32 = 4;
 const CONCURRENT_TABLE_COUNT: usize = 8;
+/// A small build waits for round trips, and leaves links and cores idle.
+const CONCURRENT_INDEX_COUNT: usize = 4;
 
 /// Refreshes every table's statistics, and builds the missing indexes of domains and declarations.
 pub async fn prepare_all_subjects(metadata: &Arc<Metadata>) -> Result<()> {
@@ -75,30 +77,34 @@ pub(crate) async fn maintain_indexes(metadata: Arc<Metadata>) {
     }
 }
 
-/// Builds one index at a time, domains first.
+/// Builds the domains, and then the declared keys that they do not cover. Each group starts with its smallest.
 async fn prepare_indexes(metadata: &Arc<Metadata>, urgency: Urgency) -> Result<()> {
     let catalog = metadata.node.catalog.get_snapshot();
     let build_index = |definition| async move {
         obtain_publication(metadata, &Subject::Index(definition), None, urgency).await
     };
-    for sources in find_domains(metadata, &catalog).await? {
-        if let Some(definition) = metadata.define_domain(sources) {
-            build_index(definition).await?;
-        }
-    }
-    for (source, target) in list_references(&catalog) {
-        if !metadata.has_index_of_any_key(&source, &target) {
-            build_index(IndexDefinition::for_pair(&source, &target)).await?;
-        }
-    }
-    for schema in catalog.tables.values() {
-        if let Some([_, variables, ..]) = Marginals::find_model_columns(schema)
-            && define_key_source(schema, &[variables]).is_some()
-        {
-            build_index(IndexDefinition::for_variables(schema.id, variables)).await?;
-        }
-    }
-    Ok(())
+    let build_indexes = |definitions: Vec<IndexDefinition>| {
+        futures::stream::iter(definitions)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_INDEX_COUNT, build_index)
+    };
+    let domains = find_domains(metadata, &catalog).await?.into_iter();
+    build_indexes(domains.filter_map(|sources| metadata.define_domain(sources)).collect()).await?;
+
+    let mut references = list_references(&catalog);
+    references.retain(|(source, target)| !metadata.has_index_of_any_key(source, target));
+    let pairs = references.iter().map(|(source, target)| IndexDefinition::for_pair(source, target));
+    let models = catalog.tables.values().filter_map(|schema| {
+        let [_, variables, ..] = Marginals::find_model_columns(schema)?;
+        define_key_source(schema, &[variables])?;
+        Some(IndexDefinition::for_variables(schema.id, variables))
+    });
+    let mut definitions = Vec::from_iter(pairs.chain(models));
+    definitions.sort_by_cached_key(|definition| {
+        let tables = definition.list_tables().into_iter();
+        tables.filter_map(|table| Some(metadata.get_table(table)?.row_count)).sum::<u64>()
+    });
+    build_indexes(definitions).await
 }
 
 /// Lists both sides of each `REFERENCES` clause between tables with several homes.
