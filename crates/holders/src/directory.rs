@@ -3,18 +3,20 @@
 //! With it, the root of a query's tree checks the pending keys alone, instead of asking every rank.
 //! Ranks also register their new keys with it, before any query needs them.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use cutwise_collective::Communicator;
 use cutwise_runtime::Reservation;
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, Result, mix_bits};
+use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::registry::KeyRegistry;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
-use crate::{HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
+use crate::{DirectoryState, HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
 
 /// The changes are merged into the base once they have this share of its keys.
 const MERGE_DIVISOR: usize = 8;
@@ -90,17 +92,39 @@ impl KeyDirectory {
         )
     }
 
-    /// Returns what each rank of `call_counts` has registered in that many calls.
-    pub(crate) fn collect_calls(&self, call_counts: &[(NodeId, usize)]) -> Option<HolderMap> {
-        let collect_keys = |&(rank, call_count): &(NodeId, usize)| {
-            let calls = self.registry.as_ref()?.lock().list_calls(rank, call_count)?;
-            Some(HolderMap::from_keys(rank, &KeySet::union_all(calls)))
-        };
-        call_counts.iter().map(collect_keys).collect::<Option<_>>().map(HolderMap::merge_all)
+    /// Returns the keys that `rank` has registered in its `calls`, which are numbered from zero.
+    pub fn find_call_keys(&self, rank: NodeId, calls: Range<usize>) -> Option<KeySet> {
+        if calls.is_empty() {
+            return Some(KeySet::default());
+        }
+        let calls = self.registry.as_ref()?.lock().list_calls(rank, calls)?;
+        Some(KeySet::union_all(calls))
     }
 
-    pub fn has_registry(&self) -> bool {
-        self.registry.is_some()
+    pub fn get_state(&self) -> DirectoryState {
+        match self.base.get() {
+            Some(_) => DirectoryState::Complete { has_registry: self.registry.is_some() },
+            None => DirectoryState::Incomplete,
+        }
+    }
+
+    /// Returns the ascending codes that only each of `ranks` holds. Reads all entries, if there is a rank.
+    pub(crate) fn list_private_codes(
+        &self,
+        ranks: impl Iterator<Item = NodeId>,
+    ) -> HashMap<NodeId, Vec<KeyCode>> {
+        let mut codes = HashMap::from_iter(ranks.map(|rank| (rank, Vec::new())));
+        let Some(base) = self.base.get().filter(|_| !codes.is_empty()) else { return codes };
+        let changes = self.changes.iter().flat_map(|changes| changes.map.iter());
+        for entry in changes.merge_join_by(base.map.iter(), |new, old| new.0.cmp(&old.0)) {
+            let (code, holders) = entry.into_left();
+            if let [(rank, _)] = holders.get_listed_holders()
+                && let Some(codes) = codes.get_mut(rank)
+            {
+                codes.push(code);
+            }
+        }
+        codes
     }
 
     /// Returns the registered keys that have several holders on any sides.
@@ -137,7 +161,7 @@ pub async fn fill_directory(
     let (rank, parent) = (channel.rank(), tree.get_parent(channel.rank()));
     let chunks = compute_keys(known.count_entries(), move || {
         let mut chunks = vec![Vec::new(); chunk_count];
-        for key in known.get_layers().iter().map(|layer| layer.keys.iter()).kmerge() {
+        for key in known.iterate_keys() {
             // Neighbouring codes share a chunk, so that their runs still compress.
             chunks[mix_bits((key.0 >> 10) as u64) as usize % chunk_count].push(key);
         }

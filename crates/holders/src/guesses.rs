@@ -39,13 +39,13 @@ impl Registrations {
         uninformed_ranks: &NodeSet,
         memory: &IndexMemory,
     ) -> Result<()> {
-        self.add_entries(entries);
         let is_incomplete = |holders: &&Holders| {
             matches!(holders, Holders::Widespread { .. })
                 || uninformed_ranks.iter().any(|rank| holders.lists_rank(rank))
         };
         let incomplete = entries.map_lists(|holders| Some(holders).filter(is_incomplete).cloned());
-        let keys = keys.difference(&incomplete.to_key_set(Sides::ALL));
+        let keys =
+            keys.intersection(&self.unconfirmed).difference(&incomplete.to_key_set(Sides::ALL));
         self.confirmed = self.confirmed.clone().with_keys(keys.clone(), memory)?;
         self.unconfirmed = self.unconfirmed.difference(&keys);
         Ok(())
@@ -86,8 +86,8 @@ impl RankKeys {
 
     /// Makes the keys of `calls` known. The root finds them in its registry, so they are not sent.
     pub fn fold_calls(&mut self, calls: Vec<KeySet>, memory: &IndexMemory) -> Result<()> {
-        self.folded_call_count = calls.len();
-        let keys = KeySet::union_all(calls).charge_memory(memory)?;
+        (self.folded_call_count, self.published) = (calls.len(), self.known.clone());
+        let keys = self.known.find_unknown(&KeySet::union_all(calls)).charge_memory(memory)?;
         self.pending = self.pending.difference(&keys);
         self.known = std::mem::take(&mut self.known).with_keys(keys, memory)?;
         Ok(())

@@ -131,6 +131,12 @@ impl HolderMap {
         self.map_lists(|holders| holders.is_shared().then(|| holders.clone()))
     }
 
+    pub(crate) fn remove_holdings(&self, other: &Self) -> Self {
+        self.combine_entries(other, |own, other| {
+            Some(own?.clone().remove_holdings(other.unwrap_or(&Holders::default())))
+        })
+    }
+
     pub(crate) fn remove_ranks(&self, ranks: &NodeSet) -> Self {
         self.map_lists(|holders| Some(holders.clone().remove_ranks(ranks)))
     }

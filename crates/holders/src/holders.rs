@@ -83,6 +83,18 @@ impl Holders {
         self
     }
 
+    /// Removes the sides that `other` lists for each rank.
+    pub(crate) fn remove_holdings(mut self, other: &Self) -> Self {
+        if let Self::Listed(holders) = &mut self {
+            holders.retain_mut(|(rank, sides)| {
+                let removed = other.get_listed_holders().iter().find(|holder| holder.0 == *rank);
+                *sides = *sides - removed.map_or(Sides::default(), |holder| holder.1);
+                !sides.is_empty()
+            });
+        }
+        self
+    }
+
     pub(crate) fn merge(mut self, other: &Self) -> Self {
         let sides = self.collect_sides() | other.collect_sides();
         let holder_count = match (&mut self, other) {

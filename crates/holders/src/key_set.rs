@@ -132,7 +132,7 @@ impl KeySet {
         }
     }
 
-    pub(crate) fn union_all(sets: Vec<Self>) -> Self {
+    pub fn union_all(sets: Vec<Self>) -> Self {
         sets.into_iter().tree_reduce(|left, right| left.union(&right)).unwrap_or_default()
     }
 

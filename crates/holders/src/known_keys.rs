@@ -2,9 +2,10 @@
 
 use cutwise_runtime::encode_message;
 use cutwise_types::Result;
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{IndexMemory, KeySet, MAX_SIDE_COUNT, Side};
+use crate::{IndexMemory, KeyCode, KeySet, MAX_SIDE_COUNT, Side, Sides};
 
 /// Successive epochs share layers, so adding a key costs logarithmic time, amortized.
 #[derive(Clone, Debug, Default)]
@@ -24,6 +25,11 @@ pub struct KeyLayer {
 impl KnownKeys {
     pub fn get_layers(&self) -> &[KeyLayer] {
         &self.layers
+    }
+
+    /// Iterates in ascending order. A code repeats if its sides are in several layers.
+    pub(crate) fn iterate_keys(&self) -> impl Iterator<Item = (KeyCode, Sides)> {
+        self.layers.iter().map(|layer| layer.keys.iter()).kmerge()
     }
 
     pub fn count_keys(&self, side: Side) -> u64 {

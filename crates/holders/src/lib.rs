@@ -11,6 +11,7 @@
 mod build;
 mod census;
 mod directory;
+mod directory_changes;
 mod guesses;
 mod holder_map;
 mod holders;
@@ -28,6 +29,7 @@ mod wire;
 
 pub use build::build_index;
 pub use directory::{KeyDirectory, fill_directory};
+pub use directory_changes::DirectoryState;
 pub use guesses::Registrations;
 pub use holder_map::HolderMap;
 pub use holders::Holders;

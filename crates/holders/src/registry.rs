@@ -1,5 +1,7 @@
 //! The keys that ranks have registered with the directory's node since an epoch.
 
+use std::ops::Range;
+
 use cutwise_runtime::Reservation;
 use cutwise_types::NodeId;
 use foldhash::HashMap;
@@ -39,8 +41,8 @@ impl KeyRegistry {
         entries.map(|(&code, holders)| (code, holders.select_sides(sides))).collect()
     }
 
-    pub fn list_calls(&self, rank: NodeId, call_count: usize) -> Option<Vec<KeySet>> {
-        Some(self.calls.get(&rank)?.get(..call_count)?.to_vec())
+    pub fn list_calls(&self, rank: NodeId, calls: Range<usize>) -> Option<Vec<KeySet>> {
+        Some(self.calls.get(&rank)?.get(calls)?.to_vec())
     }
 
     /// See [`crate::KeyDirectory::register_keys`].

@@ -17,6 +17,7 @@ use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::directory_changes::{DirectoryChanges, DirectoryState};
 use crate::guesses::hash_entry;
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
 use crate::{HolderMap, Holders, KeyCode, KeyDirectory, KeySet, KnownKeys, Sides, WidespreadKeys};
@@ -33,8 +34,10 @@ pub struct RankKeys {
     pub deleted: KeySet,
     /// Whether the rank lacks the epoch. Then `holders` and `known` are empty.
     pub is_reset: bool,
-    /// Whether the root must learn all holdings of each changed key, for the next directory.
-    pub extends_directory: bool,
+    /// `Missing` unless the root extends its directory to a new epoch.
+    pub directory_state: DirectoryState,
+    /// The keys that such a directory has for the rank.
+    pub published: KnownKeys,
     /// How many of the rank's calls to the root's registry have their keys in `known` already.
     pub folded_call_count: usize,
     /// The rank's confirmed keys, if it relies on the registry of the root's directory.
@@ -65,7 +68,7 @@ pub struct Synchronization {
     pub widespread_keys: WidespreadKeys,
     /// Over all ranks.
     pub pending_count: usize,
-    /// The holders of every changed key. Only on a root that collected reports, if no rank is reset.
+    /// The holders of every changed key. Only on a root that extends its directory, if no rank is reset.
     pub changed_entries: Option<HolderMap>,
 }
 
@@ -78,8 +81,7 @@ struct Report {
     /// The sum over ranks of a checksum of their entries for the changed keys.
     checksum: u64,
     needs_registry: bool,
-    /// Each rank with its `folded_call_count`, unless that is zero.
-    call_counts: Vec<(NodeId, usize)>,
+    directory_changes: Vec<DirectoryChanges>,
     has_deleted_keys: bool,
     is_oversize: bool,
 }
@@ -124,7 +126,7 @@ pub async fn synchronize_keys(
         pending_count: 0,
         changed_entries: None,
     };
-    let Changes { announcement, report: changes, child_reports: child_changes, folded_entries } =
+    let Changes { announcement, report: changes, child_reports: child_changes, private_entries } =
         announce_changes(communicator, tree, keys, sides, limit).await?;
     let codes = match announcement {
         Announcement::Unchanged => {
@@ -159,7 +161,9 @@ pub async fn synchronize_keys(
         Some(parent) => Some(communicator.receive_bytes(parent).await),
         None => None,
     };
-    let key_count = codes.len() + changes.entries.len() + folded_entries.len();
+    let key_count =
+        codes.len() + changes.entries.len() + private_entries.as_ref().map_or(0, HolderMap::len);
+    let own_codes = codes.clone();
     let (patch, child_patches, changed_entries) = compute_keys(key_count, move || {
         let (patch, entries): (Patch, _) = match parent_patch {
             Some(patch) => (decode_message(&patch)?, None),
@@ -168,10 +172,10 @@ pub async fn synchronize_keys(
                 let patch = create_patch(&changes, &entries, holdings.checksum, |_, holders| {
                     Some(holders.count_holders())
                 });
-                (
-                    patch,
-                    changes.reset_ranks.is_empty().then(|| folded_entries.append_changes(&entries)),
-                )
+                let announced = HolderMap::from_keys(rank, &own_codes.with_sides(Sides::default()));
+                let announced = announced.merge(&entries.select_codes(announced.get_codes()));
+                let private_entries = private_entries.filter(|_| changes.reset_ranks.is_empty());
+                (patch, private_entries.map(|entries| entries.append_changes(&announced)))
             }
         };
         let encode_patch = |(changes, holdings): (&Report, &Report)| match patch.is_needed {
@@ -215,8 +219,8 @@ struct Changes {
     /// Of the rank's subtree, and of each child's.
     report: Report,
     child_reports: Vec<Report>,
-    /// On the root, the holders of the keys of the folded calls, without the changes of `report`.
-    folded_entries: HolderMap,
+    /// On a root that can extend its directory, the holders of the changed keys that were not announced.
+    private_entries: Option<HolderMap>,
 }
 
 async fn announce_changes(
@@ -235,19 +239,14 @@ async fn announce_changes(
     let mut decision = None;
     if rank == tree.root {
         let key_count =
-            if report.call_counts.is_empty() { report.entries.len() } else { usize::MAX };
+            if report.directory_changes.is_empty() { report.entries.len() } else { usize::MAX };
         let keys = keys.clone();
         let decide = move || Ok((Some(report.create_announcement(sides, &keys)), report));
         (decision, report) = compute_keys(key_count, decide).await?;
     }
-    let (announcement, folded_entries) = decision.unzip();
+    let (announcement, private_entries) = decision.unzip();
     let announcement = communicator.broadcast(tree, announcement).await?;
-    Ok(Changes {
-        announcement,
-        report,
-        child_reports,
-        folded_entries: folded_entries.unwrap_or_default(),
-    })
+    Ok(Changes { announcement, report, child_reports, private_entries: private_entries.flatten() })
 }
 
 /// Returns the report of this rank's subtree, which it sends to its parent, and those of its children.
@@ -266,7 +265,7 @@ async fn merge_reports(
             total.reset_ranks = total.reset_ranks.union(&report.reset_ranks);
             total.checksum = total.checksum.wrapping_add(report.checksum);
             total.needs_registry |= report.needs_registry;
-            total.call_counts.extend(&report.call_counts);
+            total.directory_changes.extend_from_slice(&report.directory_changes);
             total.has_deleted_keys |= report.has_deleted_keys;
             total.is_oversize |= report.is_oversize;
         }
@@ -288,15 +287,19 @@ async fn merge_reports(
 }
 
 impl Report {
-    /// Also returns [`Changes::folded_entries`].
-    fn create_announcement(&self, sides: Sides, root_keys: &RankKeys) -> (Announcement, HolderMap) {
+    /// Also returns [`Changes::private_entries`].
+    fn create_announcement(
+        &self,
+        sides: Sides,
+        root_keys: &RankKeys,
+    ) -> (Announcement, Option<HolderMap>) {
         let is_unchanged = self.entries.is_empty()
             && self.reset_ranks.is_empty()
-            && self.call_counts.is_empty()
+            && self.directory_changes.is_empty()
             && self.checksum == 0;
-        let consult_directory = |directory| match root_keys.extends_directory {
-            true => self.announce_shared_keys(directory),
-            false => Some((self.check_guesses(directory, sides)?, HolderMap::default())),
+        let consult_directory = |directory| match root_keys.directory_state {
+            DirectoryState::Missing => Some((self.check_guesses(directory, sides)?, None)),
+            _ => self.announce_shared_keys(directory),
         };
         let announcement = if self.is_oversize {
             Announcement::Oversize
@@ -304,20 +307,37 @@ impl Report {
             Announcement::Unchanged
         } else if let Some(decision) = root_keys.directory.as_deref().and_then(consult_directory) {
             return decision;
-        } else if self.needs_registry || !self.call_counts.is_empty() {
+        } else if self.needs_registry || !self.directory_changes.is_empty() {
             Announcement::RegistryLost
         } else {
             Announcement::from_codes(&self.entries.to_key_set(sides))
         };
-        (announcement, HolderMap::default())
+        (announcement, None)
     }
 
-    fn announce_shared_keys(&self, directory: &KeyDirectory) -> Option<(Announcement, HolderMap)> {
-        let calls = directory.collect_calls(&self.call_counts)?;
-        let folded_entries = directory.find_holders(calls.get_codes())?.merge(&calls);
-        let entries = directory.find_holders(self.entries.get_codes())?.merge(&self.entries);
-        let codes = entries.merge(&folded_entries).select_shared().to_key_set(Sides::ALL);
-        Some((Announcement::from_codes(&codes), folded_entries))
+    fn announce_shared_keys(
+        &self,
+        directory: &KeyDirectory,
+    ) -> Option<(Announcement, Option<HolderMap>)> {
+        let added = directory.collect_calls(&self.directory_changes)?.merge(&self.entries);
+        let deletions = directory.collect_deletions(&self.directory_changes);
+        let (is_exact, deletions) = (deletions.is_some(), deletions.unwrap_or_default());
+        let changed = added.merge(&deletions);
+        let (announced, entries) = match directory.find_holders(changed.get_codes()) {
+            Some(known) => {
+                let entries = known.merge(&added);
+                // A reported key without holders was deleted from a map.
+                let deleted = self
+                    .entries
+                    .map_lists(|holders| (holders.count_holders() == 0).then(Holders::default));
+                (entries.select_shared().merge(&deleted), entries.remove_holdings(&deletions))
+            }
+            None => (changed, HolderMap::default()),
+        };
+        Some((
+            Announcement::from_codes(&announced.to_key_set(Sides::ALL)),
+            is_exact.then_some(entries),
+        ))
     }
 
     fn check_guesses(&self, directory: &KeyDirectory, sides: Sides) -> Option<Announcement> {
@@ -404,20 +424,12 @@ impl RankKeys {
         if self.pending.len() > limit.key_count {
             return Report { is_oversize: true, ..Report::default() };
         }
-        let (deleted_keys, held_keys) = match self.extends_directory {
-            true => (
-                self.deleted.with_sides(Sides::default()),
-                self.find_held(&self.pending.union(&self.deleted).with_sides(Sides::ALL)),
-            ),
-            false => (self.find_mapped(&self.deleted), self.pending.clone()),
-        };
+        let deleted_keys = self.find_mapped(&self.deleted);
         Report {
-            entries: HolderMap::from_keys(rank, &held_keys.union(&deleted_keys)),
+            entries: HolderMap::from_keys(rank, &self.pending.union(&deleted_keys)),
             checksum: self.compute_guess_checksum(rank),
             needs_registry: self.registered.is_some(),
-            call_counts: Vec::from_iter(
-                (self.folded_call_count > 0).then_some((rank, self.folded_call_count)),
-            ),
+            directory_changes: Vec::from_iter(DirectoryChanges::new(rank, self)),
             has_deleted_keys: !deleted_keys.is_empty(),
             reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
             ..Report::default()

@@ -27,6 +27,8 @@ const REFRESH_PENDING_COUNT: usize = 200;
 /// `max_pending_count` counts random keys. Keys that compress cost only CPU time, so more are allowed.
 const RANDOM_KEY_BYTES: usize = 6;
 const CLUSTERED_KEY_RATIO: usize = 64;
+/// With a directory the keys only go up the tree, as they would for a new epoch, so more are allowed.
+const DIRECTORY_BYTES_RATIO: usize = 8;
 
 /// A rank's part of one holder index.
 #[derive(Clone)]
@@ -96,7 +98,10 @@ impl IndexUse<'_> {
         view.widespread_keys.merge(&outcome.widespread_keys);
         // Exchanges skip the tree for a kind of widespread key that the epoch lacks.
         view.is_patched = outcome.is_patched || view.widespread_keys != self.index.widespread_keys;
-        let needs_refresh = view.is_patched || outcome.pending_count > REFRESH_PENDING_COUNT;
+        // The next epoch would have as many keys on their way to its registry.
+        let has_many_keys =
+            outcome.pending_count > REFRESH_PENDING_COUNT && guessed_keys.registered.is_none();
+        let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
         self.metadata.record_use(subject, sides, view.is_patched);
@@ -160,7 +165,11 @@ impl IndexUse<'_> {
         tree: &Tree,
         keys: &RankKeys,
     ) -> JobResult<Synchronization> {
-        match synchronize_keys(&channel, tree, keys, self.index.sides, self.get_limit()).await? {
+        let mut limit = self.get_limit();
+        if keys.registered.is_some() {
+            limit.byte_count = limit.byte_count.saturating_mul(DIRECTORY_BYTES_RATIO);
+        }
+        match synchronize_keys(&channel, tree, keys, self.index.sides, limit).await? {
             Some(outcome) => Ok(outcome),
             None => {
                 let failure = Stale::PendingKeys { index_position: self.index_position }.into();

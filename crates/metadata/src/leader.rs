@@ -300,8 +300,9 @@ async fn run_refresh_job(
             Method::Fold {
                 base,
                 max_bytes: MIN_FOLD_LIMIT_BYTES.max(build_bytes),
-                extends_directory: directory.is_some(),
-                has_registry: directory.is_some_and(|directory| directory.has_registry()),
+                directory_state: directory
+                    .map(|directory| directory.get_state())
+                    .unwrap_or_default(),
             }
         }
         Task::Compute => Method::Build {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, IndexSummary, PendingLimit, RankKeys, Sides, build_index, compute_keys,
-    fill_directory, synchronize_keys,
+    DirectoryState, HolderMap, IndexSummary, PendingLimit, RankKeys, Sides, build_index,
+    compute_keys, fill_directory, synchronize_keys,
 };
 use cutwise_job::{Failure, JobResult, Rank, Stale};
 use cutwise_operators::{FragmentSummary, summarize_fragment};
@@ -35,7 +35,7 @@ pub struct RefreshProgram {
 #[derive(Serialize, Deserialize)]
 pub enum Method {
     /// Applies the changed keys to the epoch `base`, unless they take over `max_bytes`.
-    Fold { base: Version, max_bytes: usize, extends_directory: bool, has_registry: bool },
+    Fold { base: Version, max_bytes: usize, directory_state: DirectoryState },
     /// Starts from no epoch, over the control tree and the encoded `extra_trees`.
     Build { extra_trees: Vec<Bytes>, direct_key_count: u64 },
     /// Sends the keys of the existing epoch to the leader's directory, and publishes nothing.
@@ -109,10 +109,10 @@ impl RefreshProgram {
         let mut state = self.read_changes(metadata, rank, definition).await?;
         let keys = &mut state.keys;
         match &self.method {
-            &Method::Fold { base, max_bytes, extends_directory, .. } => {
-                keys.extends_directory = extends_directory;
+            &Method::Fold { base, max_bytes, directory_state } => {
+                keys.directory_state = directory_state;
                 let directory = metadata.directories.find_directory(definition.compute_id(), base);
-                keys.directory = directory.filter(|_| extends_directory);
+                keys.directory = directory.filter(|_| directory_state != DirectoryState::Missing);
                 let limit = PendingLimit { key_count: MAX_FOLDED_KEY_COUNT, byte_count: max_bytes };
                 match synchronize_keys(communicator, tree, keys, Sides::ALL, limit).await? {
                     Some(outcome) if outcome.is_registry_lost => {
@@ -123,7 +123,8 @@ impl RefreshProgram {
                             metadata.record_shared_keys(definition.compute_id());
                         }
                         keys.holders = outcome.holders;
-                        if let Some(entries) = outcome.changed_entries.filter(|_| extends_directory)
+                        if let Some(entries) =
+                            outcome.changed_entries.filter(|_| keys.directory.is_some())
                         {
                             self.extend_directory(metadata, base, entries).await;
                         }
@@ -148,6 +149,7 @@ impl RefreshProgram {
                 }
             }
         }
+        let folded_call_count = keys.folded_call_count;
         let (version, base) = (self.version, state.base.clone());
         let (own_definition, context) = (definition.clone(), rank.local.clone());
         let link_state = rank.node.mesh.get_link_state();
@@ -168,10 +170,12 @@ impl RefreshProgram {
         if holds_fragment(rank, definition, Sides::ALL) {
             let subject = definition.compute_id();
             metadata.epochs.insert_epoch(subject, rank.id(), epoch.clone());
-            if rank.id() == rank.node.id
-                && matches!(self.method, Method::Fold { extends_directory: true, .. })
+            if let Method::Fold { directory_state: DirectoryState::Complete { .. }, .. } =
+                self.method
+                && rank.id() == rank.node.id
             {
-                start_registration(metadata, subject, epoch.clone(), base.as_deref(), tree.root);
+                let base = base.as_deref().map(|base| (base, folded_call_count));
+                start_registration(metadata, subject, epoch.clone(), base, tree.root);
             }
             start_copy(metadata, rank, subject, epoch, base.map(|base| base.version));
         }
@@ -207,9 +211,10 @@ impl RefreshProgram {
         let key_count =
             if snapshots.is_empty() { loaded.count_pending_keys(Sides::ALL) } else { usize::MAX };
         let calls = match self.method {
-            Method::Fold { has_registry: true, .. } => {
-                base.registration.list_calls(rank.control_tree.root)
-            }
+            Method::Fold {
+                directory_state: DirectoryState::Complete { has_registry: true },
+                ..
+            } => base.registration.list_calls(rank.control_tree.root),
             _ => Vec::new(),
         };
         let (definition, context) = (definition.clone(), rank.local.clone());

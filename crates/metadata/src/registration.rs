@@ -3,6 +3,7 @@
 //! A query then resolves only the keys of the last round trip to the leader. It verifies all others by a
 //! checksum, so no write waits for its registration, and a lost one costs time only.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::requests::MetadataRequest;
 use crate::{Metadata, Subject, SubjectId, Version};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A query may reach another holder before it was told, and this rank up to about this much later.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(60);
 /// Further keys stay pending, so that a load sends the leader at most this many in each round trip.
 const MAX_UNCONFIRMED_KEY_COUNT: usize = 16_384;
 
@@ -39,8 +42,8 @@ struct Session {
     calls: Vec<KeySet>,
     /// The owners and senders that are no neighbours.
     distant_partners: NodeSet,
-    /// Those taken over from the previous epoch. If the next one lacks them too, they have no rows.
-    inherited_keys: KeySet,
+    /// Calls of the previous epoch that the next call repeats, and their keys.
+    inherited_calls: Option<(EarlierCalls, KeySet)>,
     /// A failed call may have reached the registry, so no further one may follow it.
     has_failed: bool,
 }
@@ -54,12 +57,23 @@ pub(crate) struct RegistrationMessage {
     keys: EncodedKeys,
 }
 
+/// Names keys that the sender has registered for another epoch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EarlierCalls {
+    version: Version,
+    calls: Range<usize>,
+}
+
 impl RegistrationState {
     /// Returns `None` unless the registry is on `root`.
     pub fn find_registrations(&self, root: NodeId) -> Option<Registrations> {
         let session = self.session.lock();
         let session = session.as_ref().filter(|session| session.registry_node == root)?;
-        Some(session.registrations.clone())
+        let mut registrations = session.registrations.clone();
+        if *DESIGN == Design::Owners {
+            registrations.unconfirmed = KeySet::default();
+        }
+        Some(registrations)
     }
 
     /// Returns the keys of each call that a registry on `root` has answered.
@@ -83,30 +97,41 @@ impl RegistrationState {
 }
 
 /// Starts to register this node's keys for `epoch`, first those that were written during its refresh.
+/// `base` has the previous epoch, and the number of its calls that the refresh has folded.
 pub(crate) fn start_registration(
     metadata: &Arc<Metadata>,
     subject: SubjectId,
     epoch: Arc<Epoch>,
-    base: Option<&Epoch>,
+    base: Option<(&Epoch, usize)>,
     registry_node: NodeId,
 ) {
-    let Some(keys) = epoch.keys.lock().loaded.clone() else { return };
-    let list_keys = |session: &mut Session| {
-        session.registrations.list_unknown_keys(&keys.known).difference(&session.inherited_keys)
-    };
-    let inherited_keys =
-        base.and_then(|base| base.registration.update_session(list_keys)).unwrap_or_default();
-    *epoch.registration.session.lock() = Some(Session {
+    let Some(loaded) = epoch.keys.lock().loaded.clone() else { return };
+    let mut session = Session {
         registry_node,
         registrations: Registrations::default(),
         unsent_keys: KeySet::default(),
-        inherited_keys: inherited_keys.clone(),
-        distant_partners: NodeSet::new(),
         calls: Vec::new(),
+        distant_partners: NodeSet::new(),
+        inherited_calls: None,
         has_failed: false,
-    });
+    };
+    if let Some((base, folded_count)) = base
+        && let Some(earlier) = &*base.registration.session.lock()
+        && earlier.registry_node == registry_node
+        && !earlier.has_failed
+    {
+        let calls = folded_count..earlier.calls.len();
+        let keys = KeySet::union_all(earlier.calls[calls.clone()].to_vec());
+        session.unsent_keys =
+            loaded.known.find_unknown(&earlier.registrations.unconfirmed.difference(&keys));
+        session.registrations.unconfirmed =
+            loaded.known.find_unknown(&keys).union(&session.unsent_keys);
+        let calls = EarlierCalls { version: base.version, calls };
+        session.inherited_calls = (!keys.is_empty()).then_some((calls, keys));
+    }
+    *epoch.registration.session.lock() = Some(session);
     let registrant = Registrant { metadata: metadata.clone(), subject, epoch };
-    metadata.node.spawn_task(registrant.register_keys(inherited_keys));
+    metadata.node.spawn_task(registrant.send_keys());
 }
 
 impl Metadata {
@@ -192,38 +217,68 @@ impl Registrant {
             }
             is_added
         };
-        if state.update_session(add_keys) == Some(true)
-            && let Err(error) = self.send_keys().await
-        {
-            tracing::debug!(%error, "cannot register new keys");
-            state.update_session(|session| session.has_failed = true);
+        if state.update_session(add_keys) == Some(true) {
+            self.send_keys().await;
         }
     }
 
-    async fn send_keys(&self) -> Result<()> {
-        let (node, state) = (&self.metadata.node, &self.epoch.registration);
-        let guard = state.call_lock.lock().await;
+    async fn send_keys(self) {
+        let Some((keys, entries, pairs)) = self.call_registry().await else { return };
+        let confirm_keys = |this: &Self,
+                            entries: &HolderMap,
+                            keys: &KeySet,
+                            uninformed_ranks: NodeSet| {
+            let memory = &this.metadata.epochs.memory;
+            // Without the memory to confirm them, the keys stay pending.
+            this.epoch.registration.update_session(|session| {
+                session.registrations.confirm_keys(keys, entries, &uninformed_ranks, memory).ok()
+            });
+        };
+        if *DESIGN == Design::Owners {
+            return confirm_keys(&self, &entries, &keys, self.inform_partners(pairs).await);
+        }
+        confirm_keys(&self, &entries, &keys, entries.list_ranks());
+        if !entries.is_empty() {
+            let uninformed_ranks = self.inform_holders(&entries).await;
+            self.metadata.node.clone().spawn_task(async move {
+                tokio::time::sleep(CONFIRMATION_DELAY).await;
+                confirm_keys(&self, &entries, &keys, uninformed_ranks);
+            });
+        }
+    }
+
+    /// Registers the unsent keys. Returns them, and the holders of those that are shared.
+    async fn call_registry(&self) -> Option<(KeySet, HolderMap, Vec<[NodeId; 2]>)> {
+        let state = &self.epoch.registration;
+        let _guard = state.call_lock.lock().await;
         let take_keys = |session: &mut Session| {
-            let keys = std::mem::take(&mut session.unsent_keys);
-            (!session.has_failed && !keys.is_empty()).then_some((session.registry_node, keys))
+            let (keys, inherited) =
+                (std::mem::take(&mut session.unsent_keys), session.inherited_calls.take());
+            (!session.has_failed && (!keys.is_empty() || inherited.is_some())).then_some((
+                session.registry_node,
+                keys,
+                inherited.unzip(),
+            ))
         };
-        let Some((registry_node, keys)) = state.update_session(take_keys).flatten() else {
-            return Ok(());
-        };
-        let request = MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys));
-        let (entries, pairs): (HolderMap, Vec<[NodeId; 2]>) =
-            node.call::<Result<_>, _>(registry_node, &request, CALL_TIMEOUT).await??;
-        state.update_session(|session| session.calls.push(keys.clone()));
-        drop(guard);
-        let uninformed_ranks = match *DESIGN {
-            Design::Owners => self.inform_partners(pairs).await,
-            _ => self.inform_holders(&entries).await,
-        };
-        let memory = &self.metadata.epochs.memory;
-        let confirm_keys = |session: &mut Session| {
-            session.registrations.confirm_keys(&keys, &entries, &uninformed_ranks, memory)
-        };
-        state.update_session(confirm_keys).unwrap_or(Ok(()))
+        let (registry_node, keys, (earlier_calls, earlier_keys)) =
+            state.update_session(take_keys)??;
+        let request =
+            MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys), earlier_calls);
+        let reply: Result<Result<(HolderMap, _)>> =
+            self.metadata.node.call(registry_node, &request, CALL_TIMEOUT).await;
+        let keys = keys.union(&earlier_keys.unwrap_or_default());
+        state.update_session(|session| match reply.flatten() {
+            Ok((entries, pairs)) => {
+                session.calls.push(keys.clone());
+                session.registrations.add_entries(&entries);
+                Some((keys, entries, pairs))
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot register new keys");
+                session.has_failed = true;
+                None
+            }
+        })?
     }
 
     /// Sends each other holder its `entries`, and returns those that did not record them.
@@ -273,6 +328,7 @@ impl Registrant {
 pub(crate) async fn record_keys(
     metadata: &Metadata,
     message: RegistrationMessage,
+    earlier_calls: Option<EarlierCalls>,
 ) -> Result<(HolderMap, Vec<[NodeId; 2]>)> {
     let RegistrationMessage { subject, version, rank, keys } = message;
     let find_directory = || metadata.directories.find_directory(subject, version);
@@ -282,9 +338,15 @@ pub(crate) async fn record_keys(
     }
     let directory = find_directory().ok_or_else(create_missing_error)?;
     let memory = metadata.epochs.memory.clone();
-    compute_keys(keys.key_count, move || {
+    let find_keys = |EarlierCalls { version, calls }| {
+        metadata.directories.find_directory(subject, version)?.find_call_keys(rank, calls)
+    };
+    let earlier_keys = earlier_calls
+        .map_or(Some(KeySet::default()), find_keys)
+        .ok_or_else(create_missing_error)?;
+    compute_keys(keys.key_count + earlier_keys.len(), move || {
         let entries = directory
-            .register_keys(rank, &keys.decode_value()?, &memory)
+            .register_keys(rank, &earlier_keys.union(&keys.decode_value()?), &memory)
             .ok_or_else(create_missing_error)?;
         let pairs =
             if *DESIGN == Design::Owners { directory.list_senders(&entries) } else { Vec::new() };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catch_up::list_newer_publications;
 use crate::domains::{KeyColumn, measure_overlaps};
 use crate::epoch_copy::{CopyPiece, CopyRequest, serve_copy, store_piece};
-use crate::registration::{RegistrationMessage, record_holders, record_keys};
+use crate::registration::{EarlierCalls, RegistrationMessage, record_holders, record_keys};
 use crate::{Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
 
 #[derive(Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub(crate) enum MetadataRequest {
     /// The reply is `Result<Overlaps>`.
     MeasureOverlaps(Vec<KeyColumn>),
     /// Sent to the leader. The reply is `Result<HolderMap>`.
-    RegisterKeys(RegistrationMessage),
+    RegisterKeys(RegistrationMessage, Option<EarlierCalls>),
     /// The reply is `Result<()>`.
     AddHolders(RegistrationMessage),
     /// Has the other end of a pair of an owner and a sender. The reply is `Result<()>`.
@@ -43,7 +43,7 @@ impl Request for MetadataRequest {
 
     fn get_class(&self) -> Class {
         match self {
-            Self::RegisterKeys(_) | Self::AddHolders(_)
+            Self::RegisterKeys(..) | Self::AddHolders(_)
                 if crate::experiment::DESIGN.delays_writes() =>
             {
                 Class::Write
@@ -52,7 +52,7 @@ impl Request for MetadataRequest {
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
             Self::StoreEpochCopy(_)
             | Self::FetchNewerPublications(_)
-            | Self::RegisterKeys(_)
+            | Self::RegisterKeys(..)
             | Self::AddHolders(_)
             | Self::MeasureOverlaps(_) => Class::Background,
         }
@@ -77,8 +77,8 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         MetadataRequest::MeasureOverlaps(columns) => {
             encode_message(&measure_overlaps(&metadata, columns).await)
         }
-        MetadataRequest::RegisterKeys(message) => {
-            encode_message(&record_keys(&metadata, message).await)
+        MetadataRequest::RegisterKeys(message, earlier_calls) => {
+            encode_message(&record_keys(&metadata, message, earlier_calls).await)
         }
         MetadataRequest::AddPartner(message) => {
             encode_message(&crate::registration::record_partner(&metadata, message))

@@ -99,7 +99,16 @@ async fn synchronize_ranks(
     sides: Sides,
     key_count: usize,
 ) -> Vec<Option<Synchronization>> {
-    let limit = PendingLimit { key_count, byte_count: usize::MAX };
+    synchronize_within(tree, states, sides, PendingLimit { key_count, byte_count: usize::MAX })
+        .await
+}
+
+async fn synchronize_within(
+    tree: &Tree,
+    states: &[RankKeys],
+    sides: Sides,
+    limit: PendingLimit,
+) -> Vec<Option<Synchronization>> {
     let network = &LocalNetwork::new(states.len());
     let runs = (0..).zip(states).map(|(rank, state)| async move {
         let communicator = network.create_communicator(NodeId(rank));

@@ -1,6 +1,6 @@
 //! Interleaves the steps of registrations with the snapshots of a query or of a refresh.
 
-use cutwise_holders::Registrations;
+use cutwise_holders::{DirectoryState, Registrations};
 use cutwise_types::NodeSet;
 
 use super::*;
@@ -59,6 +59,7 @@ async fn run_registrations(seed: u64, has_races: bool) -> (Tree, Vec<RankState>)
             Step::Register(rank, keys) => {
                 let entries = directory.register_keys(NodeId(rank as u16), &keys, &memory).unwrap();
                 states[rank].calls.push(keys.clone());
+                states[rank].registrations.add_entries(&entries);
                 let mut holders = Vec::from_iter(entries.list_ranks().iter());
                 holders.retain(|holder| holder.index() != rank);
                 steps.push(Step::Inform(rank, keys, entries, holders));
@@ -166,7 +167,10 @@ async fn refresh_takes_registered_keys_from_the_registry() {
             keys.deleted = keys.known.find_known(&KeySet::from_codes(side, codes.collect()));
             changed_codes.extend(keys.deleted.iter().map(|key| key.0));
             keys.known = keys.known.without_keys(&keys.deleted, &memory).unwrap();
-            states.push(RankKeys { extends_directory: true, ..keys });
+            states.push(RankKeys {
+                directory_state: DirectoryState::Complete { has_registry: true },
+                ..keys
+            });
         }
         let outcomes = synchronize_ranks(&tree, &states, Sides::ALL, usize::MAX).await;
         let outcomes: Vec<_> = outcomes.into_iter().map(Option::unwrap).collect();
@@ -192,4 +196,28 @@ async fn refresh_takes_registered_keys_from_the_registry() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn deleted_random_keys_reach_the_directory_in_under_a_byte_each() {
+    const KEY_COUNT: i64 = 40_000;
+    let trees = [generate_tree(&mut ChaCha8Rng::seed_from_u64(0))];
+    let create_set = |end| KeySet::from_codes(Side(0), (0..end).map(KEY_SHAPES[2]).collect());
+    let mut key_sets = vec![create_set(0); RANK_COUNT.into()];
+    (key_sets[5], key_sets[23]) = (create_set(10), create_set(KEY_COUNT));
+    let (mut states, _) = build_epoch(&trees, &key_sets, 0).await;
+    states[0].directory = Some(build_directory(&trees[0], &states).await);
+    for state in &mut states {
+        state.directory_state = DirectoryState::Complete { has_registry: false };
+        state.fold_calls(Vec::new(), &create_memory()).unwrap();
+    }
+    let deleted = create_set(KEY_COUNT / 4);
+    states[23].known = states[23].known.clone().without_keys(&deleted, &create_memory()).unwrap();
+    states[23].deleted = deleted.clone();
+    let limit = PendingLimit { key_count: usize::MAX, byte_count: deleted.len() };
+    let outcome = synchronize_within(&trees[0], &states, Sides::ALL, limit).await.swap_remove(0);
+    let entries = outcome.unwrap().changed_entries.unwrap();
+    assert!(entries.get_codes().iter().copied().eq(deleted.iter().map(|key| key.0)));
+    assert_eq!(entries.list_ranks(), NodeSet::single(NodeId(5)));
+    assert_eq!(entries.select_rank(NodeId(5)).len(), 10);
 }
