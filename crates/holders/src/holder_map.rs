@@ -213,11 +213,11 @@ impl HolderMap {
         builder.finish_map()
     }
 
-    fn iterate_indexes(&self) -> impl Iterator<Item = (KeyCode, u32)> {
+    pub(crate) fn iterate_indexes(&self) -> impl Iterator<Item = (KeyCode, u32)> {
         self.codes.iter().copied().zip(self.list_indexes.iter().copied())
     }
 
-    fn get_list(&self, index: u32) -> &Holders {
+    pub(crate) fn get_list(&self, index: u32) -> &Holders {
         &self.lists[index as usize].0
     }
 }

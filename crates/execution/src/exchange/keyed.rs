@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cutwise_algebra::{Combine, Exchange, ExchangeKind, KeySource, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::Expr;
-use cutwise_holders::{KeyCode, NULL_CODE, Side, compute_codes};
+use cutwise_holders::{HolderLookup, KeyCode, NULL_CODE, Side, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
 use cutwise_runtime::run_compute_unless;
@@ -104,11 +104,12 @@ impl ExchangeRun<'_> {
             partners.senders =
                 view.map.find_partners(rank, target_side, source_side).intersection(self.senders);
         }
-        let (map, mut other_receivers) = (view.map.clone(), receivers.clone());
+        let (mut lookup, mut other_receivers) =
+            (HolderLookup::new(view.map.clone()), receivers.clone());
         other_receivers.remove(rank);
         let mut partitions = self
             .partition_rows(&rows, keys, move |code, destinations| {
-                match map.get(code).filter(|_| code != NULL_CODE) {
+                match lookup.find_holders(code).filter(|_| code != NULL_CODE) {
                     Some(holders) if holders.is_widespread_on(target_side) => {
                         destinations.push(Destination::Tree)
                     }
@@ -128,11 +129,11 @@ impl ExchangeRun<'_> {
         if !widespread_rows.is_empty() {
             // The broadcast returns this rank's widespread rows to it.
             let codes = compute_codes(&evaluate_keys(keys, self.fields, &own_rows)?);
+            let mut lookup = HolderLookup::new(view.map.clone());
             let is_kept = |code| {
                 code == NULL_CODE
-                    || view
-                        .map
-                        .get(code)
+                    || lookup
+                        .find_holders(code)
                         .is_none_or(|holders| !holders.is_widespread_on(target_side))
             };
             own_rows = own_rows.filter(&Vec::from_iter(codes.into_iter().map(is_kept)));
@@ -184,10 +185,10 @@ impl ExchangeRun<'_> {
             others = others.intersection(self.senders);
             others.remove(rank);
         }
-        let (map, senders) = (view.map.clone(), self.senders.clone());
+        let (mut lookup, senders) = (HolderLookup::new(view.map.clone()), self.senders.clone());
         let mut partitions = self
             .partition_rows(&rows, keys, move |code, destinations| {
-                let holders = map.get(code);
+                let holders = lookup.find_holders(code);
                 let owner = holders.and_then(|holders| holders.choose_owner(code, side, &senders));
                 destinations.push(match holders {
                     Some(holders) if holders.is_widespread_on(side) => Destination::Tree,
@@ -285,7 +286,7 @@ impl ExchangeRun<'_> {
         &self,
         rows: &Batch,
         keys: &[Expr],
-        route_key: impl Fn(KeyCode, &mut Vec<Destination>) + Send + 'static,
+        mut route_key: impl FnMut(KeyCode, &mut Vec<Destination>) + Send + 'static,
     ) -> Result<Partitions> {
         let (rows, keys, fields) = (rows.clone(), keys.to_vec(), self.fields.to_vec());
         self.interpreter

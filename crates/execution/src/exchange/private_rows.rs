@@ -8,7 +8,7 @@ use cutwise_algebra::{
 };
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field};
-use cutwise_holders::{HolderMap, compute_codes};
+use cutwise_holders::{HolderLookup, HolderMap, compute_codes};
 use cutwise_job::JobResult;
 use cutwise_metadata::IndexDefinition;
 use cutwise_operators::{LocalContext, Relation, stream_local};
@@ -41,7 +41,7 @@ impl Interpreter<'_> {
         };
         let holders = self.wait_for_holders(&definition, communicator).await?.1.map;
         let split_rows = move |context: &LocalContext| {
-            let shared_rows = select_shared_rows(&pipeline, &keys, &holders, context)?;
+            let shared_rows = select_shared_rows(&pipeline, &keys, holders, context)?;
             let private_rows = exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;
             Ok(StageOutput {
                 deferred: keeps_private_rows.then_some(private_rows),
@@ -55,17 +55,19 @@ impl Interpreter<'_> {
 fn select_shared_rows(
     pipeline: &Pipeline,
     keys: &[Expr],
-    holders: &HolderMap,
+    holders: Arc<HolderMap>,
     context: &LocalContext,
 ) -> Result<Relation> {
     let fields = pipeline.plan.get_fields();
     if holders.is_empty() {
         return Ok(Relation::empty(fields));
     }
+    let mut lookup = HolderLookup::new(holders);
     let (mut chunks, mut reservation) = (Vec::new(), context.reserve_memory(0)?);
     let _ = stream_local(&pipeline.plan, &pipeline.create_context(context), &mut |chunk| {
         let codes = compute_codes(&evaluate_keys(keys, &fields, &chunk)?).into_iter();
-        let rows = chunk.filter(&Vec::from_iter(codes.map(|code| holders.get(code).is_some())));
+        let rows =
+            chunk.filter(&Vec::from_iter(codes.map(|code| lookup.find_holders(code).is_some())));
         reservation.grow(rows.estimate_bytes())?;
         chunks.extend((!rows.is_empty()).then_some(rows));
         Ok(ControlFlow::Continue(()))
