@@ -134,7 +134,8 @@ def main() -> None:
                 if event == "blackout":
                     kill_nodes(cluster, victims)
                     declare_lost(cluster, victims)
-                ready_time = cluster.wait_until_ready()
+                else:
+                    ready_time = cluster.wait_until_ready()
                 if event == "load":
                     print(wait_until_idle(cluster, IDLE_SECONDS, ready_time))
                     logs = "".join(map(Path.read_text, nodes.glob("cluster-logs/*")))
