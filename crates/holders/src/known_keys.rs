@@ -40,7 +40,7 @@ impl KnownKeys {
         self.layers.iter().map(|layer| layer.keys.len()).sum()
     }
 
-    pub(crate) fn estimate_encoded_bytes(&self) -> usize {
+    pub fn estimate_encoded_bytes(&self) -> usize {
         const SAMPLE_LENGTH: usize = 1024;
         let Some(layer) = self.layers.first() else { return 0 };
         let start = layer.keys.len().saturating_sub(SAMPLE_LENGTH) / 2;

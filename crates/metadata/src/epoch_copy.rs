@@ -1,27 +1,36 @@
 //! Copies a rank's part of each epoch to another of its hosts, so that a failover keeps the epoch.
 //!
 //! A copy has the published keys themselves. Row ids could not stand for them, because the receiver's
-//! fragment may continue another history.
+//! fragment may continue another history. But a large first copy leaves out the keys that the receiver has
+//! read from that fragment, as far as checksums prove them equal.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_holders::{EncodedKeys, HolderMap, KeySet, compute_keys};
+use cutwise_holders::{
+    EncodedKeys, EqualBuckets, HolderMap, KeyDigest, KeySet, Sides, compute_keys,
+};
 use cutwise_job::Rank;
+use cutwise_runtime::run_compute;
 use cutwise_types::{NodeId, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::{ChargedHolders, Epoch, LoadedKeys};
 use crate::requests::MetadataRequest;
-use crate::{Metadata, SubjectId, Version};
+use crate::{IndexDefinition, Metadata, SubjectId, Version};
 
 /// Other background messages wait for one piece only.
 const PIECE_BYTES: usize = 32 << 10;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A query waits for a fetched copy, which must arrive within a second.
 const MAX_FETCHED_BYTES: usize = 128 << 10;
+/// A digest has a bucket for this many bytes of encoded keys, and takes 9 bytes for each.
+const BUCKET_BYTES: usize = 512;
+/// With fewer buckets, sending all keys takes at most an eighth of a second.
+const MIN_BUCKET_COUNT: usize = 64;
+const MAX_BUCKET_COUNT: usize = 8192;
 
 /// Names the difference between two epochs of a rank.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -56,6 +65,15 @@ struct EpochChanges {
     holders: HolderMap,
     added: KeySet,
     deleted: KeySet,
+    /// The receiver's local keys that are added too, and a digest of all added keys.
+    reused_keys: Option<(EqualBuckets, KeyDigest)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DigestRequest {
+    definition: IndexDefinition,
+    rank: NodeId,
+    bucket_count: usize,
 }
 
 #[derive(Default)]
@@ -66,11 +84,14 @@ pub(crate) struct CopyState {
     received_epoch: Mutex<Option<Arc<Epoch>>>,
     unsent_epoch: Mutex<Option<(NodeId, Arc<Epoch>)>>,
     partial_copy: Mutex<Option<(CopyName, Vec<u8>)>>,
+    /// The keys of this node's replica, from their digest until the copy that refers to it.
+    local_keys: Mutex<KeySet>,
 }
 
 impl CopyState {
     pub fn release_bases(&self) {
         self.received_epoch.lock().take();
+        *self.local_keys.lock() = KeySet::default();
         self.common_epoch.try_lock().ok().and_then(|mut epoch| epoch.take());
     }
 }
@@ -79,12 +100,12 @@ impl CopyState {
 pub(crate) fn start_copy(
     metadata: &Arc<Metadata>,
     rank: &Rank,
-    subject: SubjectId,
+    definition: IndexDefinition,
     epoch: Arc<Epoch>,
     base: Option<Version>,
 ) {
     let Some(&host) = list_other_hosts(rank).first() else { return };
-    let (metadata, home) = (metadata.clone(), rank.id());
+    let (metadata, home, subject) = (metadata.clone(), rank.id(), definition.compute_id());
     let state = metadata.epochs.get_copy_state(subject, home);
     *state.unsent_epoch.lock() = Some((host, epoch));
     rank.node.spawn_task(async move {
@@ -95,7 +116,7 @@ pub(crate) fn start_copy(
             _ => base.and_then(|base| metadata.epochs.find_epoch(subject, home, base)),
         };
         for base in base.map(Some).into_iter().chain([None]) {
-            match send_copy(&metadata, host, subject, home, base, &epoch).await {
+            match send_copy(&metadata, host, &definition, home, base, &epoch).await {
                 Ok(false) => continue,
                 Ok(true) => *common_epoch = Some((host, epoch)),
                 Err(error) => tracing::debug!(%error, ?host, "cannot copy a holder index"),
@@ -109,14 +130,31 @@ pub(crate) fn start_copy(
 async fn send_copy(
     metadata: &Metadata,
     host: NodeId,
-    subject: SubjectId,
+    definition: &IndexDefinition,
     rank: NodeId,
     base: Option<Arc<Epoch>>,
     epoch: &Epoch,
 ) -> Result<bool> {
     let base_version = base.as_ref().map(|base| base.version);
+    let subject = definition.compute_id();
     let name = CopyName { subject, rank, base: base_version, version: epoch.version };
-    let Some(changes) = encode_changes(metadata, base, epoch).await? else { return Ok(false) };
+    let mut digest = None;
+    if base.is_none()
+        && let Some(keys) = epoch.load_keys(metadata).await?
+        && let bucket_count @ MIN_BUCKET_COUNT.. =
+            MAX_BUCKET_COUNT.min(keys.known.estimate_encoded_bytes() / BUCKET_BYTES)
+    {
+        let request = MetadataRequest::DigestKeys(DigestRequest {
+            definition: definition.clone(),
+            rank,
+            bucket_count,
+        });
+        digest =
+            metadata.node.call::<Result<_>, _>(host, &request, PIECE_TIMEOUT).await.flatten().ok();
+    }
+    let Some(changes) = encode_changes(metadata, base, epoch, digest).await? else {
+        return Ok(false);
+    };
     for offset in (0..changes.bytes.len()).step_by(PIECE_BYTES) {
         let end = changes.bytes.len().min(offset + PIECE_BYTES);
         let key_count = (end == changes.bytes.len()).then_some(changes.key_count);
@@ -127,6 +165,24 @@ async fn send_copy(
         }
     }
     Ok(true)
+}
+
+/// Reads the keys of this node's replica, and keeps them for the copy that follows.
+pub(crate) async fn digest_local_keys(
+    metadata: &Metadata,
+    request: DigestRequest,
+) -> Result<KeyDigest> {
+    let DigestRequest { definition, rank, bucket_count } = request;
+    let state = metadata.epochs.get_copy_state(definition.compute_id(), rank);
+    let context = metadata.open_local_copy(rank, &definition.list_tables());
+    let memory = metadata.epochs.memory.clone();
+    run_compute(move || {
+        let keys =
+            definition.read_sides(&context, Sides::ALL, usize::MAX)?.charge_memory(&memory)?;
+        *state.local_keys.lock() = keys.clone();
+        Ok(KeyDigest::new(&keys, bucket_count))
+    })
+    .await
 }
 
 /// Returns `false` if this node lacks the copy's base or its earlier pieces.
@@ -177,7 +233,7 @@ pub(crate) async fn serve_copy(
     epochs.retain(|epoch| bases.contains(&epoch.version));
     let base = epochs.into_iter().max_by_key(|epoch| epoch.version);
     let name = CopyName { subject, rank, base: base.as_ref().map(|base| base.version), version };
-    let changes = encode_changes(metadata, base, &epoch).await.ok()??;
+    let changes = encode_changes(metadata, base, &epoch, None).await.ok()??;
     (changes.bytes.len() <= MAX_FETCHED_BYTES).then_some((name, changes))
 }
 
@@ -195,6 +251,7 @@ async fn encode_changes(
     metadata: &Metadata,
     base: Option<Arc<Epoch>>,
     epoch: &Epoch,
+    receiver_digest: Option<KeyDigest>,
 ) -> Result<Option<EncodedKeys>> {
     let base_keys = load_base_keys(metadata, base.as_ref()).await?;
     let Some((base_keys, keys)) = base_keys.zip(epoch.load_keys(metadata).await?) else {
@@ -204,7 +261,8 @@ async fn encode_changes(
     let map = epoch.holders.map.clone();
     compute_keys(keys.known.count_entries().max(base_keys.known.count_entries()), move || {
         let is_map_unchanged = Arc::ptr_eq(&map, &base_map);
-        let changes = EpochChanges {
+        let mut changes = EpochChanges {
+            reused_keys: None,
             holders: if is_map_unchanged {
                 HolderMap::default()
             } else {
@@ -214,6 +272,12 @@ async fn encode_changes(
             deleted: base_keys.known.difference(&keys.known),
         };
         let key_count = changes.holders.len() + changes.added.len() + changes.deleted.len();
+        if let Some(digest) = receiver_digest {
+            let (buckets, total_digest) =
+                (digest.compare_keys(&changes.added), KeyDigest::new(&changes.added, 1));
+            changes.added = changes.added.difference(&buckets.select_keys(&changes.added));
+            changes.reused_keys = Some((buckets, total_digest));
+        }
         Ok(Some(EncodedKeys::new(key_count, &changes)))
     })
     .await
@@ -227,17 +291,26 @@ async fn store_copy(metadata: &Metadata, name: CopyName, changes: EncodedKeys) -
         return Ok(false);
     };
     let memory = store.memory.clone();
+    let local_keys = std::mem::take(&mut *store.get_copy_state(subject, rank).local_keys.lock());
     let epoch = compute_keys(changes.key_count + base_keys.known.count_entries(), move || {
-        let EpochChanges { holders, added, deleted } = changes.decode_value()?;
+        let EpochChanges { holders, mut added, deleted, reused_keys } = changes.decode_value()?;
+        if let Some((buckets, expected_digest)) = reused_keys {
+            added = added.union(&buckets.select_keys(&local_keys));
+            if KeyDigest::new(&added, 1) != expected_digest {
+                return Ok(None);
+            }
+        }
         let base_holders = base.as_ref().map(|base| &base.holders);
         let mut map = base_holders.map(|holders| holders.map.clone()).unwrap_or_default();
         if !holders.is_empty() {
             map = Arc::new(map.apply_changes(&holders));
         }
         let keys = base_keys.apply_changes(added, &deleted, &memory)?;
-        Ok(Epoch::new(version, ChargedHolders::from_base(base_holders, map, &memory)?, keys.into()))
+        let holders = ChargedHolders::from_base(base_holders, map, &memory)?;
+        Ok(Some(Epoch::new(version, holders, keys.into())))
     })
     .await?;
+    let Some(epoch) = epoch else { return Ok(false) };
     if rank != metadata.node.id {
         *store.get_copy_state(subject, rank).received_epoch.lock() = Some(epoch.clone());
     }

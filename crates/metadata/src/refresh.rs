@@ -177,7 +177,7 @@ impl RefreshProgram {
                 let base = base.as_deref().map(|base| (base, folded_call_count));
                 start_registration(metadata, subject, epoch.clone(), base, tree.root);
             }
-            start_copy(metadata, rank, subject, epoch, base.map(|base| base.version));
+            start_copy(metadata, rank, definition.clone(), epoch, base.map(|base| base.version));
         }
         // The summary arrives only after every rank has installed the epoch.
         Ok(Content::Index(Arc::new(

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::catch_up::list_newer_publications;
 use crate::domains::{KeyColumn, measure_overlaps};
-use crate::epoch_copy::{CopyPiece, CopyRequest, serve_copy, store_piece};
+use crate::epoch_copy::{
+    CopyPiece, CopyRequest, DigestRequest, digest_local_keys, serve_copy, store_piece,
+};
 use crate::registration::{EarlierCalls, RegistrationMessage, record_holders, record_keys};
 use crate::{Metadata, RefreshRequest, SubjectId, Version, refresh_as_leader};
 
@@ -22,6 +24,8 @@ pub(crate) enum MetadataRequest {
     Refresh(RefreshRequest),
     /// The reply is `Result<bool>`: whether the receiver has the copy's base and earlier pieces.
     StoreEpochCopy(CopyPiece),
+    /// The reply is `Result<KeyDigest>`.
+    DigestKeys(DigestRequest),
     /// The reply is `Option<(CopyName, EncodedKeys)>`.
     FetchEpochCopy(CopyRequest),
     /// The reply is `Option<Publication>`: the receiver's version, which may be stale.
@@ -51,6 +55,7 @@ impl Request for MetadataRequest {
             Self::AddPartner(_) => Class::Write,
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
             Self::StoreEpochCopy(_)
+            | Self::DigestKeys(_)
             | Self::FetchNewerPublications(_)
             | Self::RegisterKeys(..)
             | Self::AddHolders(_)
@@ -67,6 +72,9 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         }
         MetadataRequest::StoreEpochCopy(piece) => {
             encode_message(&store_piece(&metadata, piece).await)
+        }
+        MetadataRequest::DigestKeys(request) => {
+            encode_message(&digest_local_keys(&metadata, request).await)
         }
         MetadataRequest::FetchEpochCopy(request) => {
             encode_message(&serve_copy(&metadata, request).await)

@@ -11,6 +11,8 @@ use tokio::time::sleep;
 const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
 const KEYS_PER_NODE: u32 = 6000;
 const JOIN: &str = "SELECT count(*) FROM uses JOIN parts USING (part)";
+const EXPRESSION_JOIN: &str = "SET cutwise.eager_setup = on;
+    SELECT count(*) FROM uses JOIN parts ON coalesce(uses.part, 0) = coalesce(parts.part, 0)";
 
 async fn start_cluster() -> TestCluster {
     let topology = Topology::from_pairs(4, &[(0, 1), (1, 2), (2, 3), (3, 0)]).unwrap();
@@ -51,9 +53,7 @@ async fn check_join(cluster: &TestCluster, extra_count: u32) -> u64 {
 /// Returns the bytes of a join that builds an index of the same keys, under another expression.
 async fn measure_build(cluster: &TestCluster) -> u64 {
     let start_bytes = count_sent_bytes(cluster);
-    let query = "SET cutwise.eager_setup = on;
-        SELECT count(*) FROM uses JOIN parts ON coalesce(uses.part, 0) = coalesce(parts.part, 0)";
-    cluster.run_sql(NODES[0], query).await.unwrap();
+    cluster.run_sql(NODES[0], EXPRESSION_JOIN).await.unwrap();
     let byte_count = count_sent_bytes(cluster) - start_bytes;
     sleep(Duration::from_secs(2)).await;
     byte_count
@@ -180,6 +180,25 @@ async fn replica_serves_with_the_saved_index_of_its_home() {
     cluster.wait_until_ready().await;
     let query_bytes = check_join(&cluster, 0).await;
     assert!(query_bytes < build_bytes / 4, "{query_bytes} bytes, {build_bytes} to build");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_reads_most_keys_of_a_new_index_from_its_own_rows() {
+    const KEY_COUNT: u32 = 60_000;
+    let cluster = start_cluster().await;
+    insert_keys(&cluster, NODES[2], "parts", 4 * KEYS_PER_NODE, KEY_COUNT).await;
+    sleep(Duration::from_secs(30)).await;
+    let insert_during_build = async {
+        sleep(Duration::from_millis(50)).await;
+        insert_keys(&cluster, NODES[2], "uses", 0, 3).await;
+    };
+    let (build_bytes, ()) = tokio::join!(measure_build(&cluster), insert_during_build);
+    assert!(build_bytes < 3 * u64::from(KEY_COUNT), "{build_bytes} bytes");
+    cluster.crash_node(NODES[2]);
+    let start_bytes = count_sent_bytes(&cluster);
+    let rows = cluster.run_sql(NODES[0], EXPRESSION_JOIN).await.unwrap().format_rows();
+    assert_eq!(rows, [(4 * KEYS_PER_NODE + 3).to_string()]);
+    assert!(count_sent_bytes(&cluster) - start_bytes < u64::from(KEY_COUNT) / 2);
 }
 
 #[tokio::test(start_paused = true)]
