@@ -109,7 +109,7 @@ impl Session {
         for writes in transaction.writes.tables.values_mut() {
             let writes = Arc::make_mut(writes);
             let rows = writes.take_inserted_rows()?;
-            self.node.executor.register_rows(writes.schema.id, &rows).await;
+            self.node.executor.register_rows(writes.schema.id, &rows);
             let deletion =
                 self.node.store.stage_deletion(writes.get_deleted_rows().clone()).await?;
             changes.push((writes.schema.clone(), deletion, rows));

@@ -107,8 +107,8 @@ impl Executor {
     }
 
     /// Tells the holder indexes, in the background, of `rows` that this node inserts into `table`.
-    pub async fn register_rows(&self, table: TableId, rows: &Batch) {
-        self.state.metadata.register_rows(table, rows).await;
+    pub fn register_rows(&self, table: TableId, rows: &Batch) {
+        self.state.metadata.register_rows(table, rows);
     }
 
     /// Returns the last 100 queries that this node coordinated, newest first.

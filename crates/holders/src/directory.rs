@@ -133,16 +133,6 @@ impl KeyDirectory {
         registry.map(|registry| registry.lock().list_shared_keys(sides)).unwrap_or_default()
     }
 
-    /// Pairs the owner of each registered key of `entries` with each of its other holders.
-    pub fn list_senders(&self, entries: &HolderMap) -> Vec<[NodeId; 2]> {
-        let Some(registry) = self.registry.as_ref().map(Mutex::lock) else { return Vec::new() };
-        let pairs = entries.iter().flat_map(|(code, holders)| {
-            let owner = registry.owners.get(&code);
-            holders.get_listed_holders().iter().filter_map(move |holder| Some([*owner?, holder.0]))
-        });
-        pairs.filter(|pair| pair[0] != pair[1]).sorted().dedup().collect()
-    }
-
     fn get_entry(&self, code: KeyCode) -> Option<&Holders> {
         self.changes.iter().chain(self.base.get()).find_map(|layer| layer.map.get(code))
     }

@@ -15,8 +15,8 @@ use crate::{HolderMap, Holders, RankKeys, Sides};
 /// A longer message would delay the exchanges by over two rounds, so it is left out.
 const MAX_MESSAGE_BYTES: usize = 2500;
 
-/// Returns `keys` with further guesses, for the pending keys of the ranks nearby. Each of `neighbours`
-/// must call this too, with this rank among its own.
+/// Returns `keys` with further guesses, for the pending keys of the ranks within `hop_count` hops. Each
+/// of `neighbours` must call this too, with this rank among its own.
 pub async fn search_nearby(
     channel: &Communicator,
     neighbours: &[NodeId],

@@ -23,8 +23,6 @@ pub(crate) struct KeyRegistry {
     /// The keys of each accepted call of each rank, in order.
     calls: HashMap<NodeId, Vec<KeySet>>,
     call_key_count: usize,
-    /// The first claimant of each shared key.
-    pub owners: HashMap<KeyCode, NodeId>,
     reservation: Option<Reservation>,
 }
 
@@ -64,14 +62,11 @@ impl KeyRegistry {
         let mut entries = Vec::new();
         for (code, sides) in keys.iter() {
             let holders = self.find_holders(code).or_else(|| find_published(code).cloned());
-            let first =
-                holders.as_ref().and_then(|holders| holders.get_listed_holders().first().copied());
             let holders = holders.unwrap_or_default().merge(&Holders::single(rank, sides));
             match *holders.get_listed_holders() {
                 [holder] => self.private_keys.extend([(code, holder)]),
                 [] => entries.push((code, holders)),
                 _ => {
-                    self.owners.entry(code).or_insert(first.map_or(rank, |first| first.0));
                     self.shared_keys.insert(code, holders.clone());
                     entries.push((code, holders));
                 }

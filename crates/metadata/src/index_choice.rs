@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Content, Entry, IndexDefinition, Metadata, Subject, Version};
 
-/// For this long after a pending key proved shared, ranks search their neighbourhood for holders.
+/// For this long after a pending key proved shared, ranks search one hop for holders, and after that
+/// missed one, two hops.
 const SEARCH_PERIOD: Duration = Duration::from_secs(30);
 
 /// One index of a query, and the epoch that the query names.
@@ -22,8 +23,8 @@ pub struct NamedIndex {
     /// Whether the holders of NULL matter. They do not to a join.
     pub(crate) consults_null: bool,
     pub(crate) widespread_keys: WidespreadKeys,
-    /// Whether ranks guess the holders of pending keys from those nearby. Otherwise they guess none.
-    pub(crate) searches_nearby: bool,
+    /// How far ranks search for the holders of their pending keys. Each hop takes two rounds.
+    pub(crate) search_hop_count: usize,
     /// Whether exchanges use the guess before it is checked.
     pub is_speculative: bool,
 }
@@ -36,6 +37,11 @@ impl NamedIndex {
 }
 
 impl Entry {
+    fn choose_search_hop_count(&self) -> usize {
+        let times = [self.last_sharing_time, self.last_miss_time].into_iter();
+        times.take_while(|time| time.is_some_and(|time| time.elapsed() < SEARCH_PERIOD)).count()
+    }
+
     pub(crate) fn get_definition(&self) -> Option<&IndexDefinition> {
         if let Subject::Index(definition) = &*self.subject { Some(definition) } else { None }
     }
@@ -95,9 +101,7 @@ consults_null: plan.contains_operator(&|operator| {
     !is_join && IndexDefinition::for_operator(operator).is_some_and(|required| definition.find_sides(&required).is_some())
 }),
                 widespread_keys: summary.widespread_keys.select_sides(sides),
-                searches_nearby: entry
-                    .last_sharing_time
-                    .is_some_and(|time| time.elapsed() < SEARCH_PERIOD),
+                search_hop_count: entry.choose_search_hop_count(),
                 is_speculative: entry.patch_counts.get(&sides).is_none_or(|&count| count < 2),
             });
         }

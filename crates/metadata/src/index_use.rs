@@ -13,14 +13,11 @@ use cutwise_types::Result;
 use tokio::sync::oneshot;
 
 use crate::epoch::Epoch;
-use crate::experiment::{DESIGN, Design, SEARCH_HOP_COUNT};
 use crate::rank_keys::{holds_fragment, reset_rank_keys, scan_rank_keys};
-use crate::registration::exchange_claims;
 use crate::{Metadata, NamedIndex, SubjectId, suggest_refresh};
 
 const TREE_CHANNEL: usize = 0;
 const NEIGHBOUR_CHANNEL: usize = 1;
-const CLAIM_CHANNEL: usize = 3;
 const FALLBACK_CHANNEL: usize = 2;
 /// Above this many pending keys, broadcasting them for each query costs more than a new epoch.
 const REFRESH_PENDING_COUNT: usize = 200;
@@ -62,7 +59,6 @@ impl IndexUse<'_> {
     ) -> JobResult<HolderView> {
         let subject = self.index.definition.compute_id();
         let (epoch, mut keys) = self.load_keys(subject).await?;
-        let sides = self.index.sides;
         if !self.index.consults_null && !keys.pending.is_empty() {
             let pending = keys.pending;
             keys.pending =
@@ -104,17 +100,7 @@ impl IndexUse<'_> {
         let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.metadata.record_use(subject, sides, view.is_patched);
-        if self.rank.id() == self.rank.control_tree.root {
-            tracing::info!(
-                view.is_patched,
-                outcome.pending_count,
-                self.index.searches_nearby,
-                view.logical_time,
-                is_registered = guessed_keys.registered.is_some(),
-                "checked new keys"
-            );
-        }
+        self.metadata.record_use(subject, self.index, view.is_patched);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
             suggest_refresh(self.metadata, subject);
         }
@@ -140,21 +126,11 @@ impl IndexUse<'_> {
             let add_registrations = move || Ok(keys.with_registrations(rank, registrations, sides));
             keys = compute_keys(key_count, add_registrations).await?;
         }
-        let mut neighbours = topology.get_neighbours(rank).to_vec();
-        neighbours.retain(|&neighbour| tree.contains(neighbour));
-        if self.index.searches_nearby && *DESIGN == Design::Owners {
-            let epoch = epoch.filter(|_| keys.registered.is_some());
-            let partners =
-                epoch.map(|epoch| epoch.registration.list_distant_partners()).unwrap_or_default();
-            let channel = channel.open_channel(CLAIM_CHANNEL);
-            keys.guesses =
-                exchange_claims(&channel, &neighbours, &partners, (*keys.guesses).clone())
-                    .await?
-                    .into();
-        }
-        if self.index.searches_nearby {
+        if let hop_count @ 1.. = self.index.search_hop_count {
+            let mut neighbours = topology.get_neighbours(rank).to_vec();
+            neighbours.retain(|&neighbour| tree.contains(neighbour));
             let channel = channel.open_channel(NEIGHBOUR_CHANNEL);
-            keys = search_nearby(&channel, &neighbours, &keys, sides, *SEARCH_HOP_COUNT).await?;
+            keys = search_nearby(&channel, &neighbours, &keys, sides, hop_count).await?;
         }
         keys.apply_guesses().await
     }

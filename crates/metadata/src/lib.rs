@@ -11,7 +11,6 @@ mod domains;
 mod epoch;
 mod epoch_copy;
 mod epochs;
-mod experiment;
 mod files;
 mod index_choice;
 mod index_definition;
@@ -120,6 +119,8 @@ struct Entry {
     patch_counts: BTreeMap<Sides, u32>,
     /// When a query or a refresh last found a pending key with several holders.
     last_sharing_time: Option<Instant>,
+    /// When a query last searched nearby, and missed a holder.
+    last_miss_time: Option<Instant>,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
 }
@@ -139,6 +140,7 @@ impl Entry {
             was_used: false,
             patch_counts: BTreeMap::new(),
             last_sharing_time: None,
+            last_miss_time: None,
             last_refresh_time: Instant::now(),
         }
     }
@@ -215,9 +217,13 @@ impl Metadata {
     }
 
     /// Keeps `subject` from being evicted.
-    fn record_use(&self, subject: SubjectId, sides: Sides, is_patched: bool) {
+    fn record_use(&self, subject: SubjectId, index: &NamedIndex, is_patched: bool) {
+        let sides = index.sides;
         if let Some(entry) = self.entries.lock().get_mut(&subject) {
             (entry.last_use_time, entry.was_used) = (Instant::now(), true);
+            if is_patched && index.search_hop_count > 0 {
+                entry.last_miss_time = Some(Instant::now());
+            }
             let count = entry.patch_counts.remove(&sides).unwrap_or(0);
             entry.patch_counts.extend(is_patched.then_some((sides, count.saturating_add(1))));
         }
@@ -240,6 +246,7 @@ impl Metadata {
         if let Some(previous) = entries.get(&id) {
             (entry.last_use_time, entry.was_used) = (previous.last_use_time, previous.was_used);
             entry.last_sharing_time = previous.last_sharing_time;
+            entry.last_miss_time = previous.last_miss_time;
             entry.patch_counts.clone_from(&previous.patch_counts);
         }
         entries.insert(id, entry);

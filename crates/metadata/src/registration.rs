@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::Epoch;
-use crate::experiment::{DESIGN, Design};
 use crate::requests::MetadataRequest;
 use crate::{Metadata, Subject, SubjectId, Version};
 
@@ -40,8 +39,6 @@ struct Session {
     unsent_keys: KeySet,
     /// The keys of each call that the registry has answered, in order.
     calls: Vec<KeySet>,
-    /// The owners and senders that are no neighbours.
-    distant_partners: NodeSet,
     /// Calls of the previous epoch that the next call repeats, and their keys.
     inherited_calls: Option<(EarlierCalls, KeySet)>,
     /// A failed call may have reached the registry, so no further one may follow it.
@@ -69,11 +66,7 @@ impl RegistrationState {
     pub fn find_registrations(&self, root: NodeId) -> Option<Registrations> {
         let session = self.session.lock();
         let session = session.as_ref().filter(|session| session.registry_node == root)?;
-        let mut registrations = session.registrations.clone();
-        if *DESIGN == Design::Owners {
-            registrations.unconfirmed = KeySet::default();
-        }
-        Some(registrations)
+        Some(session.registrations.clone())
     }
 
     /// Returns the keys of each call that a registry on `root` has answered.
@@ -81,10 +74,6 @@ impl RegistrationState {
         let list_calls =
             |session: &mut Session| (session.registry_node == root).then(|| session.calls.clone());
         self.update_session(list_calls).flatten().unwrap_or_default()
-    }
-
-    pub fn list_distant_partners(&self) -> NodeSet {
-        self.update_session(|session| session.distant_partners.clone()).unwrap_or_default()
     }
 
     pub fn discard_registrations(&self) {
@@ -111,7 +100,6 @@ pub(crate) fn start_registration(
         registrations: Registrations::default(),
         unsent_keys: KeySet::default(),
         calls: Vec::new(),
-        distant_partners: NodeSet::new(),
         inherited_calls: None,
         has_failed: false,
     };
@@ -136,21 +124,8 @@ pub(crate) fn start_registration(
 
 impl Metadata {
     /// Registers in the background the keys of `rows`, which this node is about to insert into `table`.
-    pub async fn register_rows(self: &Arc<Self>, table: TableId, rows: &Batch) {
-        let (token, mut tokens) = tokio::sync::mpsc::channel::<()>(1);
-        self.spawn_registrations(table, rows, token);
-        if DESIGN.delays_writes() {
-            tokio::time::timeout(Duration::from_millis(300), tokens.recv()).await.ok();
-        }
-    }
-
-    fn spawn_registrations(
-        self: &Arc<Self>,
-        table: TableId,
-        rows: &Batch,
-        token: tokio::sync::mpsc::Sender<()>,
-    ) {
-        if rows.is_empty() || *DESIGN == Design::QuerySide {
+    pub fn register_rows(self: &Arc<Self>, table: TableId, rows: &Batch) {
+        if rows.is_empty() {
             return;
         }
         for (&id, entry) in self.entries.lock().iter() {
@@ -169,12 +144,7 @@ impl Metadata {
             for epoch in epochs {
                 let registrant = Registrant { metadata: self.clone(), subject: id, epoch };
                 let subject = entry.subject.clone();
-                let (task, token) =
-                    (registrant.register_rows(subject, table, rows.clone()), token.clone());
-                self.node.spawn_task(async move {
-                    task.await;
-                    drop(token)
-                });
+                self.node.spawn_task(registrant.register_rows(subject, table, rows.clone()));
             }
         }
     }
@@ -223,32 +193,24 @@ impl Registrant {
     }
 
     async fn send_keys(self) {
-        let Some((keys, entries, pairs)) = self.call_registry().await else { return };
-        let confirm_keys = |this: &Self,
-                            entries: &HolderMap,
-                            keys: &KeySet,
-                            uninformed_ranks: NodeSet| {
-            let memory = &this.metadata.epochs.memory;
-            // Without the memory to confirm them, the keys stay pending.
-            this.epoch.registration.update_session(|session| {
-                session.registrations.confirm_keys(keys, entries, &uninformed_ranks, memory).ok()
-            });
+        let Some((keys, entries)) = self.call_registry().await else { return };
+        let memory = &self.metadata.epochs.memory;
+        // Without the memory to confirm them, the keys stay pending.
+        let confirm_keys = |uninformed_ranks: NodeSet| {
+            self.epoch.registration.update_session(|session| {
+                session.registrations.confirm_keys(&keys, &entries, &uninformed_ranks, memory).ok()
+            })
         };
-        if *DESIGN == Design::Owners {
-            return confirm_keys(&self, &entries, &keys, self.inform_partners(pairs).await);
-        }
-        confirm_keys(&self, &entries, &keys, entries.list_ranks());
+        confirm_keys(entries.list_ranks());
         if !entries.is_empty() {
             let uninformed_ranks = self.inform_holders(&entries).await;
-            self.metadata.node.clone().spawn_task(async move {
-                tokio::time::sleep(CONFIRMATION_DELAY).await;
-                confirm_keys(&self, &entries, &keys, uninformed_ranks);
-            });
+            tokio::time::sleep(CONFIRMATION_DELAY).await;
+            confirm_keys(uninformed_ranks);
         }
     }
 
     /// Registers the unsent keys. Returns them, and the holders of those that are shared.
-    async fn call_registry(&self) -> Option<(KeySet, HolderMap, Vec<[NodeId; 2]>)> {
+    async fn call_registry(&self) -> Option<(KeySet, HolderMap)> {
         let state = &self.epoch.registration;
         let _guard = state.call_lock.lock().await;
         let take_keys = |session: &mut Session| {
@@ -264,14 +226,14 @@ impl Registrant {
             state.update_session(take_keys)??;
         let request =
             MetadataRequest::RegisterKeys(self.create_message(keys.len(), &keys), earlier_calls);
-        let reply: Result<Result<(HolderMap, _)>> =
+        let reply: Result<Result<HolderMap>> =
             self.metadata.node.call(registry_node, &request, CALL_TIMEOUT).await;
         let keys = keys.union(&earlier_keys.unwrap_or_default());
         state.update_session(|session| match reply.flatten() {
-            Ok((entries, pairs)) => {
+            Ok(entries) => {
                 session.calls.push(keys.clone());
                 session.registrations.add_entries(&entries);
-                Some((keys, entries, pairs))
+                Some((keys, entries))
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot register new keys");
@@ -295,25 +257,6 @@ impl Registrant {
         join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
     }
 
-    /// Neighbours always expect each other's claims, so only distant senders are new.
-    async fn inform_partners(&self, mut pairs: Vec<[NodeId; 2]>) -> NodeSet {
-        let (node, partners) =
-            (&self.metadata.node, self.epoch.registration.list_distant_partners());
-        let topology = node.mesh.get_topology();
-        pairs.retain(|&[owner, sender]| {
-            topology.find_link(owner, sender).is_none()
-                && !(sender == node.id && partners.contains(owner))
-        });
-        let inform_partner = |[holder, partner]: [NodeId; 2]| async move {
-            let request = MetadataRequest::AddPartner(self.create_message(0, &partner));
-            let reply: Result<Result<()>> = node.call(holder, &request, CALL_TIMEOUT).await;
-            reply.flatten().is_err().then_some(holder)
-        };
-        let calls =
-            pairs.into_iter().flat_map(|pair| [pair, [pair[1], pair[0]]]).map(inform_partner);
-        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
-    }
-
     fn create_message(&self, key_count: usize, keys: &impl Serialize) -> RegistrationMessage {
         RegistrationMessage {
             subject: self.subject,
@@ -329,7 +272,7 @@ pub(crate) async fn record_keys(
     metadata: &Metadata,
     message: RegistrationMessage,
     earlier_calls: Option<EarlierCalls>,
-) -> Result<(HolderMap, Vec<[NodeId; 2]>)> {
+) -> Result<HolderMap> {
     let RegistrationMessage { subject, version, rank, keys } = message;
     let find_directory = || metadata.directories.find_directory(subject, version);
     if find_directory().is_none() {
@@ -345,12 +288,8 @@ pub(crate) async fn record_keys(
         .map_or(Some(KeySet::default()), find_keys)
         .ok_or_else(create_missing_error)?;
     compute_keys(keys.key_count + earlier_keys.len(), move || {
-        let entries = directory
-            .register_keys(rank, &earlier_keys.union(&keys.decode_value()?), &memory)
-            .ok_or_else(create_missing_error)?;
-        let pairs =
-            if *DESIGN == Design::Owners { directory.list_senders(&entries) } else { Vec::new() };
-        Ok((entries, pairs))
+        let keys = earlier_keys.union(&keys.decode_value()?);
+        directory.register_keys(rank, &keys, &memory).ok_or_else(create_missing_error)
     })
     .await
 }
@@ -363,41 +302,6 @@ pub(crate) fn record_holders(metadata: &Metadata, message: RegistrationMessage) 
     epoch
         .and_then(|epoch| epoch.registration.update_session(add_entries))
         .ok_or_else(create_missing_error)
-}
-
-pub(crate) fn record_partner(metadata: &Metadata, message: RegistrationMessage) -> Result<()> {
-    let partner: NodeId = message.keys.decode_value()?;
-    let add_partner = |session: &mut Session| {
-        session.distant_partners.insert(partner);
-    };
-    let epoch = metadata.epochs.find_epoch(message.subject, metadata.node.id, message.version);
-    epoch
-        .and_then(|epoch| epoch.registration.update_session(add_partner))
-        .ok_or_else(create_missing_error)
-}
-
-/// Sends this rank's `claims` to their owners, which send each holder the merged lists.
-pub(crate) async fn exchange_claims(
-    channel: &cutwise_collective::Communicator,
-    neighbours: &[NodeId],
-    distant_partners: &NodeSet,
-    mut claims: HolderMap,
-) -> Result<HolderMap> {
-    let partners = distant_partners.union(&neighbours.iter().copied().collect());
-    // A distant partner may have started the query before it learned of this rank.
-    let deadline = tokio::time::Instant::now() + Duration::from_millis(120);
-    for _ in 0..2 {
-        partners.iter().for_each(|partner| channel.send(partner, &claims.select_rank(partner)));
-        for &neighbour in neighbours {
-            claims = claims.merge(&channel.receive(neighbour).await?);
-        }
-        for partner in distant_partners.iter() {
-            if let Ok(entries) = tokio::time::timeout_at(deadline, channel.receive(partner)).await {
-                claims = claims.merge(&entries?);
-            }
-        }
-    }
-    Ok(claims)
 }
 
 fn create_missing_error() -> Error {

@@ -38,8 +38,6 @@ pub(crate) enum MetadataRequest {
     RegisterKeys(RegistrationMessage, Option<EarlierCalls>),
     /// The reply is `Result<()>`.
     AddHolders(RegistrationMessage),
-    /// Has the other end of a pair of an owner and a sender. The reply is `Result<()>`.
-    AddPartner(RegistrationMessage),
 }
 
 impl Request for MetadataRequest {
@@ -47,12 +45,6 @@ impl Request for MetadataRequest {
 
     fn get_class(&self) -> Class {
         match self {
-            Self::RegisterKeys(..) | Self::AddHolders(_)
-                if crate::experiment::DESIGN.delays_writes() =>
-            {
-                Class::Write
-            }
-            Self::AddPartner(_) => Class::Write,
             Self::Refresh(_) | Self::FetchEpochCopy(_) | Self::FetchPublication(_) => Class::Write,
             Self::StoreEpochCopy(_)
             | Self::DigestKeys(_)
@@ -87,9 +79,6 @@ pub(crate) async fn handle_request(metadata: Arc<Metadata>, request: MetadataReq
         }
         MetadataRequest::RegisterKeys(message, earlier_calls) => {
             encode_message(&record_keys(&metadata, message, earlier_calls).await)
-        }
-        MetadataRequest::AddPartner(message) => {
-            encode_message(&crate::registration::record_partner(&metadata, message))
         }
         MetadataRequest::AddHolders(message) => encode_message(&record_holders(&metadata, message)),
         MetadataRequest::FetchPublication(subject) => {
