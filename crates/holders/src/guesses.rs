@@ -11,6 +11,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use cutwise_runtime::{PlantedFault, is_fault_planted};
 use cutwise_types::{NodeId, NodeSet, Result, mix_bits};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
@@ -117,7 +118,8 @@ impl RankKeys {
             let factor = if first.0 == rank { (others.len() as u64).wrapping_neg() } else { 1 };
             Some(mix_bits(hash_entry(code, holders)).wrapping_mul(factor))
         });
-        pending_terms.chain(agreement_terms).fold(0, u64::wrapping_add)
+        let is_checked = !is_fault_planted(PlantedFault::UncheckedRegistration);
+        pending_terms.chain(agreement_terms.filter(|_| is_checked)).fold(0, u64::wrapping_add)
     }
 }
 

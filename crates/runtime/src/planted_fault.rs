@@ -10,6 +10,7 @@ pub enum PlantedFault {
     DroppedPartial,
     StaleReplicaRead,
     MissingFence,
+    UncheckedRegistration,
 }
 
 #[cfg(not(feature = "planted-faults"))]
@@ -28,12 +29,13 @@ mod selection {
     use super::PlantedFault;
 
     const VARIABLE_NAME: &str = "CUTWISE_PLANTED_FAULT";
-    const FAULT_NAMES: [(&str, PlantedFault); 5] = [
+    const FAULT_NAMES: [(&str, PlantedFault); 6] = [
         ("skipped-sync", PlantedFault::SkippedSync),
         ("duplicate-partial", PlantedFault::DuplicatePartial),
         ("dropped-partial", PlantedFault::DroppedPartial),
         ("stale-replica-read", PlantedFault::StaleReplicaRead),
         ("missing-fence", PlantedFault::MissingFence),
+        ("unchecked-registration", PlantedFault::UncheckedRegistration),
     ];
 
     static PROCESS_FAULT: LazyLock<Option<PlantedFault>> = LazyLock::new(|| {

@@ -15,6 +15,9 @@ const BULK_ROW_COUNT: i64 = 4500;
 /// The first column of the answer rows that name a write.
 pub const WRITE_ROW_TAG: i64 = -1;
 
+/// Stands for NULL, in a change and in an answer.
+pub const NULL_METER: i64 = i64::MIN;
+
 pub type Row = [i64; 3];
 
 pub fn format_schema(pinned_node_name: &str) -> String {
@@ -26,6 +29,11 @@ pub fn format_schema(pinned_node_name: &str) -> String {
     )
 }
 
+/// Returns a meter for each `index`, such that a set of them does not compress.
+pub fn scatter_meter(index: i64) -> i64 {
+    index * index * index * 7919 % 1_000_000_000_039
+}
+
 /// A writer changes only its own readings, so the writes of different writers commute.
 #[derive(Clone, Copy, Debug)]
 pub enum Change {
@@ -34,6 +42,11 @@ pub enum Change {
         meter: i64,
         amount: i64,
         row_count: i64,
+    },
+    /// Inserts a meter and a reading for each index of [`scatter_meter`].
+    InsertRange {
+        first: i64,
+        end: i64,
     },
     MoveReadings {
         remainder: i64,
@@ -59,6 +72,10 @@ impl Change {
             true => home_index as i64 * 5 + random.random_range(0..3),
             false => random.random_range(0..METER_COUNT),
         };
+        Self::generate_for_meter(random, meter, has_tariffs)
+    }
+
+    pub fn generate_for_meter(random: &mut impl Rng, meter: i64, has_tariffs: bool) -> Self {
         let (amount, region) = (random.random_range(1..1000), random.random_range(0..REGION_COUNT));
         let remainder = random.random_range(0..3);
         match random.random_range(0..500) {
@@ -83,6 +100,15 @@ impl Change {
                  SELECT {writer}, {number}, {meter} + i % 3, {amount} + i \
                  FROM generate_series(0, {row_count} - 1) AS series (i)"
             ),
+            Self::InsertRange { first, end } => {
+                let meter = "i * i * i * 7919 % 1000000000039";
+                let series = format!("generate_series({first}::bigint, {end} - 1) AS i");
+                format!(
+                    "INSERT INTO meters SELECT {meter}, i % {REGION_COUNT} FROM {series}; \
+                     INSERT INTO readings (writer, number, meter, amount) \
+                     SELECT {writer}, {number}, {meter}, i FROM {series}"
+                )
+            }
             Self::MoveReadings { remainder, meter } => format!(
                 "UPDATE readings SET meter = {meter}, amount = amount + 1 WHERE {}",
                 format_filter(remainder)
@@ -97,6 +123,7 @@ impl Change {
                 format!("INSERT INTO tariffs VALUES ({region}, {price})")
             }
         };
+        let statement = statement.replace(&NULL_METER.to_string(), "NULL::bigint");
         format!("BEGIN; {statement}; INSERT INTO writes VALUES ({number}); COMMIT")
     }
 }
@@ -159,7 +186,18 @@ impl Database {
         let readings = self.readings.entry(writer).or_default();
         match change {
             Change::InsertReadings { meter, amount, row_count } => {
-                readings.extend((0..row_count).map(|index| (meter + index % 3, amount + index)));
+                let step = i64::from(meter != NULL_METER);
+                readings
+                    .extend((0..row_count).map(|index| (meter + index % 3 * step, amount + index)));
+            }
+            Change::InsertRange { first, end } => {
+                for index in first..end {
+                    readings.push((scatter_meter(index), index));
+                    self.regions_by_meter
+                        .entry(scatter_meter(index))
+                        .or_default()
+                        .push(index % REGION_COUNT);
+                }
             }
             Change::MoveReadings { remainder, meter } => {
                 let moved = readings.iter_mut().filter(|(_, amount)| amount % 3 == remainder);
@@ -185,7 +223,8 @@ impl Database {
             (*count, *sum) = (*count + 1, *sum + value);
         };
         for &(meter, amount) in self.readings.values().flatten() {
-            let regions = self.regions_by_meter.get(&meter).map_or(&[][..], Vec::as_slice);
+            let regions = self.regions_by_meter.get(&meter).filter(|_| meter != NULL_METER);
+            let regions = regions.map_or(&[][..], Vec::as_slice);
             match shape {
                 QueryShape::Aggregate => add_row(meter, amount),
                 QueryShape::Join => regions.iter().for_each(|&region| add_row(region, amount)),
@@ -198,9 +237,11 @@ impl Database {
             }
         }
         if let QueryShape::DistinctCount = shape {
-            for regions in self.regions_by_meter.values() {
+            for (&meter, regions) in &self.regions_by_meter {
                 let mut seen = BTreeSet::new();
-                regions.iter().for_each(|&region| add_row(region, i64::from(seen.insert(region))));
+                regions.iter().for_each(|&region| {
+                    add_row(region, i64::from(meter != NULL_METER && seen.insert(region)))
+                });
             }
         }
         groups.into_values().collect()

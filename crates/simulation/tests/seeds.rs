@@ -2,14 +2,6 @@
 
 use std::process::Command;
 
-fn run_seeds(
-    first_seed: u64,
-    seed_count: u64,
-    planted_fault: Option<&str>,
-) -> Result<String, String> {
-    run_simulation(&format!("--first-seed={first_seed} --seed-count={seed_count}"), planted_fault)
-}
-
 /// Returns what the program printed, as an error if a seed failed.
 fn run_simulation(arguments: &str, planted_fault: Option<&str>) -> Result<String, String> {
     let output = Command::new(env!("CARGO_BIN_EXE_simulate"))
@@ -38,23 +30,31 @@ fn promises_hold_in_further_outages() {
 }
 
 #[test]
+fn joins_stay_exact_while_new_keys_are_registered() {
+    check_simulation("--schedule=new-keys --seed-count=32");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn equal_seeds_give_equal_histories() {
-    assert_eq!(run_seeds(0, 16, None).unwrap(), run_seeds(0, 16, None).unwrap());
+    let run_seeds = || run_simulation("--seed-count=16", None).unwrap();
+    assert_eq!(run_seeds(), run_seeds());
 }
 
 #[test]
 #[cfg(feature = "planted-faults")]
 fn each_planted_fault_is_caught() {
-    for (fault, expected_violation) in [
-        ("skipped-sync", "lacks acknowledged write"),
-        ("duplicate-partial", "wrong answer"),
-        ("dropped-partial", "lacks acknowledged write"),
-        ("stale-replica-read", "lacks acknowledged write"),
-        ("missing-fence", "not one snapshot"),
+    for (fault, options, expected_violation) in [
+        ("skipped-sync", "", "lacks acknowledged write"),
+        ("duplicate-partial", "", "wrong answer"),
+        ("dropped-partial", "", "lacks acknowledged write"),
+        ("stale-replica-read", "", "lacks acknowledged write"),
+        ("missing-fence", "", "not one snapshot"),
+        ("unchecked-registration", " --schedule=new-keys", "wrong answer"),
     ] {
         let catches_fault = |&seed: &u64| {
-            run_seeds(seed, 1, Some(fault)).is_err_and(|text| text.contains(expected_violation))
+            run_simulation(&format!("--first-seed={seed}{options}"), Some(fault))
+                .is_err_and(|text| text.contains(expected_violation))
         };
         let seed = (0..200).find(catches_fault).unwrap_or_else(|| panic!("{fault} was not caught"));
         println!("seed {seed} caught {fault}");

@@ -3,6 +3,7 @@
 //! Statements run in bursts around each fault and each repair, so that little simulated work is
 //! spent on a cluster in a steady state.
 
+mod new_keys;
 mod operations;
 mod outages;
 mod recovery;
@@ -56,6 +57,8 @@ pub enum Schedule {
     General,
     Outage,
     Recovery,
+    /// No seed selects it.
+    NewKeys,
 }
 
 impl Schedule {
@@ -73,6 +76,7 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
     let outcome = match schedule {
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
+        Schedule::NewKeys => scenario.run_new_key_schedule().await,
         Schedule::Recovery => scenario.run_recovery_schedule().await,
     };
     let progress = match outcome {
