@@ -14,7 +14,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use crate::registry::KeyRegistry;
+use crate::registry::{KeyRegistry, RegisteredEntries};
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
 use crate::{DirectoryState, HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
 
@@ -71,8 +71,7 @@ impl KeyDirectory {
         keys: &KeySet,
         memory: &IndexMemory,
     ) -> Option<HolderMap> {
-        self.base.get()?;
-        self.registry.as_ref()?.lock().add_keys(rank, keys, |code| self.get_entry(code), memory)
+        self.registry.as_ref()?.lock().add_keys(rank, keys, |codes| self.find_holders(codes), memory)
     }
 
     /// Returns `None` until the directory is complete.
@@ -82,14 +81,8 @@ impl KeyDirectory {
         Some(entries.append_changes(&changes.unwrap_or_default()))
     }
 
-    /// As [`Self::find_holders`], with the registered holders too. Returns `None` without a registry.
-    pub(crate) fn find_registered_holders(&self, codes: &[KeyCode]) -> Option<HolderMap> {
-        let registry = self.registry.as_ref()?;
-        let find_entry = |&code: &KeyCode| Some((code, registry.lock().find_holders(code)?));
-        Some(
-            self.find_holders(codes)?
-                .append_changes(&codes.iter().filter_map(find_entry).collect()),
-        )
+    pub(crate) fn get_registered_entries(&self) -> Option<RegisteredEntries> {
+        Some(self.registry.as_ref()?.lock().entries.clone())
     }
 
     /// Returns the keys that `rank` has registered in its `calls`, which are numbered from zero.
@@ -125,16 +118,6 @@ impl KeyDirectory {
             }
         }
         codes
-    }
-
-    /// Returns the registered keys that have several holders on any sides.
-    pub(crate) fn list_registered_keys(&self, sides: Sides) -> HolderMap {
-        let registry = self.registry.as_ref();
-        registry.map(|registry| registry.lock().list_shared_keys(sides)).unwrap_or_default()
-    }
-
-    fn get_entry(&self, code: KeyCode) -> Option<&Holders> {
-        self.changes.iter().chain(self.base.get()).find_map(|layer| layer.map.get(code))
     }
 }
 

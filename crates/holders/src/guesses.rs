@@ -54,8 +54,7 @@ impl Registrations {
 
     /// Entries from the registry may arrive in any order.
     pub fn add_entries(&mut self, entries: &HolderMap) {
-        let entries = entries
-            .map_lists(|holders| matches!(holders, Holders::Listed(_)).then(|| holders.clone()));
+        let entries = entries.select_listed();
         if !entries.is_empty() {
             self.entries = Arc::new(self.entries.merge(&entries));
         }

@@ -127,6 +127,14 @@ impl HolderMap {
         Self::from_classes(keys, |index| Some(self.get_list(index).clone()))
     }
 
+    pub(crate) fn select_sides(&self, sides: Sides) -> Self {
+        self.map_lists(|holders| Some(holders.select_sides(sides)))
+    }
+
+    pub(crate) fn select_listed(&self) -> Self {
+        self.map_lists(|holders| matches!(holders, Holders::Listed(_)).then(|| holders.clone()))
+    }
+
     pub(crate) fn select_shared(&self) -> Self {
         self.map_lists(|holders| holders.is_shared().then(|| holders.clone()))
     }
@@ -176,13 +184,16 @@ impl HolderMap {
         other: &Self,
         combine: impl Fn(Option<&Holders>, Option<&Holders>) -> Option<Holders>,
     ) -> Self {
-        let pairs = self
-            .iterate_indexes()
-            .merge_join_by(other.iterate_indexes(), |own, other| own.0.cmp(&other.0))
-            .map(|pair| {
-                let code = pair.as_ref().into_left().0;
-                (code, pair.map_any(|own| own.1, |other| other.1).left_and_right())
-            });
+        let (mut own_position, mut other_position) = (0, 0);
+        let pairs = std::iter::from_fn(|| {
+            let (own_code, other_code) = (self.codes.get(own_position), other.codes.get(other_position));
+            let code = own_code.zip(other_code).map_or(own_code.or(other_code), |pair| Some(pair.0.min(pair.1)))?;
+            let own_index = (own_code == Some(code)).then(|| self.list_indexes[own_position]);
+            let other_index = (other_code == Some(code)).then(|| other.list_indexes[other_position]);
+            own_position += usize::from(own_index.is_some());
+            other_position += usize::from(other_index.is_some());
+            Some((*code, (own_index, other_index)))
+        });
         Self::from_classes(pairs, |(own_index, other_index)| {
             combine(
                 own_index.map(|index| self.get_list(index)),

@@ -341,12 +341,14 @@ impl Report {
     }
 
     fn check_guesses(&self, directory: &KeyDirectory, sides: Sides) -> Option<Announcement> {
-        let known = match self.needs_registry {
+        let registered = match self.needs_registry {
             _ if self.has_deleted_keys => return None,
-            true => directory.find_registered_holders(self.entries.get_codes())?,
-            false => directory.find_holders(self.entries.get_codes())?,
+            true => directory.get_registered_entries()?,
+            false => Default::default(),
         };
-        let known = known.map_lists(|holders| Some(holders.select_sides(sides)));
+        let codes = self.entries.get_codes();
+        let known = registered.find_holders(codes, directory.find_holders(codes)?);
+        let known = known.select_sides(sides);
         let entries = known.remove_ranks(&self.reset_ranks).merge(&self.entries);
         // If the key has only now become widespread on a side, its earlier holders need a patch.
         let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
@@ -356,7 +358,7 @@ impl Report {
         let mut patch = create_patch(self, &entries, self.checksum, count_guesses);
         if patch.is_needed && self.needs_registry {
             // The checksum does not tell which guess was wrong.
-            let registered = directory.list_registered_keys(sides).remove_ranks(&self.reset_ranks);
+            let registered = registered.select_shared().select_sides(sides).remove_ranks(&self.reset_ranks);
             patch.entries = registered.apply_changes(&patch.entries);
         }
         Some(Announcement::Resolved(
