@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the upkeep of a holder index while every node adds join values and deletes as many.
 
-One new key in ten is shared with a neighbour. Each minute has one half with joins, whose answers are
+One key in ten is shared with a neighbour. Each minute has one half with joins, whose answers are
 checked, and one without. That half gives the cost of the writes and the upkeep together: the CPU time,
 link traffic and index memory of the median and of the busiest node or link.
 """
@@ -41,27 +41,37 @@ KEY_KINDS = {
 }
 
 
+def format_rows(table: str, indexes: list[int], ordinals: range, key_kind: str) -> str:
+    """Returns a query for rows of the node `indexes[0]`, which shares keys with `indexes[1]`."""
+    origin = f"CASE WHEN i % 10 = 0 AND i >= {STABLE_KEY_COUNT} THEN {indexes[TABLES.index(table)]} ELSE {indexes[0]} END"
+    return (
+        f"SELECT {KEY_KINDS[key_kind][1]} AS id, i AS ordinal, (i < {STABLE_KEY_COUNT})::integer AS weight"
+        f" FROM (SELECT i, {origin} * {NODE_KEY_SPACE}::bigint + i AS n"
+        f" FROM generate_series({ordinals[0]}::bigint, {ordinals[-1]}) AS series (i)) AS numbers"
+    )
+
+
 def write_bundle(arguments: argparse.Namespace, bundle: Path) -> dict[str, str]:
     """Returns one neighbour of each node."""
     bundle.mkdir()
     path = bundle / "topology.json"
     options = ["--kind=mesh", f"--nodes={arguments.nodes}", f"--output={path}"]
     subprocess.run([arguments.binary, "generate", "topology", *options], check=True)
-    key_type, key = KEY_KINDS[arguments.key_kind]
-    columns = f"id {key_type}, ordinal BIGINT, weight INTEGER"
+    columns = f"id {KEY_KINDS[arguments.key_kind][0]}, ordinal BIGINT, weight INTEGER"
     statements = [f"CREATE TABLE {name} ({columns});" for name in TABLES]
     (bundle / "schema.sql").write_text("\n".join(statements))
     topology = json.loads(path.read_text())
-    for index, name in enumerate(sorted(node["id"] for node in topology["nodes"])):
+    neighbours = {link["target"]: link["source"] for link in topology["links"]}
+    neighbours |= {link["source"]: link["target"] for link in topology["links"]}
+    for name, neighbour in neighbours.items():
         (directory := bundle / "data" / name).mkdir(parents=True)
-        rows = (
-            f"SELECT {key} AS id, i AS ordinal, (i < {STABLE_KEY_COUNT})::integer AS weight"
-            f" FROM (SELECT range AS i, {index * NODE_KEY_SPACE} + i AS n FROM range({arguments.keys}))"
-        )
+        indexes = [sorted(neighbours).index(node) for node in (name, neighbour)]
         for table in TABLES:
+            rows = format_rows(
+                table, indexes, range(arguments.keys), arguments.key_kind
+            )
             duckdb.execute(f"COPY ({rows}) TO '{directory / table}.parquet'")
-    neighbours = {link["source"]: link["target"] for link in topology["links"]}
-    return {link["target"]: link["source"] for link in topology["links"]} | neighbours
+    return neighbours
 
 
 def replace_keys(
@@ -71,21 +81,19 @@ def replace_keys(
 
     Returns the latency of each INSERT.
     """
-    index, other_index = (sorted(cluster.nodes).index(name) for name in nodes)
-    origins = [index, f"CASE WHEN i % 10 = 0 THEN {other_index} ELSE {index} END"]
+    indexes = [sorted(cluster.nodes).index(name) for name in nodes]
     step, offset, latencies = arguments.rate // arguments.nodes, 0, []
     with cluster.connect_to_node(nodes[0]) as connection:
         connection.execute("SET cutwise.scope = 'local'")
-        start_time = time.monotonic() + index / arguments.nodes
+        start_time = time.monotonic() + indexes[0] / arguments.nodes
         while not stop.wait(start_time + offset / step - time.monotonic()):
             first, offset = arguments.keys + offset, offset + step
-            for table, origin in zip(TABLES, origins, strict=True):
-                insert_time = time.monotonic()
-                connection.execute(
-                    f"INSERT INTO {table} SELECT {KEY_KINDS[arguments.key_kind][1]}, i, 0"
-                    f" FROM (SELECT i, {origin} * {NODE_KEY_SPACE}::bigint + i AS n"
-                    f" FROM generate_series({first}::bigint, {first + step - 1}) AS i) AS numbers"
+            for table in TABLES:
+                rows = format_rows(
+                    table, indexes, range(first, first + step), arguments.key_kind
                 )
+                insert_time = time.monotonic()
+                connection.execute(f"INSERT INTO {table} {rows}")
                 latencies.append(time.monotonic() - insert_time)
             for table in TABLES:
                 connection.execute(
