@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::registry::{KeyRegistry, RegisteredEntries};
 use crate::wire::{EncodedKeys, compute_keys, receive_child_keys};
-use crate::{DirectoryState, HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, Sides};
+use crate::{DirectoryState, HolderMap, IndexMemory, KeyCode, KeySet, KnownKeys};
 
 /// The changes are merged into the base once they have this share of its keys.
 const MERGE_DIVISOR: usize = 8;
@@ -71,7 +71,12 @@ impl KeyDirectory {
         keys: &KeySet,
         memory: &IndexMemory,
     ) -> Option<HolderMap> {
-        self.registry.as_ref()?.lock().add_keys(rank, keys, |codes| self.find_holders(codes), memory)
+        self.registry.as_ref()?.lock().add_keys(
+            rank,
+            keys,
+            |codes| self.find_holders(codes),
+            memory,
+        )
     }
 
     /// Returns `None` until the directory is complete.

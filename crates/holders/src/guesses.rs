@@ -84,15 +84,6 @@ impl RankKeys {
         self
     }
 
-    /// Makes the keys of `calls` known. The root finds them in its registry, so they are not sent.
-    pub fn fold_calls(&mut self, calls: Vec<KeySet>, memory: &IndexMemory) -> Result<()> {
-        (self.folded_call_count, self.published) = (calls.len(), self.known.clone());
-        let keys = self.known.find_unknown(&KeySet::union_all(calls)).charge_memory(memory)?;
-        self.pending = self.pending.difference(&keys);
-        self.known = std::mem::take(&mut self.known).with_keys(keys, memory)?;
-        Ok(())
-    }
-
     /// Writes the guesses into the map.
     pub async fn apply_guesses(mut self) -> Result<Self> {
         if self.guesses.is_empty() {

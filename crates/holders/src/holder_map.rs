@@ -186,10 +186,14 @@ impl HolderMap {
     ) -> Self {
         let (mut own_position, mut other_position) = (0, 0);
         let pairs = std::iter::from_fn(|| {
-            let (own_code, other_code) = (self.codes.get(own_position), other.codes.get(other_position));
-            let code = own_code.zip(other_code).map_or(own_code.or(other_code), |pair| Some(pair.0.min(pair.1)))?;
+            let (own_code, other_code) =
+                (self.codes.get(own_position), other.codes.get(other_position));
+            let code = own_code
+                .zip(other_code)
+                .map_or(own_code.or(other_code), |pair| Some(pair.0.min(pair.1)))?;
             let own_index = (own_code == Some(code)).then(|| self.list_indexes[own_position]);
-            let other_index = (other_code == Some(code)).then(|| other.list_indexes[other_position]);
+            let other_index =
+                (other_code == Some(code)).then(|| other.list_indexes[other_position]);
             own_position += usize::from(own_index.is_some());
             other_position += usize::from(other_index.is_some());
             Some((*code, (own_index, other_index)))

@@ -4,6 +4,7 @@
 //! [`HolderMap`] of those of its keys that another rank holds too; all other keys are private and
 //! never cross a link. [`build_index`] computes the maps of one *epoch*. [`synchronize_keys`]
 //! corrects them for the *pending* keys that ranks have gained since then, and for deleted keys.
+//! [`Registrations`] resolve most pending keys before a query meets them.
 //!
 //! Invariant: all ranks of one epoch that hold a key have the same entry for it. An entry may list
 //! a rank that has since deleted the key, which costs a message and changes no answer.
@@ -22,7 +23,9 @@ mod keys;
 mod known_keys;
 mod memory;
 mod nearby;
+mod rank_keys;
 mod registry;
+mod report;
 mod shared_buckets;
 mod sides;
 mod summary;
@@ -42,7 +45,8 @@ pub use keys::{KeyCode, NULL_CODE, compute_codes, compute_text_code, compute_val
 pub use known_keys::{KeyLayer, KnownKeys};
 pub use memory::IndexMemory;
 pub use nearby::search_nearby;
+pub use rank_keys::RankKeys;
 pub use sides::{MAX_SIDE_COUNT, Side, Sides};
 pub use summary::{IndexSummary, WidespreadKeys};
-pub use synchronize::{PendingLimit, RankKeys, Synchronization, synchronize_keys};
+pub use synchronize::{PendingLimit, Synchronization, synchronize_keys};
 pub use wire::{EncodedKeys, compute_keys};
