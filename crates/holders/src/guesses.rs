@@ -16,7 +16,8 @@ use cutwise_types::{NodeId, NodeSet, Result, mix_bits};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use crate::{
-    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, RankKeys, Sides, compute_keys,
+    HolderMap, Holders, IndexMemory, KeyCode, KeySet, KnownKeys, RankKeys, RegistryLocation, Sides,
+    compute_keys,
 };
 
 /// What one rank has registered, or has been told, since an epoch.
@@ -71,16 +72,17 @@ impl RankKeys {
         mut self,
         rank: NodeId,
         registrations: Registrations,
+        registry_location: RegistryLocation,
         sides: Sides,
     ) -> Self {
         let Registrations { confirmed, unconfirmed, entries } = registrations;
         self.pending =
             confirmed.find_unknown(&self.pending).union(&unconfirmed.select_sides(sides));
         self.guesses = Arc::new(entries.map_lists(|holders| {
-            Some(holders.select_sides(sides))
+            Some(holders.select_sides(sides).remove_ranks(&self.absent_ranks))
                 .filter(|holders| holders.is_shared() && holders.lists_rank(rank))
         }));
-        self.registered = Some(confirmed);
+        (self.registered, self.registry_location) = (confirmed, registry_location);
         self
     }
 

@@ -45,7 +45,7 @@ pub use keys::{KeyCode, NULL_CODE, compute_codes, compute_text_code, compute_val
 pub use known_keys::{KeyLayer, KnownKeys};
 pub use memory::IndexMemory;
 pub use nearby::search_nearby;
-pub use rank_keys::RankKeys;
+pub use rank_keys::{RankKeys, RegistryLocation};
 pub use sides::{MAX_SIDE_COUNT, Side, Sides};
 pub use summary::{IndexSummary, WidespreadKeys};
 pub use synchronize::{PendingLimit, Synchronization, synchronize_keys};

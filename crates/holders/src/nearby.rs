@@ -95,10 +95,7 @@ impl Search {
     /// Returns those of the keys of `entries` that this rank holds, with the holders that it knows of.
     fn list_own_entries(&self, entries: &HolderMap) -> HolderMap {
         let held_keys = self.keys.find_held(&entries.to_key_set(self.sides));
-        let find_entry = |(code, _)| {
-            let holders = self.keys.guesses.get(code).or_else(|| self.keys.holders.get(code))?;
-            Some((code, holders.select_sides(self.sides)))
-        };
+        let find_entry = |(code, _)| Some((code, self.keys.find_entry(code, self.sides)?));
         HolderMap::from_keys(self.rank, &held_keys)
             .merge(&held_keys.iter().filter_map(find_entry).collect())
     }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, NodeSet, Result};
 
 use crate::directory_changes::{DirectoryChanges, DirectoryState};
 use crate::guesses::hash_entry;
 use crate::report::{Patch, Report};
 use crate::{
-    HolderMap, Holders, IndexMemory, KeyDirectory, KeySet, KnownKeys, PendingLimit, Sides,
+    HolderMap, Holders, IndexMemory, KeyCode, KeyDirectory, KeySet, KnownKeys, PendingLimit, Sides,
 };
 
 /// A rank's part of an index at one snapshot. The default is that of a rank without fragments.
@@ -29,19 +29,38 @@ pub struct RankKeys {
     pub published: KnownKeys,
     /// How many of the rank's calls to the root's registry have their keys in `known` already.
     pub folded_call_count: usize,
-    /// The rank's confirmed keys, if it relies on the registry of the root's directory.
-    pub registered: Option<KnownKeys>,
+    /// The rank's confirmed registrations.
+    pub registered: KnownKeys,
+    pub registry_location: RegistryLocation,
+    /// Ranks that take no part with their keys. They are left out of the entries of new keys.
+    pub absent_ranks: NodeSet,
     /// The entries that the rank presumes for pending and registered keys, on the synchronized sides.
     pub guesses: Arc<HolderMap>,
     /// Used on the root.
     pub directory: Option<Arc<KeyDirectory>>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum RegistryLocation {
+    /// The rank has no registrations.
+    #[default]
+    None,
+    Root,
+    /// The root is sent the registered keys too. It needs them if any key is pending.
+    Elsewhere,
+}
+
 impl RankKeys {
     /// Returns those of `keys` that the rank holds, each with the sides on which it does.
     pub fn find_held(&self, keys: &KeySet) -> KeySet {
-        let sets = self.registered.iter().chain([&self.known]);
+        let sets = [&self.registered, &self.known].into_iter();
         sets.fold(keys.intersection(&self.pending), |held, set| held.union(&set.find_known(keys)))
+    }
+
+    /// Returns the holders on `sides` that the rank presumes, without the absent ones.
+    pub(crate) fn find_entry(&self, code: KeyCode, sides: Sides) -> Option<Holders> {
+        let holders = self.guesses.get(code).or_else(|| self.holders.get(code))?;
+        Some(holders.select_sides(sides).remove_ranks(&self.absent_ranks))
     }
 
     /// Makes the keys of `calls` known. The root finds them in its registry, so they are not sent.
@@ -59,15 +78,22 @@ impl RankKeys {
         KeySet::from_sorted(codes.map(|(code, _)| (code, Sides::default())))
     }
 
-    pub(crate) fn report_changes(&self, rank: NodeId, limit: PendingLimit) -> Report {
+    pub(crate) fn report_changes(&self, rank: NodeId, sides: Sides, limit: PendingLimit) -> Report {
         if self.pending.len() > limit.key_count {
             return Report { is_oversize: true, ..Report::default() };
         }
         let deleted_keys = self.find_mapped(&self.deleted);
+        let mut keys = self.pending.union(&deleted_keys);
+        if self.registry_location == RegistryLocation::Elsewhere {
+            let registered =
+                KeySet::from_sorted(self.registered.iterate_keys()).select_sides(sides);
+            keys = keys.union(&registered).union(&self.find_held(&self.guesses.to_key_set(sides)));
+        }
         Report {
-            entries: HolderMap::from_keys(rank, &self.pending.union(&deleted_keys)),
+            entries: HolderMap::from_keys(rank, &keys),
+            has_pending_keys: !self.pending.is_empty(),
             checksum: self.compute_guess_checksum(rank),
-            needs_registry: self.registered.is_some(),
+            needs_registry: self.registry_location == RegistryLocation::Root,
             directory_changes: Vec::from_iter(DirectoryChanges::new(rank, self)),
             has_deleted_keys: !deleted_keys.is_empty(),
             reset_ranks: self.is_reset.then_some(rank).into_iter().collect(),
@@ -78,9 +104,10 @@ impl RankKeys {
     pub(crate) fn report_holdings(&self, rank: NodeId, codes: &KeySet, sides: Sides) -> Report {
         let known_keys = self.known.find_known(codes);
         let (mut checksum, mut widespread_entries) = (0u64, Vec::new());
-        for (code, _) in known_keys.union(&self.pending).iter() {
-            let entry = self.holders.get(code).map(|holders| holders.select_sides(sides));
-            let Some(holders) = entry.filter(Holders::is_shared) else { continue };
+        for (code, _) in self.find_held(codes).iter() {
+            let Some(holders) = self.find_entry(code, sides).filter(Holders::is_shared) else {
+                continue;
+            };
             checksum = checksum.wrapping_add(hash_entry(code, &holders));
             // Only a new epoch counts the holders again, so that queries need no patch for that.
             if let Holders::Widespread { sides: key_sides, .. } = holders
@@ -102,8 +129,10 @@ impl RankKeys {
         patch: &Patch,
     ) -> Arc<HolderMap> {
         let held_keys = HolderMap::from_keys(rank, &self.find_held(codes));
+        let replaced_keys =
+            self.find_mapped(codes).union(&self.guesses.to_key_set(Sides::default()));
         // The registry may list this rank for a key that it gained after its snapshot.
-        let changes = HolderMap::from_keys(rank, &self.find_mapped(codes))
+        let changes = HolderMap::from_keys(rank, &replaced_keys)
             .append_changes(&patch.entries.select_rank(rank))
             .append_changes(&patch.select_keys(&held_keys).entries);
         let mut holders = self.holders.clone();

@@ -19,6 +19,7 @@ pub(crate) struct Report {
     pub checksum: u64,
     pub needs_registry: bool,
     pub directory_changes: Vec<DirectoryChanges>,
+    pub has_pending_keys: bool,
     pub has_deleted_keys: bool,
     pub is_oversize: bool,
 }
@@ -51,6 +52,7 @@ impl Report {
         self.checksum = self.checksum.wrapping_add(other.checksum);
         self.needs_registry |= other.needs_registry;
         self.directory_changes.extend_from_slice(&other.directory_changes);
+        self.has_pending_keys |= other.has_pending_keys;
         self.has_deleted_keys |= other.has_deleted_keys;
         self.is_oversize |= other.is_oversize;
     }
@@ -61,12 +63,14 @@ impl Report {
         sides: Sides,
         root_keys: &RankKeys,
     ) -> (Announcement, Option<HolderMap>) {
-        let is_unchanged = self.entries.is_empty()
+        let is_unchanged = !(self.has_pending_keys || self.has_deleted_keys)
             && self.reset_ranks.is_empty()
             && self.directory_changes.is_empty()
             && self.checksum == 0;
         let consult_directory = |directory| match root_keys.directory_state {
-            DirectoryState::Missing => Some((self.check_guesses(directory, sides)?, None)),
+            DirectoryState::Missing => {
+                Some((self.check_guesses(directory, sides, &root_keys.absent_ranks)?, None))
+            }
             _ => self.announce_shared_keys(directory),
         };
         let announcement = if self.is_oversize {
@@ -108,7 +112,12 @@ impl Report {
         ))
     }
 
-    fn check_guesses(&self, directory: &KeyDirectory, sides: Sides) -> Option<Announcement> {
+    fn check_guesses(
+        &self,
+        directory: &KeyDirectory,
+        sides: Sides,
+        absent_ranks: &NodeSet,
+    ) -> Option<Announcement> {
         let registered = match self.needs_registry {
             _ if self.has_deleted_keys => return None,
             true => directory.get_registered_entries()?,
@@ -117,7 +126,8 @@ impl Report {
         let codes = self.entries.get_codes();
         let known = registered.find_holders(codes, directory.find_holders(codes)?);
         let known = known.select_sides(sides);
-        let entries = known.remove_ranks(&self.reset_ranks).merge(&self.entries);
+        let void_ranks = self.reset_ranks.union(absent_ranks);
+        let entries = known.remove_ranks(&void_ranks).merge(&self.entries);
         // If the key has only now become widespread on a side, its earlier holders need a patch.
         let count_guesses = |code, holders: &Holders| match holders.get_widespread_sides() {
             sides if !sides.is_empty() && known.get(code)?.get_widespread_sides() != sides => None,
@@ -127,7 +137,7 @@ impl Report {
         if patch.is_needed && self.needs_registry {
             // The checksum does not tell which guess was wrong.
             let registered =
-                registered.select_shared().select_sides(sides).remove_ranks(&self.reset_ranks);
+                registered.select_shared().select_sides(sides).remove_ranks(&void_ranks);
             patch.entries = registered.apply_changes(&patch.entries);
         }
         Some(Announcement::Resolved(

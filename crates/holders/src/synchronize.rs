@@ -170,7 +170,8 @@ async fn announce_changes(
     let rank = communicator.rank();
     let own_count = keys.pending.len() + keys.deleted.len() + keys.guesses.len();
     let own_keys = keys.clone();
-    let report = compute_keys(own_count, move || Ok(own_keys.report_changes(rank, limit))).await?;
+    let report =
+        compute_keys(own_count, move || Ok(own_keys.report_changes(rank, sides, limit))).await?;
     let (mut report, child_reports) =
         merge_reports(communicator, tree, report, Some(limit)).await?;
     let mut decision = None;

@@ -11,7 +11,7 @@ use cutwise_collective::{Communicator, Mailbox};
 use cutwise_operators::{LocalContext, Relation};
 use cutwise_runtime::catch_panic;
 use cutwise_topology::Tree;
-use cutwise_types::{NodeId, SqlState};
+use cutwise_types::{NodeId, NodeSet, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -33,6 +33,8 @@ pub struct Rank {
     pub node: Arc<JobNode>,
     pub catalog: Arc<CatalogSnapshot>,
     pub control_tree: Tree,
+    /// The ranks that pin their fragments. The other members of the tree only relay.
+    pub homes: NodeSet,
     /// Has the pinned tables.
     pub local: LocalContext,
     /// False on a relay, and if the snapshot includes uncommitted writes. Then nothing that is
@@ -217,6 +219,7 @@ impl RankTask {
             node: node.clone(),
             catalog,
             control_tree,
+            homes: header.homes.clone(),
             local,
             is_snapshot_committed: false,
             events,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cutwise_collective::Communicator;
 use cutwise_holders::{
-    HolderMap, PendingLimit, RankKeys, Synchronization, WidespreadKeys, compute_keys,
-    search_nearby, synchronize_keys,
+    HolderMap, PendingLimit, RankKeys, RegistryLocation, Synchronization, WidespreadKeys,
+    compute_keys, search_nearby, synchronize_keys,
 };
 use cutwise_job::{JobResult, Rank, Stale};
 use cutwise_topology::Tree;
@@ -64,6 +64,7 @@ impl IndexUse<'_> {
             keys.pending =
                 compute_keys(pending.len() / 8, move || Ok(pending.without_null())).await?;
         }
+        keys.absent_ranks = self.rank.catalog.topology.list_nodes().difference(&self.rank.homes);
         keys.directory = self.metadata.directories.find_directory(subject, self.index.version);
         let guessed_keys =
             self.guess_holders(&channel, tree, epoch.as_deref(), keys.clone()).await?;
@@ -95,8 +96,8 @@ impl IndexUse<'_> {
         // Exchanges skip the tree for a kind of widespread key that the epoch lacks.
         view.is_patched = outcome.is_patched || view.widespread_keys != self.index.widespread_keys;
         // The next epoch would have as many keys on their way to its registry.
-        let has_many_keys =
-            outcome.pending_count > REFRESH_PENDING_COUNT && guessed_keys.registered.is_none();
+        let has_many_keys = outcome.pending_count > REFRESH_PENDING_COUNT
+            && guessed_keys.registry_location != RegistryLocation::Root;
         let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
@@ -117,13 +118,12 @@ impl IndexUse<'_> {
     ) -> Result<RankKeys> {
         let (rank, sides, topology) =
             (self.rank.id(), self.index.sides, &self.rank.catalog.topology);
-        // The checksum of a registered key needs all of its holders.
-        if let Some(registrations) =
-            epoch.and_then(|epoch| epoch.registration.find_registrations(tree.root))
-            && tree.list_members().len() == topology.get_node_count()
+        if let Some((registrations, location)) =
+            epoch.and_then(|epoch| epoch.registration.get_registrations(tree.root))
         {
             let key_count = (keys.pending.len() + registrations.entries.len()) / 4;
-            let add_registrations = move || Ok(keys.with_registrations(rank, registrations, sides));
+            let add_registrations =
+                move || Ok(keys.with_registrations(rank, registrations, location, sides));
             keys = compute_keys(key_count, add_registrations).await?;
         }
         if let hop_count @ 1.. = self.index.search_hop_count {
@@ -142,7 +142,7 @@ impl IndexUse<'_> {
         keys: &RankKeys,
     ) -> JobResult<Synchronization> {
         let mut limit = self.get_limit();
-        if keys.registered.is_some() {
+        if keys.registry_location == RegistryLocation::Root {
             limit.byte_count = limit.byte_count.saturating_mul(DIRECTORY_BYTES_RATIO);
         }
         match synchronize_keys(&channel, tree, keys, self.index.sides, limit).await? {

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_holders::{EncodedKeys, HolderMap, KeySet, Registrations, Sides, compute_keys};
+use cutwise_holders::{
+    EncodedKeys, HolderMap, KeySet, Registrations, RegistryLocation, Sides, compute_keys,
+};
 use cutwise_segment::{Part, PartRows, TableSnapshot};
 use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
 use futures::future::join_all;
@@ -62,11 +64,14 @@ pub(crate) struct EarlierCalls {
 }
 
 impl RegistrationState {
-    /// Returns `None` unless the registry is on `root`.
-    pub fn find_registrations(&self, root: NodeId) -> Option<Registrations> {
-        let session = self.session.lock();
-        let session = session.as_ref().filter(|session| session.registry_node == root)?;
-        Some(session.registrations.clone())
+    pub fn get_registrations(&self, root: NodeId) -> Option<(Registrations, RegistryLocation)> {
+        self.update_session(|session| {
+            let location = match session.registry_node == root {
+                true => RegistryLocation::Root,
+                false => RegistryLocation::Elsewhere,
+            };
+            (session.registrations.clone(), location)
+        })
     }
 
     /// Returns the keys of each call that a registry on `root` has answered.

@@ -132,18 +132,27 @@ async fn new_shared_key_costs_a_further_round_trip_only_if_its_holders_are_dista
     assert!(extra_round_trips[2] < 0.5 && extra_round_trips[5] < 1.5, "{extra_round_trips:?}");
 }
 
+/// In the first case the holders are distant. In the second, not all nodes take part.
 #[tokio::test(start_paused = true)]
-async fn key_from_a_distant_node_needs_no_second_run_once_it_is_registered() {
-    let cluster = start_ring(20).await;
-    let mut round_counts = Vec::new();
-    // The first key makes an epoch that has a registry.
-    for (count, milliseconds) in (1u32..).zip([15_000, 300, 300, 300]) {
-        let insert = format!("INSERT INTO readings VALUES ({count} * {count} * 7919, 0, 0)");
-        cluster.run_sql(NodeId(10), &insert).await.unwrap();
-        sleep(Duration::from_millis(milliseconds)).await;
-        round_counts.push(check_query(&cluster, JOIN, 48_000 + count).await.measurements.rounds);
+async fn registered_key_costs_no_further_rounds() {
+    let homes = "('s008', 's009', 's010', 's011', 's012', 's013')";
+    let regional_join =
+        format!("{JOIN} WHERE readings.cutwise_node IN {homes} AND meters.cutwise_node IN {homes}");
+    for (query, row_count, writer) in [(JOIN, 48_000, 0), (&regional_join, 14_400, 11)] {
+        let (cluster, mut round_counts) = (start_ring(20).await, Vec::new());
+        // The first key makes an epoch that has a registry.
+        for (count, milliseconds) in (1u32..).zip([15_000, 400, 400, 400]) {
+            let key = (12_000 + u64::from(count)).pow(2) * 7919 % 2_147_483_647;
+            let insert = format!("INSERT INTO readings VALUES ({key}, 0, 0)");
+            cluster.run_sql(NodeId(writer), &insert).await.unwrap();
+            sleep(Duration::from_millis(milliseconds)).await;
+            let record = check_query(&cluster, query, row_count + count).await;
+            round_counts.push(record.measurements.rounds);
+            assert!(is_prepared(record), "{query}");
+        }
+        let is_constant = round_counts.iter().all(|&count| count < round_counts[0] + 1.0);
+        assert!(is_constant, "{query}: {round_counts:?}");
     }
-    assert!(round_counts.iter().all(|&count| count < round_counts[0] + 1.0), "{round_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! Interleaves the steps of registrations with the snapshots of a query or of a refresh.
 
-use cutwise_holders::{DirectoryState, Registrations};
+use cutwise_holders::{DirectoryState, Registrations, RegistryLocation};
 use cutwise_types::NodeSet;
 
 use super::*;
@@ -87,19 +87,33 @@ fn list_held_keys(keys: &RankKeys) -> KeySet {
 
 /// Asserts that each holder of a key has one entry, which lists it, and which every listed rank has.
 async fn check_query(seed: u64, has_races: bool) -> Synchronization {
-    let (tree, snapshots) = run_registrations(seed, has_races).await;
+    let (tree, mut snapshots) = run_registrations(seed, has_races).await;
+    // A restart loses the registrations, and the writes that had not committed.
+    for state in snapshots.iter_mut().step_by(4).filter(|_| has_races && seed.is_multiple_of(5)) {
+        (state.keys.pending, state.registrations) = Default::default();
+    }
     let (sides, mut guesses) = ([Side(0), Side(2)], Vec::new());
+    let location = if seed % 4 < 2 { RegistryLocation::Root } else { RegistryLocation::Elsewhere };
+    let absent_ranks: NodeSet =
+        (1..RANK_COUNT).filter(|rank| rank % 3 < seed as u16 % 3).map(NodeId).collect();
     let side_set = Sides::from(sides[0]) | sides[1].into();
     for (rank, RankState { mut keys, registrations, .. }) in (0..).zip(snapshots.clone()) {
         let codes = keys.pending.iter().map(|key| key.0).collect();
         keys.pending = keys.pending.difference(&KeySet::from_codes(Side(1), codes));
-        let keys = keys.with_registrations(NodeId(rank), registrations, side_set);
+        keys.directory = keys.directory.filter(|_| seed % 4 != 3);
+        keys.absent_ranks = absent_ranks.clone();
+        let keys = match absent_ranks.contains(NodeId(rank)) {
+            true => RankKeys::default(),
+            false => keys.with_registrations(NodeId(rank), registrations, location, side_set),
+        };
         guesses.push(keys.apply_guesses().await.unwrap());
     }
     let outcomes = synchronize_ranks(&tree, &guesses, side_set, usize::MAX).await;
     let mut outcomes: Vec<_> = outcomes.into_iter().map(Option::unwrap).collect();
     let mut holdings: BTreeMap<KeyCode, Vec<(NodeId, usize)>> = BTreeMap::new();
-    for (rank, snapshot) in (0..).map(NodeId).zip(&snapshots) {
+    for (rank, snapshot) in
+        (0..).map(NodeId).zip(&snapshots).filter(|(rank, _)| !absent_ranks.contains(*rank))
+    {
         for (code, held_sides) in list_held_keys(&snapshot.keys).iter() {
             let indexes = (0..2).filter(|&index| held_sides.contains(sides[index]));
             indexes.for_each(|index| holdings.entry(code).or_default().push((rank, index)));
@@ -110,7 +124,11 @@ async fn check_query(seed: u64, has_races: bool) -> Synchronization {
         let get_entry = |rank: NodeId| {
             let entry = outcomes[rank.index()].holders.get(code)?;
             let lists = sides.map(|side| {
-                (!entry.is_widespread_on(side)).then(|| Vec::from_iter(entry.iterate_side(side)))
+                (!entry.is_widespread_on(side)).then(|| {
+                    Vec::from_iter(
+                        entry.iterate_side(side).filter(|&rank| !absent_ranks.contains(rank)),
+                    )
+                })
             });
             let is_private = |list: &Option<Vec<_>>| {
                 list.as_ref().is_some_and(|list| list.iter().all(|&other| other == rank))
