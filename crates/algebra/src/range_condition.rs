@@ -2,6 +2,8 @@
 
 use cutwise_expression::{ColumnId, Expr, Function};
 
+use crate::{AggregateCall, AggregateFunction};
+
 /// An inequality between `value`, over one input of a join, and `bound`, over the other.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RangeCondition<'a> {
@@ -60,6 +62,16 @@ let is_range = matches!(function, Less | LessOrEqual | Greater | GreaterOrEqual)
                 accepts_null: false, accepts_null_bound: false,
             })
         })
+    }
+
+    /// Returns the aggregate of `value` that is within the bound exactly if some value is.
+    pub fn find_extremum(&self) -> Option<AggregateCall> {
+        let data_type = self.value.get_type();
+        let is_ordered = data_type.is_number() || data_type.is_datetime() || data_type.is_text();
+        let function =
+            if self.is_upper_bound { AggregateFunction::Min } else { AggregateFunction::Max };
+        (is_ordered && self.rejects_nulls() && !self.value.can_fail())
+            .then(|| AggregateCall::new(function, vec![self.value.clone()], data_type.clone()))
     }
 
     pub fn rejects_nulls(&self) -> bool {

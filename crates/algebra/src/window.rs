@@ -69,6 +69,16 @@ pub struct WindowCall {
 }
 
 impl WindowCall {
+    /// A call of `row_number`, `rank` or `dense_rank`.
+    pub fn rank_rows(function: WindowFunction) -> Self {
+        let frame = WindowFrame {
+            unit: FrameUnit::Range,
+            start: FrameBound::Unbounded,
+            end: FrameBound::CurrentRow,
+        };
+        Self { function, arguments: Vec::new(), frame, data_type: DataType::BigInt }
+    }
+
     /// Whether the result depends on which rows tie on the window's `order_by`.
     pub fn reads_peers(&self) -> bool {
         use WindowFunction::*;

@@ -19,6 +19,7 @@ use crate::search::exchange_cache::Receivers;
 use crate::strategies::directory::partition_by_directory;
 use crate::strategies::holder_exchange::{list_key_subsets, send_to_owners};
 use crate::strategies::partitioning::Partitioner;
+use crate::strategies::union::partition_union;
 
 /// The headers of one individually routed message.
 pub const MESSAGE_OVERHEAD_BYTES: f64 = 40.0;
@@ -287,6 +288,7 @@ impl Planner<'_> {
                 list_key_subsets(keys)
                     .filter_map(|keys| partition_by_directory(self, input, keys, true)),
             );
+            candidates.extend(keys.iter().filter_map(|key| partition_union(self, input, key)));
             let receivers = self.choose_shuffle_receivers(&input.nodes);
             let key_count: f64 =
                 keys.iter().map(|key| input.profile.estimate_expr(key).distinct_count).product();

@@ -7,7 +7,7 @@
 use cutwise_algebra::{Plan, RangeCondition, SortKey, Window, WindowCall, WindowFunction};
 use cutwise_expression::Expr;
 
-use crate::plan_factory::{PlanFactory, create_ranking_call};
+use crate::plan_factory::PlanFactory;
 
 /// Returns `input` with one more column, and a predicate that completes `condition` so that it selects
 /// the `row_count` nearest rows of each partition.
@@ -24,7 +24,7 @@ pub fn select_nearest_rows(
     let call = WindowCall {
         arguments: vec![value.clone(), Expr::bigint(row_count)],
         data_type: nearer_value.data_type.clone(),
-        ..create_ranking_call(WindowFunction::Lag)
+        ..WindowCall::rank_rows(WindowFunction::Lag)
     };
     let key = SortKey {
         expr: value.clone(),

@@ -1,8 +1,7 @@
 //! Allocates the ids of one statement, and bounds the growth of its plans by copying.
 
 use cutwise_algebra::{
-    ColumnAllocator, FrameBound, FrameUnit, Plan, RelationId, SortKey, Window, WindowCall,
-    WindowFrame, WindowFunction,
+    ColumnAllocator, Plan, RelationId, SortKey, Window, WindowCall, WindowFunction,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
@@ -98,19 +97,10 @@ impl PlanFactory {
             (offset > 0).then(|| compare_rank(Function::Greater, offset)),
             limit.map(|limit| compare_rank(Function::LessOrEqual, offset.saturating_add(limit))),
         ];
-        let calls = vec![(rank.id, create_ranking_call(function))];
+        let calls = vec![(rank.id, WindowCall::rank_rows(function))];
         let window = Window { input, partition_by, order_by, tie_breakers: Vec::new(), calls };
         apply_filters(Plan::Window(Box::new(window)), bounds.into_iter().flatten().collect())
     }
-}
-
-pub fn create_ranking_call(function: WindowFunction) -> WindowCall {
-    let frame = WindowFrame {
-        unit: FrameUnit::Range,
-        start: FrameBound::Unbounded,
-        end: FrameBound::CurrentRow,
-    };
-    WindowCall { function, arguments: Vec::new(), frame, data_type: DataType::BigInt }
 }
 
 pub struct Ranking {

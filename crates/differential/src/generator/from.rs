@@ -193,6 +193,19 @@ impl QueryGenerator<'_> {
         let mut distinguishable = right_columns.iter().chain(left_columns).collect_vec();
         distinguishable.retain(|column| Family::DISTINGUISHABLE.contains(&column.family));
         match self.choices.draw_index(20) {
+            3..6 if family == Family::Timestamp => {
+                let [first, second] = [(); 2].map(|()| self.draw_comparison());
+                let band = self.choices.draw_item(&[
+                    format!("abs(extract(epoch FROM {left} - {right})) {first} 817200"),
+                    format!("date_part('epoch', {left} - {right}) / 3600 {first} -227"),
+                    format!("{left} {first} {right} + INTERVAL '9 days'"),
+                ]);
+                let day = Family::Date.format_literal(self.choices.draw_index(8));
+                let period = self
+                    .choices
+                    .draw_item(&[format!("{right}::date"), format!("date_trunc('week', {left})")]);
+                format!("{band} AND {period} {second} {day}")
+            }
             6..12 if family == Family::Timestamp => {
                 let (time, start) = self.choices.draw_item(&[(&left, &right), (&right, &left)]);
                 let (lower, upper) =

@@ -45,6 +45,21 @@ const IDIOMS: &[&str] = &[
      ORDER BY r.{time}{direction}, r.b{direction} LIMIT 1)) FROM {rows l} GROUP BY 1",
     "SELECT l.id, (SELECT max(r.{time}) FROM {rows r} WHERE l.{key} = r.a \
      AND r.{time} {comparison} l.b) FROM {rows l}",
+    "SELECT l.id FROM {rows l} WHERE (l.{key}, l.c) NOT IN (SELECT r.a, r.c FROM {rows r} WHERE {filter r})",
+    "SELECT l.id, l.b {comparison} ALL (ARRAY(SELECT r.{time} FROM {rows r} WHERE {link l r})), \
+     (l.a, l.b) {comparison} ANY (SELECT s.{key}, s.b FROM {rows s} WHERE {link l s}) FROM {rows l}",
+    "SELECT l.{key}, l.c FROM {rows l} EXCEPT SELECT r.a, r.c FROM {rows r} \
+     INTERSECT SELECT m.{time}, m.c FROM {rows m}",
+    "SELECT l.id, r.id, m.id FROM {rows l} FULL JOIN {rows r} ON l.{key} = r.a \
+     JOIN {rows m} ON {link r m} WHERE m.{key} IS NOT NULL",
+    "SELECT l.c, max(l.id) FROM {rows l} JOIN {rows r} ON l.{key} = r.a JOIN {rows m} ON {link r m} \
+     WHERE r.{time} {comparison} l.b AND m.id {comparison} l.a GROUP BY 1",
+    "SELECT l.id, first_value(r.c) OVER (PARTITION BY l.{key} ORDER BY r.b{direction}, r.id) \
+     FROM {rows l} LEFT JOIN {rows r} ON {link l r}",
+    "SELECT l.c, {aggregate l} FROM {rows l} LEFT JOIN {rows r} ON l.{key} = r.a \
+     WHERE r.b IS NULL OR {filter r} GROUP BY 1",
+    "SELECT m.c, percentile_cont(0.5) WITHIN GROUP (ORDER BY r.{time}{direction}), count(*), sum(l.b * r.id) \
+     FROM {rows l} JOIN {rows m} ON {link l m} LEFT JOIN {rows r} ON l.{key} = r.a GROUP BY 1",
     "SELECT l.id, (SELECT {aggregate r} FROM {rows r} WHERE {link l r}) FROM {rows l}",
     "SELECT l.id, r.id FROM {rows l} JOIN {rows r} ON l.{key} = r.a AND r.{time} <= l.b \
      WHERE NOT EXISTS (SELECT FROM {rows s} WHERE s.a = r.a AND s.{time} > r.{time} \

@@ -186,6 +186,26 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
             "SELECT count(*) FROM readings u JOIN readings USING (meter, amount)".into(),
         ),
         (
+            "SELECT count(*) FROM (SELECT FROM (SELECT meter, amount FROM readings UNION ALL
+                 SELECT feeder, amount FROM totals WHERE slot < 1000) u
+                 GROUP BY meter, amount HAVING count(*) > 9) g".into(),
+            "SELECT count(*) FROM (SELECT FROM readings GROUP BY meter, amount HAVING count(*) > 9) g".into(),
+        ),
+        (
+            "SELECT max(class) FROM parts JOIN readings ON slot % 50 = class AND amount < parts.part".into(),
+            "SELECT max(class) FROM parts JOIN (SELECT slot % 50 AS class, min(amount) AS least FROM readings
+             GROUP BY 1) r USING (class) WHERE least < part".into(),
+        ),
+        (
+            "SELECT sum(first) FROM (SELECT first_value(amount) OVER (PARTITION BY slot % 5 ORDER BY amount) AS first
+             FROM readings) r".into(),
+            "SELECT sum(first) FROM (SELECT min(amount) OVER (PARTITION BY slot % 5) AS first FROM readings) r".into(),
+        ),
+        (
+            format!("SELECT count(*) FROM (SELECT meter, amount FROM {even} a INTERSECT SELECT meter, amount FROM {odd} b) r"),
+            format!("SELECT count(*) FROM (SELECT DISTINCT meter, amount FROM {even} a JOIN {odd} b USING (meter, amount)) r"),
+        ),
+        (
             format!("WITH sums AS ({sums}) {outliers}"),
             format!("WITH sums AS MATERIALIZED ({sums}) {outliers}"),
         ),

@@ -5,7 +5,7 @@ use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, combine_hashes};
 
 use crate::candidate::compute_hash;
-use crate::estimation::profile::{ColumnEstimate, ColumnProfile, Origin, Profile, UNIQUE_RATIO};
+use crate::estimation::profile::{ColumnProfile, Profile, UNIQUE_RATIO};
 
 /// Several keys may be correlated, so grouping by them is assumed to leave at most this share of the
 /// rows. That is enough to aggregate before rows cross a link, and too little to do so elsewhere.
@@ -115,28 +115,5 @@ impl Profile {
             }
             _ => argument_bytes,
         }
-    }
-
-    /// Describes the union of `inputs` on `node_count` nodes.
-    pub fn union(inputs: &[&Self], fields: &[Field], node_count: f64) -> Self {
-        let mut profile = Self::guess(fields, inputs.iter().map(|input| input.row_count).sum());
-        profile.known_row_count = inputs.iter().map(|input| input.known_row_count).sum();
-        profile.node_count =
-            inputs.iter().map(|input| input.node_count).sum::<f64>().clamp(1.0, node_count);
-        let largest_rows =
-            inputs.iter().map(|input| input.get_largest_row_count()).fold(1.0, f64::max);
-        profile.largest_share = (largest_rows / profile.row_count).max(1.0 / profile.node_count);
-        for (index, column) in profile.columns.iter_mut().enumerate() {
-            let estimates = inputs.iter().map(|input| input.columns[index].estimate);
-            let largest = estimates
-                .max_by(|left, right| left.distinct_count.total_cmp(&right.distinct_count));
-            column.estimate =
-                ColumnEstimate { is_nearly_unique: false, ..largest.unwrap_or(column.estimate) };
-            if inputs.iter().all(|input| input.columns[index].origin == Origin::NodeName) {
-                column.origin = Origin::NodeName;
-            }
-        }
-        profile.limit_distinct_counts();
-        profile
     }
 }

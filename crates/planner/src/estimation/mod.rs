@@ -14,6 +14,7 @@ pub mod scan_profile;
 pub mod selectivity;
 pub mod tuple_count;
 pub mod unary_operators;
+pub mod union_profile;
 
 use std::collections::BTreeMap;
 

@@ -59,8 +59,14 @@ impl Profile {
         if let Some(offset) = find_offset(function, arguments) {
             estimate.range = inputs[0].range.map(|(low, high)| (low + offset, high + offset));
         }
-        estimate.remote_share =
-            inputs.iter().filter_map(|input| input.remote_share).reduce(f32::min);
+        // Each instant may be on one node although each day is on all.
+        let merges_times =
+            limit < f64::MAX && arguments.iter().any(|argument| argument.get_type().is_datetime());
+        estimate.remote_share = inputs
+            .iter()
+            .filter_map(|input| input.remote_share)
+            .reduce(f32::min)
+            .filter(|_| !merges_times);
         // Truncation to a unit that is as fine as the values merges none of them.
         estimate.is_nearly_unique = limit < f64::MAX
             && inputs.iter().any(|input| {

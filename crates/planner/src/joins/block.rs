@@ -11,6 +11,7 @@ use cutwise_algebra::{
 };
 use cutwise_expression::{
     ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, TextFunction, ZonedFunction,
+    fold_constants,
 };
 use cutwise_types::{DataType, Error, Result, SqlState};
 
@@ -29,7 +30,7 @@ pub struct Block<'a> {
     /// The output columns of the flattened plan, as expressions over the atoms' columns.
     scope: Scope,
     /// Whether the consumer ignores duplicate rows.
-    ignores_duplicates: bool,
+    pub ignores_duplicates: bool,
     column_atoms: BTreeMap<ColumnId, usize>,
 }
 
@@ -140,8 +141,10 @@ impl<'a> Block<'a> {
         block.separate_repeated_atoms();
         for predicate in predicates.filters.into_iter().flat_map(Expr::split_conjuncts) {
             let atoms = block.find_required_atoms(&predicate);
-            let predicate =
-                if atoms.len() > 1 { block.localize_expr(predicate) } else { predicate };
+            let predicate = match atoms.get_only_atom() {
+                Some(atom) => block.localize_outer_filter(atom, &predicate).unwrap_or(predicate),
+                None => block.localize_expr(predicate),
+            };
             block.conditions.push(Condition { predicate, atoms });
         }
         Ok(block)
@@ -210,6 +213,23 @@ impl<'a> Block<'a> {
             _ => self.localize_expr(argument.clone()),
         });
         Expr::call(function, localized.collect(), data_type)
+    }
+
+    /// If `atom` is the right input of a left join, evaluates `predicate` below that join, so that
+    /// a Boolean travels instead of its arguments.
+    fn localize_outer_filter(&mut self, atom: usize, predicate: &Expr) -> Option<Expr> {
+        self.atoms[atom]
+            .dependency
+            .as_ref()
+            .filter(|dependency| dependency.join.kind == JoinKind::Left)?;
+        let unmatched_value = predicate.clone().transform(&mut |expr| match expr {
+            Expr::Column(field) => Expr::null(field.data_type),
+            _ => expr,
+        });
+        let coalesce = |value, default| Expr::predicate(Function::Coalesce, vec![value, default]);
+        let unmatched_value = fold_constants(unmatched_value).ok()?;
+        let is_true = self.compute_in_atom(atom, coalesce(predicate.clone(), Expr::boolean(false)));
+        Some(coalesce(is_true.to_expr(), unmatched_value))
     }
 
     pub fn list_atoms(&self, fields: &[Field]) -> AtomSet {

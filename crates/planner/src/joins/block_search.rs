@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use cutwise_algebra::{AggregateCall, Join, JoinKey, JoinKind, Plan, pass_fields};
+use cutwise_algebra::{AggregateCall, Join, JoinKey, JoinKind, Plan, RangeCondition, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
 use itertools::{Itertools, izip};
@@ -26,6 +26,7 @@ use crate::output::explain::{BlockDescription, BlockTrace, JoinTrace};
 use crate::planner::Planner;
 use crate::sharing::join_input_costs;
 use crate::strategies::join_placement::{create_join, join_at_left, join_elsewhere, swap_sides};
+use crate::strategies::key_filter::MAX_MATCHED_SHARE;
 use crate::strategies::outer_join::relocate_rows;
 use crate::strategies::prefix_join::plan_prefix_join;
 
@@ -314,7 +315,12 @@ impl<'a> BlockSearch<'a> {
             let predicate = Expr::join_conjuncts(self.list_new_conditions(atoms, &[]));
             let select_rows = |input: &Rc<Candidate>| {
                 let projected = planner.apply_project(input, atom.columns.clone());
-                self.select_columns(&planner.apply_filter(&projected, predicate.clone()), &needed)
+                let conjuncts =
+                    self.list_null_tests(&projected).into_iter().chain([predicate.clone()]);
+                self.select_columns(
+                    &planner.apply_filter(&projected, Expr::join_conjuncts(conjuncts)),
+                    &needed,
+                )
             };
             planner.distribute_plan(plan)?.iter().map(select_rows).collect()
         };
@@ -333,6 +339,15 @@ impl<'a> BlockSearch<'a> {
             rows[0] = planner.share_rows(&rows[0]);
         }
         Ok(rows)
+    }
+
+    /// Lists tests for the join keys that are NULL in many of an atom's `rows`.
+    fn list_null_tests(&self, rows: &Candidate) -> Vec<Expr> {
+        (self.block.variables.iter().flatten())
+            .filter_map(|field| rows.profile.find_column(field.id))
+            .filter(|column| 1.0 - column.estimate.null_fraction <= MAX_MATCHED_SHARE)
+            .map(|column| Expr::predicate(Function::IsNotNull, vec![column.field.to_expr()]))
+            .collect()
     }
 
     fn build_atom_products(&self, atom: AtomSet) -> Vec<Product> {
@@ -588,6 +603,7 @@ impl<'a> BlockSearch<'a> {
             self.rename_partition_keys(&mut sub_plan.candidate, atoms);
             let mut keys = sub_plan.candidate.profile.list_fields();
             keys.retain(|field| needed.contains(&field.id));
+            let extremum = self.extract_extremum(&sub_plan, atoms, &mut keys);
             let should_aggregate = self.decide_aggregation(&sub_plan, atoms, &keys);
             if should_aggregate != Some(true) {
                 let columns = needed
@@ -599,10 +615,39 @@ impl<'a> BlockSearch<'a> {
                 results.push(SubPlan { candidate, ..sub_plan.clone() });
             }
             if should_aggregate != Some(false) {
-                results.push(self.aggregate_sub_plan(sub_plan, atoms, keys));
+                results.push(self.aggregate_sub_plan(sub_plan, atoms, keys, extremum));
             }
         }
         self.prune_sub_plans(results)
+    }
+
+    /// If only the existence of a match in `sub_plan` matters, removes one of `keys` that a single
+    /// inequality reads, and returns the minimum or maximum that replaces it.
+    fn extract_extremum(
+        &self,
+        sub_plan: &SubPlan,
+        atoms: AtomSet,
+        keys: &mut Vec<Field>,
+    ) -> Option<(ColumnId, AggregateCall)> {
+        let block = &self.block;
+        if !block.ignores_duplicates || list_product_columns(&sub_plan.products).next().is_some() {
+            return None;
+        }
+        let mut conditions =
+            block.conditions.iter().filter(|condition| !self.covers(atoms, condition.atoms));
+        conditions.find_map(|condition| {
+            let is_own = |id| atoms.contains(block.get_atom(id));
+            let range = RangeCondition::match_conjunct(&condition.predicate, &is_own)?;
+            let (id, call) = (range.value.as_column()?, range.find_extremum()?);
+            let (pending_keys, values) = self.list_pending_exprs(atoms);
+            let readers = pending_keys
+                .into_iter()
+                .chain(values)
+                .filter(|expr| expr.get_columns().contains(&id));
+            let is_joined = block.variables.iter().flatten().any(|field| field.id == id);
+            let index = keys.iter().position(|key| key.id == id)?;
+            (readers.count() == 1 && !is_joined).then(|| (keys.remove(index).id, call))
+        })
     }
 
     /// Replaces each partition key by the column as which its variable travels.
@@ -664,11 +709,18 @@ impl<'a> BlockSearch<'a> {
         (is_small && (reduces_rows || !planner.has_search_budget())).then_some(true)
     }
 
-    fn aggregate_sub_plan(&self, sub_plan: SubPlan, atoms: AtomSet, keys: Vec<Field>) -> SubPlan {
+    fn aggregate_sub_plan(
+        &self,
+        sub_plan: SubPlan,
+        atoms: AtomSet,
+        keys: Vec<Field>,
+        extremum: Option<(ColumnId, AggregateCall)>,
+    ) -> SubPlan {
         let mut call_list = CallList::new(self.planner);
         let products = Rc::new(self.sum_products(&sub_plan, atoms, &mut call_list));
         // Without keys, a node with no input rows would still output one.
         let row_count = keys.is_empty().then(|| call_list.add_call(AggregateCall::count_rows()));
+        call_list.calls.extend(extremum);
         let mut candidate = self.planner.aggregate_partially(
             &sub_plan.candidate,
             self.build_group_keys(pass_fields(keys), atoms),

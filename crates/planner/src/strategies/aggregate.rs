@@ -10,9 +10,11 @@ use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::joins::block::is_join_tree;
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
 use crate::joins::filter_passes::has_limit;
 use crate::joins::measure::coalesce_count;
+use crate::output::simplify::build_merge;
 use crate::planner::Planner;
 use crate::strategies::duplicates::aggregate_weighted_rows;
 use crate::strategies::group_join::defer_unmatched_groups;
@@ -182,33 +184,78 @@ fn plan_holistic_calls(
     if !holistic.iter().all(|(_, call)| takes_multiplicity(call)) {
         return Ok(candidates);
     }
-    // A histogram of nearly unique values only adds work where no row has to move.
     let input = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
     let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect_vec();
+    // A histogram of nearly unique values only adds work where no row has to move.
     if input.is_partitioned_by(&keys) && !keys.is_empty() {
         let operator =
             Plan::default().aggregate(aggregate.group_by.clone(), aggregate.calls.clone());
         candidates.push(planner.apply_operator(operator, &input));
     }
-    if let Some((rows, clamped)) =
-        narrow_percentiles(planner, &input, &keys, value, holistic.iter().map(|(_, call)| call))
+    let calls = || holistic.iter().map(|(_, call)| call);
+    if let Some((rows, clamped)) = narrow_percentiles(planner, &input, &keys, value, None, calls())
     {
         let stages = build_stages(&clamped.to_expr());
-        let candidate = planner.aggregate_partially(&rows, stages.inner_keys, stages.inner_calls);
+        let candidate = planner.aggregate_partially(
+            &rows,
+            stages.inner_keys.clone(),
+            stages.inner_calls.clone(),
+        );
         let results = pass_fields(candidate.profile.list_fields());
-        let histograms = merge_groups(planner, &PartialAggregate { candidate, results });
-        let keys = stages.outer_keys.iter().map(|(_, key)| key.clone()).collect_vec();
-        let groups = planner.apply_to_partitions(
-            &Plan::default().aggregate(stages.outer_keys, stages.outer_calls),
-            &histograms,
-            &keys,
-        );
         candidates.retain(|_| !planner.policy.forces_multi_round_strategies());
-        candidates.extend(
-            groups.iter().map(|groups| planner.apply_project(groups, stages.results.clone())),
-        );
+        candidates.extend(finish_histogram(
+            planner,
+            &PartialAggregate { candidate, results },
+            &stages,
+        ));
+    }
+    // A join may have far more rows than its partial histograms.
+    if planner.has_search_budget() && is_join_tree(&aggregate.input, false) {
+        let stages = build_stages(value);
+        let partials = plan_partial_aggregate(
+            planner,
+            &aggregate.input,
+            &stages.inner_keys,
+            &stages.inner_calls,
+        )?;
+        let fragmented = partials.into_iter().find(|partial| partial.candidate.nodes.len() > 1);
+        if let Some(partial) =
+            fragmented.and_then(|partial| narrow_histogram(planner, partial, calls()))
+        {
+            candidates.extend(finish_histogram(planner, &partial, &stages));
+        }
     }
     Ok(candidates)
+}
+
+/// Merges those values, the last key of `partial`, that no percentile of `calls` depends on.
+fn narrow_histogram<'a>(
+    planner: &Planner,
+    partial: PartialAggregate,
+    calls: impl Iterator<Item = &'a AggregateCall>,
+) -> Option<PartialAggregate> {
+    let Combine::Merge { key_count, functions } = &partial.candidate.combine else { return None };
+    let mut keys = partial.candidate.list_merge_keys();
+    let (value, (_, multiplicity)) = (keys.pop()?, &partial.results[*key_count]);
+    let (rows, clamped) =
+        narrow_percentiles(planner, &partial.candidate, &keys, &value, Some(multiplicity), calls)?;
+    let (mut group_by, merges) = build_merge(partial.candidate.profile.list_fields(), functions);
+    group_by.last_mut()?.1 = clamped.to_expr();
+    Some(PartialAggregate {
+        candidate: planner.aggregate_partially(&rows, group_by, merges),
+        ..partial
+    })
+}
+
+fn finish_histogram(
+    planner: &Planner,
+    partial: &PartialAggregate,
+    stages: &HistogramStages,
+) -> Candidates {
+    let keys = stages.outer_keys.iter().map(|(_, key)| key.clone()).collect_vec();
+    let operator = Plan::default().aggregate(stages.outer_keys.clone(), stages.outer_calls.clone());
+    let groups = planner.apply_to_partitions(&operator, &merge_groups(planner, partial), &keys);
+    groups.iter().map(|groups| planner.apply_project(groups, stages.results.clone())).collect()
 }
 
 /// Moves all rows of each group to one node.

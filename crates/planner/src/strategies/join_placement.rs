@@ -6,10 +6,10 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
-use cutwise_expression::Expr;
+use cutwise_expression::{Expr, Function};
 use itertools::Itertools;
 
-use crate::candidate::{Candidate, Candidates};
+use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::planner::Planner;
 use crate::strategies::duplex_join::join_at_both_homes;
 use crate::strategies::holder_exchange::send_to_holders;
@@ -17,7 +17,7 @@ use crate::strategies::key_filter::{apply_key_filter, is_selective};
 use crate::strategies::lookup::join_by_lookup;
 use crate::strategies::outer_join::join_at_right;
 use crate::strategies::partitioning::join_in_partitions;
-use crate::strategies::union::{deliver_union_inputs, join_union_inputs};
+use crate::strategies::union::{deliver_union_inputs, join_union_inputs, join_with_union_inputs};
 
 /// A strategy that adds exchanges cannot pay for a message that a link carries in this many rounds.
 const SMALL_MESSAGE_ROUNDS: f64 = 3.2;
@@ -57,6 +57,7 @@ pub fn join_at_left(
     }
     if planner.options.lookup {
         candidates.extend(join_by_lookup(planner, join, left, right));
+        candidates.extend(join_with_union_inputs(planner, join, left, right));
     }
     let keys = swap_sides(join).keys;
     if planner.options.semijoin_reduction && is_selective(planner, right, left, &keys) {
@@ -152,6 +153,41 @@ pub fn deliver_matches(
     if left.nodes.len() > 1 && right.nodes.len() > 1 {
         deliveries.extend(send_to_holders(planner, left, right, &join.keys));
         deliveries.extend(deliver_union_inputs(planner, join, left, right));
+        let null_safe_keys = join.keys.iter().filter(|key| key.nulls_equal);
+        deliveries
+            .extend(null_safe_keys.filter_map(|key| deliver_with_nulls(planner, key, left, right)));
     }
     planner.prune_candidates(deliveries)
+}
+
+/// The holder index locates no NULL, so the rows of `right` with a NULL `key` are broadcast.
+fn deliver_with_nulls(
+    planner: &Planner,
+    key: &JoinKey,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Option<Rc<Candidate>> {
+    if !has_large_message(planner, right) {
+        return None;
+    }
+    let [nulls, others] = split_nulls(planner, right, &key.right);
+    let keys = [JoinKey { nulls_equal: false, ..key.clone() }];
+    let others = send_to_holders(planner, left, &others, &keys).pop()?;
+    let nulls = planner.broadcast_rows(&nulls, &left.nodes).pop()?;
+    let mut profile = right.profile.clone();
+    profile.clear_placement();
+    Some(planner.unite_parts(vec![others, nulls], profile, right.lineage))
+}
+
+/// Returns the `rows` whose `key` is NULL, and the others.
+pub fn split_nulls(planner: &Planner, rows: &Rc<Candidate>, key: &Expr) -> [Rc<Candidate>; 2] {
+    let rows = planner.share_rows(rows);
+    [Function::IsNull, Function::IsNotNull].map(|test| {
+        let filter = Plan::default().filter(Expr::predicate(test, vec![key.clone()]));
+        let lineage = rows.lineage.wrapping_add(compute_hash(test));
+        planner.inherit_combine(
+            Rc::new(Candidate { lineage, ..planner.derive_candidate(filter, &rows) }),
+            &rows,
+        )
+    })
 }

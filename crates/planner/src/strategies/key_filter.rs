@@ -16,7 +16,7 @@ use crate::planner::Planner;
 use crate::strategies::join_placement::{create_join, deliver_matches};
 
 /// A filter that leaves more than this share of the rows is not tried.
-const MAX_MATCHED_SHARE: f64 = 0.7;
+pub const MAX_MATCHED_SHARE: f64 = 0.7;
 /// The bounds on the buckets for each expected key. The lower one leaves a useful filter if there
 /// are several times more keys than expected.
 const BUCKETS_PER_KEY: (f64, f64) = (8.0, 1e6);

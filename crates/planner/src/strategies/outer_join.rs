@@ -19,7 +19,7 @@ use crate::strategies::join_placement::{
 use crate::strategies::key_filter::prepare_semijoin;
 use crate::strategies::partitioning::{Partitioner, join_in_partitions};
 
-fn should_keep_in_place(planner: &Planner, input: &Candidate) -> bool {
+pub fn should_keep_in_place(planner: &Planner, input: &Candidate) -> bool {
     planner.options.placement_search
         && planner.has_search_budget()
         && input.nodes.len() > 1
@@ -135,7 +135,7 @@ fn join_full_in_place(
     orientations.into_iter().filter(|_| !join.keys.is_empty()).map(join_at_first).collect()
 }
 
-fn join_cheapest(
+pub fn join_cheapest(
     planner: &Planner,
     join: &Join,
     left: &Rc<Candidate>,
@@ -167,7 +167,7 @@ fn list_condition_keys(join: &Join, left: &Profile) -> Option<Vec<JoinKey>> {
 }
 
 /// Joins `rows` with the distinct `keys` of `matches`, by a semi, anti or mark join.
-fn test_matches(
+pub fn test_matches(
     planner: &Planner,
     kind: JoinKind,
     keys: Vec<JoinKey>,

@@ -86,6 +86,7 @@ pub fn narrow_percentiles<'a>(
     input: &Rc<Candidate>,
     keys: &[Expr],
     value: &Expr,
+    multiplicity: Option<&Expr>,
     calls: impl Iterator<Item = &'a AggregateCall>,
 ) -> Option<(Rc<Candidate>, Field)> {
     let mut fractions = calls.map(list_fractions).collect::<Option<Vec<_>>>()?.concat();
@@ -109,7 +110,8 @@ pub fn narrow_percentiles<'a>(
     // The first level has one bucket, which gives the range of all values.
     let mut ranged = RangedRows { rows: rows.clone(), ranges: Vec::new() };
     for level in 0..level_count as usize {
-        let buckets = count_buckets(planner, &ranged, keys, value, bucket_count as i64);
+        let buckets =
+            count_buckets(planner, &ranged, keys, value, multiplicity, bucket_count as i64);
         let fractions = if level == 0 { &fractions[..1] } else { &fractions };
         ranged = join_ranges(
             planner,
@@ -145,6 +147,7 @@ fn count_buckets(
     input: &RangedRows,
     keys: &[Expr],
     value: &Expr,
+    multiplicity: Option<&Expr>,
     bucket_count: i64,
 ) -> Rc<Candidate> {
     let buckets = input.ranges.iter().map(|[low, high]| {
@@ -163,9 +166,15 @@ fn count_buckets(
         .chain(bucket.map(Expr::Column))
         .map(|key| (planner.allocate_field(key.get_type().clone()).id, key));
     let calls = [(Count, &DataType::BigInt), (Min, value.get_type()), (Max, value.get_type())];
-    let calls = calls.map(|(function, data_type)| {
+    let mut calls = calls.map(|(function, data_type)| {
         name_call(planner, AggregateCall::new(function, vec![value.clone()], data_type.clone()))
     });
+    if let Some(multiplicity) = multiplicity {
+        let is_null = Expr::predicate(Function::IsNull, vec![value.clone()]);
+        let branches = vec![is_null, Expr::bigint(0), multiplicity.clone()];
+        let count = Expr::call(Function::Case, branches, DataType::BigInt);
+        calls[0].1 = AggregateCall::new(Sum, vec![count], DataType::BigInt);
+    }
     let partials = planner.aggregate_partially(
         rows.as_ref().unwrap_or(&input.rows),
         group_by.collect(),

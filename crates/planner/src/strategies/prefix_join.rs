@@ -7,8 +7,7 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    AggregateCall, FrameBound, FrameUnit, JoinKind, Plan, RelationId, SortKey, Window, WindowCall,
-    WindowFrame, WindowFunction,
+    AggregateCall, JoinKind, Plan, RelationId, SortKey, Window, WindowCall, WindowFunction,
 };
 use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, Result};
@@ -175,16 +174,7 @@ fn restrict_input(planner: &Planner, input: Plan, keys: Vec<SortKey>, row_count:
         ..key
     };
     let rank = planner.allocate_field(DataType::BigInt);
-    let call = WindowCall {
-        function: WindowFunction::Rank,
-        arguments: Vec::new(),
-        frame: WindowFrame {
-            unit: FrameUnit::Range,
-            start: FrameBound::Unbounded,
-            end: FrameBound::CurrentRow,
-        },
-        data_type: DataType::BigInt,
-    };
+    let call = WindowCall::rank_rows(WindowFunction::Rank);
     let window = Window {
         input: rows,
         partition_by: Vec::new(),

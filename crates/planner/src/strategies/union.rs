@@ -1,18 +1,23 @@
-//! Places `UNION ALL`, and distributes joins over it.
+//! Places `UNION ALL`, and distributes joins and groupings over it.
 //!
 //! The holder index locates the keys of one table, so it applies to a union's inputs one by one.
 
 use std::rc::Rc;
 
-use cutwise_algebra::{Combine, Join, Plan};
+use cutwise_algebra::{Combine, Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::{Expr, Field};
 use cutwise_types::{NodeSet, Result};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates};
 use crate::estimation::profile::{Origin, Profile};
+use crate::estimation::union_profile::unite_origins;
 use crate::planner::Planner;
-use crate::strategies::join_placement::{deliver_matches, has_large_message};
+use crate::strategies::join_placement::{
+    deliver_matches, has_large_message, split_nulls, swap_sides,
+};
+use crate::strategies::key_filter::prepare_semijoin;
+use crate::strategies::outer_join::{join_cheapest, should_keep_in_place, test_matches};
 
 /// Joining two unions takes an exchange for each pair of their inputs.
 const MAX_SPLIT_INPUT_COUNT: usize = 32;
@@ -28,20 +33,18 @@ pub fn plan_union(planner: &Planner, inputs: &[Plan], fields: &[Field]) -> Resul
 
 impl Planner<'_> {
     pub fn create_union(&self, inputs: Candidates, fields: &[Field]) -> Rc<Candidate> {
-        let nodes = inputs.iter().fold(NodeSet::new(), |nodes, input| nodes.union(&input.nodes));
-        if nodes.is_empty() {
+        if inputs.is_empty() {
             return self.create_leaf(Plan::empty(fields.to_vec()), 0.0);
         }
         let profiles = inputs.iter().map(|input| &input.profile).collect_vec();
-        let profile = Profile::union(&profiles, fields, nodes.len() as f64);
-        let operator =
-            Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields: fields.to_vec() };
-        self.estimator.apply_feedback(self.create_candidate(
-            operator,
-            inputs,
-            Rc::new(nodes),
-            profile,
-        ))
+        let profile = Profile::union(&profiles, fields, unite_nodes(&inputs).len() as f64);
+        self.estimator.apply_feedback(self.create_union_candidate(inputs, profile))
+    }
+
+    fn create_union_candidate(&self, inputs: Candidates, profile: Profile) -> Candidate {
+        let (nodes, fields) = (Rc::new(unite_nodes(&inputs)), profile.list_fields());
+        let operator = Plan::UnionAll { inputs: vec![Plan::default(); inputs.len()], fields };
+        self.create_candidate(operator, inputs, nodes, profile)
     }
 
     /// Unites the `parts` of a result that has `profile` and `lineage` under every strategy. Columns
@@ -55,9 +58,50 @@ impl Planner<'_> {
             };
             self.apply_project(part, fields.iter().map(build_column).collect())
         };
-        let union = self.create_union(parts.iter().map(align_columns).collect(), &fields);
-        self.estimator.apply_feedback(Candidate { profile, lineage, ..Rc::unwrap_or_clone(union) })
+        let union = self.create_union_candidate(parts.iter().map(align_columns).collect(), profile);
+        self.estimator.apply_feedback(Candidate { lineage, ..union })
     }
+}
+
+fn unite_nodes(inputs: &[Rc<Candidate>]) -> NodeSet {
+    inputs.iter().fold(NodeSet::new(), |nodes, input| nodes.union(&input.nodes))
+}
+
+/// If `rows` is a union, brings its rows with equal `key` together, and combines them. The rows of
+/// each input follow those of a larger input that has their key.
+pub fn partition_union(
+    planner: &Planner,
+    rows: &Rc<Candidate>,
+    key: &Expr,
+) -> Option<Rc<Candidate>> {
+    let column = key.as_column().filter(|_| should_keep_in_place(planner, rows))?;
+    let mut inputs = split_by_origin(planner, rows, [key].into_iter())?;
+    if inputs.len().pow(2) > MAX_SPLIT_INPUT_COUNT {
+        return None;
+    }
+    inputs.sort_by(|left, right| right.profile.row_count.total_cmp(&left.profile.row_count));
+    let keys = vec![JoinKey { left: key.clone(), right: key.clone(), nulls_equal: false }];
+    let (mut parts, mut partitions) = (Vec::new(), Vec::new());
+    for input in inputs {
+        let [nulls, mut unplaced_rows] = split_nulls(planner, &input, key);
+        parts.push(planner.gather_rows(&nulls, planner.context.coordinator));
+        for partition in &partitions {
+            unplaced_rows = planner.share_rows(&unplaced_rows);
+            let (semijoin, key_set) = prepare_semijoin(planner, keys.clone(), partition);
+            let copies = deliver_matches(planner, &swap_sides(&semijoin), &key_set, &unplaced_rows);
+            parts.push(planner.apply_join(&semijoin, &copies[0], &key_set));
+            unplaced_rows =
+                test_matches(planner, JoinKind::Anti, keys.clone(), &unplaced_rows, partition);
+        }
+        let unplaced_rows = planner.inherit_combine(unplaced_rows, rows);
+        let placements = planner.colocate_rows(&unplaced_rows, std::slice::from_ref(key));
+        partitions.push(planner.share_rows(&planner.prune_candidates(placements)[0]));
+    }
+    parts.extend(partitions);
+    let mut profile = rows.profile.clone();
+    profile.clear_placement();
+    profile.partition_keys = Some(vec![column]);
+    Some(planner.merge_locally(&planner.unite_parts(parts, profile, rows.lineage), &rows.combine))
 }
 
 /// If `right` is a union, copies each of its inputs to the matching rows of `left` by itself.
@@ -78,6 +122,35 @@ pub fn deliver_union_inputs(
     Some(planner.unite_parts(parts.collect(), profile, right.lineage))
 }
 
+/// If `right` is a union of pinned tables, joins `left` with each by itself, as a lookup requires.
+pub fn join_with_union_inputs(
+    planner: &Planner,
+    join: &Join,
+    left: &Rc<Candidate>,
+    right: &Rc<Candidate>,
+) -> Option<Rc<Candidate>> {
+    if join.kind != JoinKind::Inner
+        || right.profile.reductions.count_joined_atoms() > 1
+        || !planner.has_search_budget()
+    {
+        return None;
+    }
+    let inputs = split_union(planner, right)
+        .filter(|inputs| inputs.iter().all(|input| input.nodes.len() == 1))?;
+    let left = &planner.share_rows(left);
+    let mut profile = left.profile.join(&right.profile, join);
+    let join_input = |input| {
+        planner.select_fields(&join_cheapest(planner, join, left, input), profile.list_fields())
+    };
+    let joins = inputs.iter().map(join_input).collect_vec();
+    let profiles = joins.iter().map(|join| &join.profile).collect_vec();
+    profile.clear_placement();
+    for (index, column) in profile.columns.iter_mut().enumerate() {
+        column.origin = unite_origins(&profiles, index);
+    }
+    Some(planner.unite_parts(joins, profile, left.lineage.wrapping_add(right.lineage)))
+}
+
 /// If `left` is a union, joins each of its inputs in place. `join` is not `Full`.
 pub fn join_union_inputs(
     planner: &Planner,
@@ -95,13 +168,15 @@ pub fn join_union_inputs(
     Some(planner.unite_parts(inputs.iter().map(join_input).collect(), profile, lineage))
 }
 
-/// Returns the inputs of the union `rows`, if the holder index locates one of `keys` in some input.
+/// Returns the inputs of the union `rows`, if the holder index locates one of `keys` in some input
+/// but not in the union.
 fn split_by_origin<'a>(
     planner: &Planner,
     rows: &Candidate,
     keys: impl Iterator<Item = &'a Expr>,
 ) -> Option<Candidates> {
-    if rows.profile.partitioner.is_some() {
+    let mut keys = keys.filter(|key| rows.profile.get_origin(key) == Origin::Unknown).peekable();
+    if rows.profile.partitioner.is_some() || keys.peek().is_none() {
         return None;
     }
     let inputs = split_union(planner, rows)?;
@@ -111,7 +186,7 @@ fn split_by_origin<'a>(
     keys.cartesian_product(&inputs).any(is_located).then_some(inputs)
 }
 
-/// Moves the filters, projections and partial aggregates at the top of `rows` below a union.
+/// Moves the filters, projections, joins and partial aggregates at the top of `rows` below a union.
 fn split_union(planner: &Planner, rows: &Candidate) -> Option<Candidates> {
     match &rows.operator {
         Plan::UnionAll { fields, .. } if rows.inputs.len() <= MAX_SPLIT_INPUT_COUNT => {
@@ -123,6 +198,13 @@ fn split_union(planner: &Planner, rows: &Candidate) -> Option<Candidates> {
                 )
             };
             return Some(rows.inputs.iter().map(rename_columns).collect());
+        }
+        Plan::Join(join) if join.kind != JoinKind::Full && planner.has_search_budget() => {
+            let inputs = split_union(planner, &rows.inputs[0])?;
+            let right = planner.share_rows(&rows.inputs[1]);
+            let join_input =
+                |input| planner.inherit_combine(planner.apply_join(join, input, &right), rows);
+            return Some(inputs.iter().map(join_input).collect());
         }
         Plan::Filter { .. } | Plan::Project { .. } => {}
         Plan::Aggregate(_) if matches!(rows.combine, Combine::Merge { .. }) => {}

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{JoinKey, JoinKind, Plan, Window, WindowFunction};
+use cutwise_algebra::{FrameBound, JoinKey, JoinKind, Plan, Window, WindowCall, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
@@ -38,14 +38,16 @@ pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Resu
         .collect())
 }
 
-/// Computes aggregates of whole partitions without moving `input`: the partial aggregates merge, and
-/// each partition's totals return to its rows.
+/// Computes calls that have one value for each partition without moving `input`: each node sends a
+/// summary of its rows, and each partition's totals return to its rows.
 fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -> Candidates {
-    let must_move =
-        planner.options.eager_aggregation && !input.is_partitioned_by(&window.partition_by);
-    let Some(calls) = window.list_partition_aggregates().filter(|_| must_move) else {
+    let calls = window.list_partition_aggregates();
+    if !planner.options.eager_aggregation
+        || input.is_partitioned_by(&window.partition_by)
+        || calls.is_none() && !window.calls.iter().all(|(_, call)| reads_first_row(call))
+    {
         return Vec::new();
-    };
+    }
     let rows = &planner.share_rows(input);
     let (mut group_by, mut keys) = (Vec::new(), Vec::new());
     for key in &window.partition_by {
@@ -55,9 +57,16 @@ fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -
     }
     let join = create_join(JoinKind::Inner, keys, None);
     let result = planner.derive_candidate(Plan::Window(Box::new(window.clone())), rows);
+    let totals = match calls {
+        Some(calls) => planner.aggregate_partially(rows, group_by, calls),
+        None => {
+            let values = window.calls.iter().map(|(id, call)| (*id, call.arguments[0].clone()));
+            group_by.extend(values);
+            planner.apply_project(&gather_first_rows(planner, rows, window), group_by)
+        }
+    };
     // Rows from several nodes meet, and merge, on one node before they are broadcast.
-    let totals =
-        planner.broadcast_rows(&planner.aggregate_partially(rows, group_by, calls), &rows.nodes);
+    let totals = planner.broadcast_rows(&totals, &rows.nodes);
     let join_totals = |totals| {
         let joined = planner.apply_join(&join, rows, totals);
         let output =
@@ -66,6 +75,27 @@ fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -
         planner.estimator.apply_feedback(Candidate { profile, lineage, ..output })
     };
     totals.iter().map(join_totals).collect()
+}
+
+/// Whether `call` returns its argument's value in the first row of the partition.
+fn reads_first_row(call: &WindowCall) -> bool {
+    call.function == WindowFunction::FirstValue
+        && call.frame.start == FrameBound::Unbounded
+        && matches!(call.frame.end, FrameBound::CurrentRow | FrameBound::Unbounded)
+}
+
+/// Returns the first row of each partition of `window`, on the coordinator.
+fn gather_first_rows(planner: &Planner, rows: &Rc<Candidate>, window: &Window) -> Rc<Candidate> {
+    let call = WindowCall::rank_rows(WindowFunction::RowNumber);
+    let ranking = Window {
+        partition_by: window.partition_by.clone(),
+        order_by: [&window.order_by[..], &window.tie_breakers].concat(),
+        calls: vec![(planner.allocate_field(call.data_type.clone()).id, call)],
+        ..Window::default()
+    };
+    let local_rows = keep_first_rows(planner, rows, &ranking, 0, 1);
+    let gathered = planner.gather_rows(&local_rows, planner.context.coordinator);
+    keep_first_rows(planner, &gathered, &ranking, 0, 1)
 }
 
 fn keep_first_rows(

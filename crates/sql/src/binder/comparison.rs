@@ -224,7 +224,7 @@ impl Binder<'_> {
         is_all: bool,
         right: &ast::Expr,
     ) -> Result<Expr> {
-        if let ast::Expr::Subquery(query) = strip_parentheses(right) {
+        if let Some(query) = match_element_query(right) {
             return self.bind_quantified_subquery(left, operator, is_all, query);
         }
         let (value, array) = (self.bind_operand(left)?, self.bind_operand(right)?);
@@ -233,6 +233,19 @@ impl Binder<'_> {
         self.infer_parameter_type(left, &signature.parameter_types[0]);
         self.infer_parameter_type(right, &signature.parameter_types[1]);
         self.resolver.resolve_quantified(operator, is_all, value, array)
+    }
+}
+
+/// Matches `(query)` and `ARRAY(query)`, over which `ANY` and `ALL` have the same result.
+fn match_element_query(syntax: &ast::Expr) -> Option<&ast::Query> {
+    match strip_parentheses(syntax) {
+        ast::Expr::Subquery(query) => Some(query),
+        ast::Expr::Function(function)
+            if let ast::FunctionArguments::Subquery(query) = &function.args =>
+        {
+            match_keyword_call(syntax, &["array"]).map(|_| &**query)
+        }
+        _ => None,
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod domain;
 mod pull_up;
+mod unknown_tests;
 
 use cutwise_algebra::{Aggregate, AggregateFunction, JoinKind, Plan};
 use cutwise_expression::{ColumnId, Expr};
@@ -17,6 +18,7 @@ use crate::predicate::{
     apply_filters, build_coalesce, build_conjunction, count_nodes, references_only,
 };
 use crate::properties::{check_depth, get_column_set, has_exactly_one_row, plan_references};
+use unknown_tests::UnknownTest;
 
 /// Replaces the dependent joins of `plan`, innermost first. A join may output additional columns.
 ///
@@ -71,6 +73,11 @@ fn lower_join(
     mut conditions: Vec<Expr>,
     filters: &[Expr],
 ) -> Result<Plan> {
+    if let JoinKind::Mark(mark) = kind
+        && let Some(test) = UnknownTest::match_conditions(&conditions, [&left, &right])
+    {
+        return test.lower_mark_join(factory, mark, [left, right], filters);
+    }
     let always_matches = conditions.is_empty() && has_exactly_one_row(&right);
     let kind = match kind {
         JoinKind::Left | JoinKind::Single if always_matches => JoinKind::Inner,

@@ -1,10 +1,10 @@
 //! Passes constant bounds through join conditions: `a.t < x AND b.t <= a.t + c` implies `b.t < x + c`.
 
-use cutwise_algebra::{JoinKind, Plan};
+use cutwise_algebra::{JoinKind, Plan, RangeCondition};
 use cutwise_expression::{ColumnId, Expr, Function};
-use cutwise_types::Value;
+use cutwise_types::{DataType, Interval, Value};
 
-use super::differences::{Constraints, get_max_magnitude};
+use super::differences::{Constraints, get_max_magnitude, is_timestamp};
 use crate::predicate::{apply_filters, references_only};
 use crate::properties::get_column_set;
 
@@ -53,6 +53,44 @@ fn derive_below(plan: Plan, bounds: Vec<Expr>) -> Plan {
         *side = apply_filters(derive_below(std::mem::take(side), bounds.clone()), bounds);
     }
     Plan::Join(join)
+}
+
+/// Gives a join that bounds a difference of timestamps, as in `b.t - a.t < c`, the conditions
+/// such as `b.t <= a.t + c` that a search of sorted rows can evaluate.
+pub fn derive_range_conditions(mut plan: Plan) -> Plan {
+    let Plan::Join(join) = &mut plan else { return plan };
+    let Some(residual) = join.residual.take() else { return plan };
+    let columns = [&join.left, &join.right].map(get_column_set);
+    let mut conjuncts = residual.clone().split_conjuncts();
+    conjuncts.retain(|conjunct| {
+        RangeCondition::match_conjunct(conjunct, &|id| columns[1].contains(&id)).is_none()
+    });
+    let constraints = Constraints::from_predicate(&Expr::join_conjuncts(conjuncts));
+    let values = constraints.list_values();
+    let [left_times, right_times] = columns.each_ref().map(|columns| {
+        (values.iter()).filter(|value| {
+            is_timestamp(value) && !value.can_fail() && references_only(value, columns)
+        })
+    });
+    let mut ranges = Vec::new();
+    for (left, right) in itertools::iproduct!(left_times, right_times) {
+        let bounds = [
+            (
+                Function::GreaterOrEqual,
+                constraints.find_max_difference(left, right).map(|max| -max),
+            ),
+            (Function::LessOrEqual, constraints.find_max_difference(right, left)),
+        ];
+        ranges.extend(bounds.into_iter().filter_map(|(comparison, offset)| {
+            let offset = Interval { months: 0, days: 0, microseconds: offset?.try_into().ok()? };
+            let terms =
+                vec![left.clone(), Expr::literal(Value::Interval(offset), DataType::Interval)];
+            let bound = Expr::call(Function::Add, terms, left.get_type().clone());
+            Some(Expr::predicate(comparison, vec![right.clone(), bound]))
+        }));
+    }
+    join.residual = Some(Expr::join_conjuncts(ranges.into_iter().chain([residual])));
+    plan
 }
 
 /// Returns the column whose zone maps a bound on `value` can use.

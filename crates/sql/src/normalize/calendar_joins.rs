@@ -5,10 +5,10 @@
 
 use cutwise_algebra::{Join, Plan};
 use cutwise_expression::{ArrayFunction, DatetimeFunction, Expr, Function};
-use cutwise_types::{DataType, Value};
+use cutwise_types::Value;
 use itertools::Itertools;
 
-use super::differences::{Constraints, get_max_magnitude};
+use super::differences::{Constraints, get_max_magnitude, is_timestamp};
 use crate::predicate::{build_conjunction, match_join_key};
 use crate::properties::get_column_set;
 
@@ -16,7 +16,7 @@ pub fn derive_calendar_key(mut plan: Plan) -> Plan {
     if let Plan::Join(join) = &mut plan
         && let Some(residual) = join.residual.clone()
     {
-        let values = parse_constraints(&residual).list_values();
+        let values = Constraints::from_predicate(&residual).list_values();
         for (element, time) in values.iter().cartesian_product(&values) {
             add_key(join, element, time);
         }
@@ -24,17 +24,9 @@ pub fn derive_calendar_key(mut plan: Plan) -> Plan {
     plan
 }
 
-fn parse_constraints(predicate: &Expr) -> Constraints {
-    let mut constraints = Constraints::default();
-    constraints.add_predicate(predicate);
-    constraints
-}
-
 fn add_key(join: &mut Join, element: &Expr, time: &Expr) -> Option<()> {
     let data_type = element.get_type();
-    if !matches!(data_type, DataType::Timestamp | DataType::TimestampTz)
-        || time.get_type() != data_type
-    {
+    if !is_timestamp(element) || time.get_type() != data_type {
         return None;
     }
     let [start, step] =
@@ -43,7 +35,7 @@ fn add_key(join: &mut Join, element: &Expr, time: &Expr) -> Option<()> {
         step.as_literal()?.as_interval().filter(|step| step.months == 0)?.get_total_microseconds();
     let residual = join.residual.as_ref()?;
     let find_range = |predicate: &Expr| {
-        let constraints = parse_constraints(predicate);
+        let constraints = Constraints::from_predicate(predicate);
         (
             constraints.find_max_difference(element, time),
             constraints.find_max_difference(time, element),
@@ -67,7 +59,9 @@ fn add_key(join: &mut Join, element: &Expr, time: &Expr) -> Option<()> {
     join.keys.push(match_join_key(&equality, &get_column_set(&join.left))?);
     let mut conjuncts = residual.clone().split_conjuncts();
     conjuncts.retain(|conjunct| {
-        ![(Some(0), None), (None, Some(width - 1))].contains(&find_range(conjunct))
+        // The range of a comparison in seconds is inexact.
+        conjunct.get_arguments().iter().any(|operand| operand.get_type().is_number())
+            || ![(Some(0), None), (None, Some(width - 1))].contains(&find_range(conjunct))
     });
     join.residual = build_conjunction(conjuncts);
     Some(())

@@ -26,6 +26,23 @@ pub fn get_max_magnitude(data_type: &DataType) -> Option<i64> {
     }
 }
 
+pub fn is_timestamp(expr: &Expr) -> bool {
+    matches!(expr.get_type(), DataType::Timestamp | DataType::TimestampTz)
+}
+
+/// Whether `zone` is within a day of UTC. One with a numeric offset may be a week from it.
+fn is_named_zone(zone: &Expr) -> bool {
+    zone.as_literal().and_then(Value::as_text).is_some_and(|name| !name.contains(char::is_numeric))
+}
+
+fn get_number(literal: &Expr) -> Option<f64> {
+    match literal.as_literal()? {
+        Value::Integer(integer) => Some(*integer as f64),
+        Value::Numeric(numeric) => Some(numeric.to_f64()),
+        other => other.as_float(),
+    }
+}
+
 /// Whether both count in microseconds, or neither does.
 fn has_same_unit(first: &Expr, second: &Expr) -> bool {
     use DataType::{Interval, Timestamp, TimestampTz};
@@ -108,6 +125,12 @@ impl Difference {
 pub struct Constraints(Vec<Difference>);
 
 impl Constraints {
+    pub fn from_predicate(predicate: &Expr) -> Self {
+        let mut constraints = Self::default();
+        constraints.add_predicate(predicate);
+        constraints
+    }
+
     pub fn add_constraints(&mut self, other: &Self) {
         self.0.extend(other.0.iter().cloned());
     }
@@ -141,7 +164,11 @@ impl Constraints {
     fn add_comparison(&mut self, comparison: Function, left: &Expr, right: &Expr) {
         let gap = match comparison {
             Function::Less => 1,
-            Function::LessOrEqual | Function::Equal => 0,
+            Function::LessOrEqual => 0,
+            Function::Equal => {
+                self.add_comparison(Function::LessOrEqual, right, left);
+                0
+            }
             Function::Greater => return self.add_comparison(Function::Less, right, left),
             Function::GreaterOrEqual => {
                 return self.add_comparison(Function::LessOrEqual, right, left);
@@ -149,34 +176,96 @@ impl Constraints {
             _ => return,
         };
         self.add_inequality(left, gap, right);
-        if comparison == Function::Equal {
-            self.add_inequality(right, 0, left);
+        for (expr, is_upper, other) in [(left, true, right), (right, false, left)] {
+            if let Some(bound) = get_number(other) {
+                self.bound_argument(expr, is_upper, bound);
+            }
+            self.add_approximation(expr);
         }
-        if let Some((Function::Math(MathFunction::Abs), [difference])) = left.as_call()
-            && let Some((Function::Subtract, [first, second])) = difference.as_call()
-            && let Some(limit @ 0..) = right.as_literal().and_then(Value::as_integer)
-        {
-            self.add_inequality(first, gap - limit, second);
-            self.add_inequality(second, gap - limit, first);
-        }
-        self.add_truncation(left);
-        self.add_truncation(right);
     }
 
-    /// If `expr` truncates a timestamp, relates the two.
-    fn add_truncation(&mut self, expr: &Expr) {
-        let Some((Function::Datetime(DatetimeFunction::DateTrunc), [unit, time])) = expr.as_call()
-        else {
-            return;
+    /// Adds `value <= bound`, or else `value >= bound`, in the unit of `value`.
+    fn add_bound(&mut self, value: &Expr, is_upper: bool, bound: i128) -> Option<()> {
+        let mut difference = Difference::parse_expr(value)?;
+        difference.offset -= bound;
+        self.0.push(if is_upper { difference } else { difference.negate() });
+        Some(())
+    }
+
+    /// Applies `bound` to the value that `expr` converts to another unit.
+    /// The new bound is wider by a margin for rounding and for time zones.
+    fn bound_argument(&mut self, expr: &Expr, is_upper: bool, bound: f64) -> Option<()> {
+        use DatetimeFunction::{DatePart, Extract};
+        let sign = if is_upper { 1.0 } else { -1.0 };
+        let widen = |bound: f64| {
+            (bound.abs() < 1e18).then_some((bound + sign * (1.0 + bound.abs() * 1e-12)) as i128)
         };
-        let day_count = match unit.as_literal().and_then(Value::as_text) {
-            Some("second" | "minute" | "hour" | "day") => 1,
-            Some("week") => 7,
-            Some("month") => 31,
-            _ => return,
+        let is_fractional = matches!(expr.get_type(), DataType::Double | DataType::Numeric(None));
+        match expr.as_call()? {
+            (Function::Math(MathFunction::Abs), [value]) if is_upper => {
+                self.bound_argument(value, true, bound);
+                self.bound_argument(value, false, -bound)
+            }
+            (Function::Subtract, _) if expr.get_type().is_integer() => {
+                self.add_bound(expr, is_upper, widen(bound)?)
+            }
+            (Function::Cast, [value]) if is_fractional => {
+                self.bound_argument(value, is_upper, bound)
+            }
+            (Function::Divide, [value, divisor]) if is_fractional => {
+                let divisor =
+                    get_number(divisor).filter(|divisor| (1.0..=1e6).contains(divisor))?;
+                self.bound_argument(value, is_upper, bound * divisor)
+            }
+            (Function::Datetime(Extract | DatePart), [unit, interval])
+                if unit.as_literal()?.as_text()? == "epoch"
+                    && *interval.get_type() == DataType::Interval =>
+            {
+                self.add_bound(interval, is_upper, widen(bound * 1e6)?)
+            }
+            (Function::Cast | Function::Zoned(ZonedFunction::Cast), [time, zone @ ..])
+                if *expr.get_type() == DataType::Date
+                    && is_timestamp(time)
+                    && zone.iter().all(is_named_zone) =>
+            {
+                let day = bound + 0.5 + 1.5 * sign;
+                self.add_bound(time, is_upper, widen(day * MICROSECONDS_PER_DAY as f64)?)
+            }
+            _ => None,
+        }
+    }
+
+    /// If `expr` moves a timestamp by a bounded but variable amount, relates the two.
+    fn add_approximation(&mut self, expr: &Expr) -> Option<()> {
+        use Function::{Datetime, Zoned};
+        let (function, arguments) = expr.as_call()?;
+        let (time, min_day_count, max_day_count) = match (function, arguments) {
+            (
+                Datetime(DatetimeFunction::DateTrunc) | Zoned(ZonedFunction::DateTrunc),
+                [unit, time, ..],
+            ) => {
+                let day_count = match unit.as_literal()?.as_text()? {
+                    "second" | "minute" | "hour" | "day" => 1,
+                    "week" => 7,
+                    "month" => 31,
+                    "quarter" => 92,
+                    "year" => 366,
+                    _ => return None,
+                };
+                (time, -day_count, 0)
+            }
+            (Zoned(ZonedFunction::Add), [time, step, ..]) => {
+                let step = step.as_literal()?.as_interval()?;
+                let is_days = step.months == 0 && step.microseconds == 0;
+                let day_count = i16::try_from(step.days).ok().filter(|_| is_days)?.into();
+                (time, day_count, day_count)
+            }
+            _ => return None,
         };
-        self.add_inequality(expr, 0, time);
-        self.add_inequality(time, 1 - day_count * MICROSECONDS_PER_DAY, expr);
+        let margin = arguments.get(2).map_or(Some(0), |zone| is_named_zone(zone).then_some(2))?;
+        self.add_inequality(expr, -(max_day_count + margin) * MICROSECONDS_PER_DAY, time);
+        self.add_inequality(time, 1 + (min_day_count - margin) * MICROSECONDS_PER_DAY, expr);
+        Some(())
     }
 
     pub fn add_predicate(&mut self, predicate: &Expr) {

@@ -1,13 +1,11 @@
 //! Rewrites `EXISTS` and `NOT EXISTS` over inequalities, so that they test one row instead of many.
 
-use cutwise_algebra::{
-    AggregateCall, AggregateFunction, Join, JoinKey, JoinKind, Plan, RangeCondition,
-};
-use cutwise_expression::Expr;
+use cutwise_algebra::{Join, JoinKey, JoinKind, Plan, RangeCondition};
+use cutwise_expression::{Expr, Function};
 
 use crate::as_of::select_nearest_rows;
 use crate::plan_factory::PlanFactory;
-use crate::predicate::references_only;
+use crate::predicate::{ColumnSet, references_only};
 use crate::properties::get_column_set;
 
 pub fn reduce_existential_ranges(factory: &mut PlanFactory, plan: Plan) -> Plan {
@@ -22,12 +20,11 @@ pub fn reduce_existential_ranges(factory: &mut PlanFactory, plan: Plan) -> Plan 
 fn reduce_join(factory: &mut PlanFactory, join: &Join) -> Option<Plan> {
     let conjuncts = join.residual.clone()?.split_conjuncts();
     let columns = get_column_set(&join.right);
-    let conditions = conjuncts.iter().map(|conjunct| {
-        let condition = RangeCondition::match_conjunct(conjunct, &|id| columns.contains(&id))?;
-        (condition.rejects_nulls() && !condition.value.can_fail()).then_some(condition)
-    });
+    if let [conjunct] = &conjuncts[..] {
+        return compare_with_extrema(factory, join, conjunct);
+    }
+    let conditions = conjuncts.iter().map(|conjunct| match_range(conjunct, &columns));
     match &conditions.collect::<Option<Vec<_>>>()?[..] {
-        [condition] => compare_with_extremum(factory, join, condition),
         [first, second]
             if first.value == second.value && first.is_upper_bound != second.is_upper_bound =>
         {
@@ -38,20 +35,31 @@ fn reduce_join(factory: &mut PlanFactory, join: &Join) -> Option<Plan> {
     }
 }
 
-/// Some value of a key is within one bound exactly if its minimum or maximum is.
-fn compare_with_extremum(
-    factory: &mut PlanFactory,
-    join: &Join,
-    condition: &RangeCondition,
-) -> Option<Plan> {
-    let data_type = condition.value.get_type();
-    if !(data_type.is_number() || data_type.is_datetime() || data_type.is_text()) {
-        return None;
+fn match_range<'a>(conjunct: &'a Expr, columns: &ColumnSet) -> Option<RangeCondition<'a>> {
+    let condition = RangeCondition::match_conjunct(conjunct, &|id| columns.contains(&id))?;
+    (condition.rejects_nulls() && !condition.value.can_fail()).then_some(condition)
+}
+
+/// Some value of a key is within one bound, or differs from it, exactly if its minimum or maximum does.
+fn compare_with_extrema(factory: &mut PlanFactory, join: &Join, conjunct: &Expr) -> Option<Plan> {
+    let (function, operands) = conjunct.as_call()?;
+    let comparisons = match function {
+        Function::NotEqual => vec![Function::Less, Function::Greater],
+        _ => vec![function],
+    };
+    let columns = get_column_set(&join.right);
+    let (mut calls, mut tests) = (Vec::new(), Vec::new());
+    for comparison in comparisons {
+        let test = Expr::predicate(comparison, operands.to_vec());
+        let condition = match_range(&test, &columns)?;
+        let call = condition.find_extremum()?;
+        let extremum = factory.columns.allocate_field(call.data_type.clone());
+        let operands = operands.iter().map(|operand| {
+            if operand == condition.value { extremum.to_expr() } else { operand.clone() }
+        });
+        tests.push(Expr::predicate(comparison, operands.collect()));
+        calls.push((extremum.id, call));
     }
-    let function =
-        if condition.is_upper_bound { AggregateFunction::Min } else { AggregateFunction::Max };
-    let extremum = factory.columns.allocate_field(data_type.clone());
-    let call = AggregateCall::new(function, vec![condition.value.clone()], data_type.clone());
     let group_by = factory.assign_ids(join.keys.iter().map(|key| key.right.clone()));
     let keys = join.keys.iter().zip(&group_by);
     let keys = keys.map(|(key, (id, expr))| JoinKey {
@@ -59,13 +67,8 @@ fn compare_with_extremum(
         ..key.clone()
     });
     let keys = keys.collect();
-    let (comparison, operands) = condition.conjunct.as_call()?;
-    let operands = operands.iter().map(|operand| {
-        if operand == condition.value { extremum.to_expr() } else { operand.clone() }
-    });
-    let residual = Expr::predicate(comparison, operands.collect());
-    let extrema = join.right.clone().aggregate(group_by, vec![(extremum.id, call)]);
-    Some(join.left.clone().join(join.kind, extrema, keys, Some(residual)))
+    let extrema = join.right.clone().aggregate(group_by, calls);
+    Some(join.left.clone().join(join.kind, extrema, keys, Some(Expr::join_disjuncts(tests))))
 }
 
 /// No row lies between two joined rows exactly if the successor of one is beyond the other. `near` is

@@ -16,6 +16,7 @@ mod exact_product;
 mod existential_ranges;
 mod inline_projections;
 mod node_lists;
+mod null_rejection;
 mod prune_columns;
 mod prune_homes;
 mod push_filters;
@@ -50,10 +51,12 @@ pub fn normalize_plan(
     for pass_index in 0..2 {
         plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
         if pass_index == 1 {
+            plan = null_rejection::propagate_null_rejection(plan);
             plan = node_lists::filter_joined_homes(plan, context);
             plan = disjunctive_joins::expand_disjunctive_joins(factory, plan)?;
             plan = bounds::derive_bounds(plan)
-                .rewrite_bottom_up(&mut calendar_joins::derive_calendar_key);
+                .rewrite_bottom_up(&mut calendar_joins::derive_calendar_key)
+                .rewrite_bottom_up(&mut bounds::derive_range_conditions);
             plan = existential_ranges::reduce_existential_ranges(factory, plan);
         }
         plan = push_filters::push_filters(plan, Vec::new(), &mut factory.columns);

@@ -10,7 +10,7 @@ use crate::properties::{get_column_set, has_exactly_one_row};
 
 /// The result outputs at least the columns of `plan` that are in `required`.
 pub fn prune_columns(plan: Plan, required: &ColumnSet) -> Plan {
-    Pruner::default().prune_plan(plan, required)
+    Pruner::default().prune_plan(plan, required, false)
 }
 
 #[derive(Default)]
@@ -20,7 +20,8 @@ struct Pruner {
 }
 
 impl Pruner {
-    fn prune_plan(&mut self, mut plan: Plan, required: &ColumnSet) -> Plan {
+    /// With `is_set`, the consumer ignores duplicate rows.
+    fn prune_plan(&mut self, mut plan: Plan, required: &ColumnSet, is_set: bool) -> Plan {
         let build_mask = |fields: &[Field]| -> Vec<bool> {
             fields.iter().map(|field| required.contains(&field.id)).collect()
         };
@@ -36,7 +37,7 @@ impl Pruner {
             Plan::Project { input, mut columns } => {
                 columns.retain(|(id, _)| required.contains(id));
                 if columns.iter().all(|(id, expr)| expr.as_column() == Some(*id)) {
-                    return self.prune_plan(*input, required);
+                    return self.prune_plan(*input, required, is_set);
                 }
                 plan = input.project(columns);
             }
@@ -49,14 +50,14 @@ impl Pruner {
             Plan::Window(ref mut window) => {
                 window.calls.retain(|(id, _)| required.contains(id));
                 if window.calls.is_empty() {
-                    return self.prune_plan(std::mem::take(&mut window.input), required);
+                    return self.prune_plan(std::mem::take(&mut window.input), required, is_set);
                 }
             }
             Plan::Unnest { ref mut ordinality, .. } => {
                 ordinality.take_if(|id| !required.contains(id));
             }
-            Plan::Join(join) if is_join_unused(&join, required) => {
-                return self.prune_plan(join.left, required);
+            Plan::Join(join) if is_join_unused(&join, required, is_set) => {
+                return self.prune_plan(join.left, required, is_set);
             }
             Plan::UnionAll { ref mut fields, .. } => {
                 let mask = build_mask(fields);
@@ -78,7 +79,7 @@ impl Pruner {
                 return self.prune_recursive(*recursive, mask);
             }
             Plan::Let { id, value, body } => {
-                let body = self.prune_plan(*body, required);
+                let body = self.prune_plan(*body, required, is_set);
                 let Some(mask) = self.read_masks.remove(&id) else { return body };
                 return Plan::Let {
                     id,
@@ -93,14 +94,18 @@ impl Pruner {
         if !matches!(plan, Plan::Project { .. } | Plan::Aggregate(_)) {
             input_columns.extend(required);
         }
-        plan.map_children(|child| self.prune_plan(child, &input_columns))
+        let mut are_sets = list_set_inputs(&plan, is_set).into_iter();
+        plan.map_children(|child| {
+            self.prune_plan(child, &input_columns, are_sets.next() == Some(true))
+        })
     }
 
     /// The result outputs exactly the columns of `plan` that `mask` selects.
     fn prune_to_mask(&mut self, plan: Plan, mask: &[bool]) -> Plan {
         let mut fields = plan.get_fields();
         retain_masked(&mut fields, mask);
-        self.prune_plan(plan, &fields.iter().map(|field| field.id).collect()).select_fields(fields)
+        self.prune_plan(plan, &fields.iter().map(|field| field.id).collect(), false)
+            .select_fields(fields)
     }
 
     /// Keeps the columns that `mask` selects, and those from which the step computes them.
@@ -124,6 +129,25 @@ impl Pruner {
     }
 }
 
+/// Returns whether the duplicates in each input of `plan` are irrelevant, given `is_set` for its output.
+fn list_set_inputs(plan: &Plan, is_set: bool) -> Vec<bool> {
+    match plan {
+        Plan::Filter { .. } | Plan::Project { .. } => vec![is_set],
+        Plan::Aggregate(aggregate) => {
+            vec![
+                aggregate
+                    .calls
+                    .iter()
+                    .all(|(_, call)| call.is_distinct || call.function.is_idempotent()),
+            ]
+        }
+        Plan::Join(join) if join.kind != JoinKind::Single => {
+            vec![is_set, is_set || !join.kind.outputs_right_columns()]
+        }
+        _ => Vec::new(),
+    }
+}
+
 fn prune_references(plan: Plan, relation: RelationId, mask: &[bool]) -> Plan {
     plan.rewrite_bottom_up(&mut |mut operator| {
         if let Plan::Reference { id, fields } = &mut operator
@@ -144,14 +168,15 @@ fn retain_masked<T>(items: &mut Vec<T>, mask: &[bool]) {
     items.retain(|_| mask.next() == Some(&true));
 }
 
-/// Whether `join` outputs each left row once and adds no required column.
-fn is_join_unused(join: &Join, required: &ColumnSet) -> bool {
+/// Whether `join` outputs each left row once, or with `is_set` at least once, and adds no required column.
+fn is_join_unused(join: &Join, required: &ColumnSet, is_set: bool) -> bool {
     let preserves_rows = match join.kind {
         JoinKind::Mark(id) => return !required.contains(&id),
         JoinKind::Single => true,
         JoinKind::Inner => {
             join.keys.is_empty() && join.residual.is_none() && has_exactly_one_row(&join.right)
         }
+        JoinKind::Left if is_set => true,
         JoinKind::Left => matches!(&join.right, Plan::Aggregate(aggregate)
         if aggregate.group_by.iter().all(|(id, _)| {
             join.keys.iter().any(|key| key.right.as_column() == Some(*id))

@@ -165,7 +165,7 @@ fn convert_mark_join(
 }
 
 /// Stops an outer join from producing NULL-extended rows that `predicates` reject.
-fn remove_null_extension(join: &mut Join, predicates: &[Expr]) {
+pub fn remove_null_extension(join: &mut Join, predicates: &[Expr]) {
     let rejects_nulls = |side: &Plan| {
         let columns = get_column_set(side);
         predicates.iter().any(|predicate| predicate.rejects_nulls(&|id| columns.contains(&id)))
@@ -175,6 +175,7 @@ fn remove_null_extension(join: &mut Join, predicates: &[Expr]) {
             join.kind = JoinKind::Left;
         } else if rejects_nulls(&join.right) {
             std::mem::swap(&mut join.left, &mut join.right);
+            join.keys.iter_mut().for_each(|key| std::mem::swap(&mut key.left, &mut key.right));
             join.kind = JoinKind::Left;
         }
     }

@@ -1,11 +1,13 @@
 //! Derives the order of each operator's output, and adds the columns that hold it.
 
-use cutwise_algebra::{JoinKind, Plan, Scan, ScanColumn, SortKey, Window, WindowFunction};
+use cutwise_algebra::{
+    JoinKind, Plan, Scan, ScanColumn, SortKey, Window, WindowCall, WindowFunction,
+};
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, Value};
 
 use super::{OrderDemand, concatenate_keys, observes_peer_order};
-use crate::plan_factory::{PlanFactory, create_ranking_call};
+use crate::plan_factory::PlanFactory;
 
 fn create_key(id: ColumnId, data_type: &DataType) -> SortKey {
     SortKey::ascending(Expr::column(id, data_type.clone()))
@@ -152,7 +154,7 @@ impl PlanFactory {
         let mut functions = window.calls.iter().map(|(_, call)| &call.function);
         let index = functions.position(|function| *function == WindowFunction::RowNumber);
         let index = index.unwrap_or_else(|| {
-            let call = create_ranking_call(WindowFunction::RowNumber);
+            let call = WindowCall::rank_rows(WindowFunction::RowNumber);
             window.calls.push((self.columns.allocate_id(), call));
             window.calls.len() - 1
         });

@@ -10,7 +10,8 @@ const SCHEMA: &str = "
     CREATE TABLE readings (meter integer NOT NULL REFERENCES meters, day date, load float8);
     CREATE TABLE feeders (id integer, region text) WITH (nodes = 's2');
     CREATE TABLE notes (id integer, body text) WITH (nodes = 's1');
-    CREATE TABLE model (factor_id bigint, variables text[], states integer[], weight float8)";
+    CREATE TABLE model (factor_id bigint, variables text[], states integer[], weight float8);
+    CREATE TABLE faults (meter integer, time timestamptz)";
 
 #[derive(Default)]
 pub struct Catalog {
