@@ -131,6 +131,7 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
                 Err(error) => println!("{name}: {:?} {error}", error.state),
             }
             if !is_unsupported(&difference) && run.reserve_file(&difference) {
+                println!("{name}: shrinking {}", scenario.steps[difference.step_index].sql);
                 let (scenario, difference) = shrink_difference(&scenario, difference, &mut oracle);
                 let path = run.options.output_directory.join(name + ".slt");
                 std::fs::write(path, format_logic_test(&scenario, &difference))?;

@@ -186,10 +186,11 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
             "SELECT count(*) FROM readings u JOIN readings USING (meter, amount)".into(),
         ),
         (
-            "SELECT count(*) FROM (SELECT FROM (SELECT meter, amount FROM readings UNION ALL
-                 SELECT feeder, amount FROM totals WHERE slot < 1000) u
-                 GROUP BY meter, amount HAVING count(*) > 9) g".into(),
-            "SELECT count(*) FROM (SELECT FROM readings GROUP BY meter, amount HAVING count(*) > 9) g".into(),
+            "SELECT count(*), max(total) FROM (SELECT sum(slot) AS total FROM (SELECT amount, slot FROM readings
+             UNION ALL SELECT amount, slot FROM totals) u GROUP BY amount) g".into(),
+            "SELECT count(*), max(coalesce(r.total, 0) + coalesce(t.total, 0))
+             FROM (SELECT amount, sum(slot) AS total FROM readings GROUP BY 1) r
+             FULL JOIN (SELECT amount, sum(slot) AS total FROM totals GROUP BY 1) t USING (amount)".into(),
         ),
         (
             "SELECT max(class) FROM parts JOIN readings ON slot % 50 = class AND amount < parts.part".into(),
@@ -202,8 +203,8 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
             "SELECT sum(first) FROM (SELECT min(amount) OVER (PARTITION BY slot % 5) AS first FROM readings) r".into(),
         ),
         (
-            format!("SELECT count(*) FROM (SELECT meter, amount FROM {even} a INTERSECT SELECT meter, amount FROM {odd} b) r"),
-            format!("SELECT count(*) FROM (SELECT DISTINCT meter, amount FROM {even} a JOIN {odd} b USING (meter, amount)) r"),
+            format!("SELECT count(*) FROM (SELECT amount FROM {even} a INTERSECT SELECT amount FROM {odd} b) r"),
+            format!("SELECT count(*) FROM (SELECT DISTINCT amount FROM {even} a JOIN {odd} b USING (amount)) r"),
         ),
         (
             format!("WITH sums AS ({sums}) {outliers}"),

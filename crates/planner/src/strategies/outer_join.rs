@@ -70,10 +70,8 @@ pub fn relocate_rows(
     }
     let (semijoin, key_set) = prepare_semijoin(planner, vec![key.clone()], right);
     let owned_keys = send_to_owners(planner, &key_set, &key_set.list_merge_keys()).pop()?;
-    let (left, fields) = (&planner.share_rows(left), left.profile.list_fields());
-    let join = Join { kind: JoinKind::Inner, ..swap_sides(&semijoin) };
-    let moved_rows = join_cheapest(planner, &join, &owned_keys, left);
-    let moved_rows = planner.share_rows(&planner.select_fields(&moved_rows, fields));
+    let left = &planner.share_rows(left);
+    let moved_rows = planner.share_rows(&move_to_keys(planner, &semijoin, left, &owned_keys));
     let own_key = JoinKey { right: key.left.clone(), ..key.clone() };
     let other_rows = test_matches(planner, JoinKind::Anti, vec![own_key], left, &moved_rows);
     let mut profile = left.profile.clone();
@@ -81,6 +79,23 @@ pub fn relocate_rows(
     profile.partition_keys = Some(vec![left_column]);
     profile.partitioner = Some(Partitioner::Matches { column, origin: origin.restrict_to_code() });
     Some(planner.unite_parts(vec![moved_rows, other_rows], profile, left.lineage))
+}
+
+/// Returns the `rows` that have a match by `semijoin` in `key_set`, which has each key on one node,
+/// on that node.
+pub fn move_to_keys(
+    planner: &Planner,
+    semijoin: &Join,
+    rows: &Rc<Candidate>,
+    key_set: &Rc<Candidate>,
+) -> Rc<Candidate> {
+    let join = Join { kind: JoinKind::Inner, ..swap_sides(semijoin) };
+    let matches = match rows.nodes.len() {
+        1 => join_cheapest(planner, &join, key_set, rows),
+        // A join in partitions would move the keys.
+        _ => planner.apply_join(&join, key_set, &deliver_matches(planner, &join, key_set, rows)[0]),
+    };
+    planner.select_fields(&matches, rows.profile.list_fields())
 }
 
 /// Copies each left row to all nodes that may have a match, as an inner join does.

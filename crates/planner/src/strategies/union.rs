@@ -2,6 +2,7 @@
 //!
 //! The holder index locates the keys of one table, so it applies to a union's inputs one by one.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
 
 use cutwise_algebra::{Combine, Join, JoinKey, JoinKind, Plan};
@@ -13,11 +14,11 @@ use crate::candidate::{Candidate, Candidates};
 use crate::estimation::profile::{Origin, Profile};
 use crate::estimation::union_profile::unite_origins;
 use crate::planner::Planner;
-use crate::strategies::join_placement::{
-    deliver_matches, has_large_message, split_nulls, swap_sides,
-};
+use crate::strategies::join_placement::{deliver_matches, has_large_message, split_nulls};
 use crate::strategies::key_filter::prepare_semijoin;
-use crate::strategies::outer_join::{join_cheapest, should_keep_in_place, test_matches};
+use crate::strategies::outer_join::{
+    join_cheapest, move_to_keys, should_keep_in_place, test_matches,
+};
 
 /// Joining two unions takes an exchange for each pair of their inputs.
 const MAX_SPLIT_INPUT_COUNT: usize = 32;
@@ -68,7 +69,7 @@ fn unite_nodes(inputs: &[Rc<Candidate>]) -> NodeSet {
 }
 
 /// If `rows` is a union, brings its rows with equal `key` together, and combines them. The rows of
-/// each input follow those of a larger input that has their key.
+/// each input follow those of a larger, preferably fragmented input that has their key.
 pub fn partition_union(
     planner: &Planner,
     rows: &Rc<Candidate>,
@@ -79,7 +80,7 @@ pub fn partition_union(
     if inputs.len().pow(2) > MAX_SPLIT_INPUT_COUNT {
         return None;
     }
-    inputs.sort_by(|left, right| right.profile.row_count.total_cmp(&left.profile.row_count));
+    inputs.sort_by_key(|input| Reverse((input.nodes.len() > 1, input.profile.row_count as u64)));
     let keys = vec![JoinKey { left: key.clone(), right: key.clone(), nulls_equal: false }];
     let (mut parts, mut partitions) = (Vec::new(), Vec::new());
     for input in inputs {
@@ -88,8 +89,7 @@ pub fn partition_union(
         for partition in &partitions {
             unplaced_rows = planner.share_rows(&unplaced_rows);
             let (semijoin, key_set) = prepare_semijoin(planner, keys.clone(), partition);
-            let copies = deliver_matches(planner, &swap_sides(&semijoin), &key_set, &unplaced_rows);
-            parts.push(planner.apply_join(&semijoin, &copies[0], &key_set));
+            parts.push(move_to_keys(planner, &semijoin, &unplaced_rows, &key_set));
             unplaced_rows =
                 test_matches(planner, JoinKind::Anti, keys.clone(), &unplaced_rows, partition);
         }

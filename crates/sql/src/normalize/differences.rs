@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use cutwise_algebra::{Join, JoinKind, Plan};
 use cutwise_expression::{
-    ArrayFunction, ColumnId, DatetimeFunction, Expr, Function, MathFunction, ZonedFunction,
+    ArrayFunction, ColumnId, DatetimeFunction, Expr, Field, Function, MathFunction, ZonedFunction,
 };
 use cutwise_types::{DataType, MICROSECONDS_PER_DAY, Value};
 use itertools::Itertools;
@@ -310,6 +310,26 @@ impl Constraints {
         Some(())
     }
 
+    /// Bounds each of `fields` by the widest bound of its `inputs`.
+    fn add_union(&mut self, inputs: &[Plan], fields: &[Field]) {
+        let mut widest = vec![[Some(i128::MIN); 2]; fields.len()];
+        for input in inputs {
+            let mut constraints = Self::default();
+            constraints.add_plan(input);
+            let distances = [false, true].map(|is_upper| constraints.find_distances(is_upper));
+            for (column, widest) in input.get_fields().iter().map(Field::to_expr).zip(&mut widest) {
+                for (widest, distances) in widest.iter_mut().zip(&distances) {
+                    *widest =
+                        widest.zip(distances.get(&Some(&column))).map(|(old, &new)| old.max(new));
+                }
+            }
+        }
+        for (field, [lower, upper]) in fields.iter().zip(widest).filter(|_| !inputs.is_empty()) {
+            lower.and_then(|distance| self.add_bound(&field.to_expr(), false, -distance));
+            upper.and_then(|distance| self.add_bound(&field.to_expr(), true, distance));
+        }
+    }
+
     /// Adds what holds for the non-NULL values in each output row of `plan`.
     pub fn add_plan(&mut self, plan: &Plan) {
         match plan {
@@ -329,6 +349,7 @@ impl Constraints {
             }
             Plan::Join(join) if join.kind != JoinKind::Full => {}
             Plan::Sort { .. } | Plan::Window(_) => {}
+            Plan::UnionAll { inputs, fields } => return self.add_union(inputs, fields),
             _ => return,
         }
         self.add_plan(plan.list_children()[0]);
