@@ -59,3 +59,15 @@ which would have corrupted view definitions.
 
 A query costs about 11 ms of CPU in a development build on a shared machine. The profile is flat,
 with a fifth in the allocator, so we did not optimize the harness.
+
+## Idioms, and a newer oracle
+
+The grammar draws each clause independently, so it almost never wrote an aggregate that ignores the unmatched rows of a left
+join, or an as-of subquery. One query in five is now such an idiom, with random tables, keys, filters and aggregates.
+
+Three differences had been attributed to PostgreSQL 15 by reading. Those queries were not kept, so we reduced the claim to
+`SELECT a, b, count(*) FROM t WHERE a = 1 GROUP BY CUBE (a, b) ORDER BY 1 NULLS FIRST, 2, 3`. Version 15.18 plans the sort key
+`b, count(*)` and returns the rows out of order. Version 18.6 sorts by `a` too.
+
+A fresh seed found that `ROLLUP (upper(c), c)` gave a subquery the key `upper(c)`. PostgreSQL matches only columns inside a
+subquery, so it computes `upper(NULL)` in the subtotal.

@@ -50,6 +50,65 @@ On the generated workload of seed 9302 with 16 nodes and 2 million rows, 4 of 15
 1.5 times the fastest form plus 0.2 s. Two were as-of joins by a correlated `LIMIT 1`, and two needed
 three attempts.
 
+## Each rewrite alone
+
+A build with a temporary switch in each rewrite ran `benchmarks/generated/analyst_forms.py --seed 1`: 16 nodes on one idle
+8-core machine, at 2 Mbit/s and 5 ms, with a million samples each, without the content cache and after one run of every form.
+The figures are medians of three alternated runs of the form that gains most. A timeout is one run of over 5 s. A question in
+quotes is not in that file, and ran on the same data.
+
+| Rewrite | Question and form | Off | On |
+| --- | --- | --: | --: |
+| Unmatched groups afterwards | `energy_by_account` 2 | 0.44 s | 0.26 s |
+| Left rows move to their key | `missing_hours` 2 | 0.98 s | 0.27 s |
+| Left rows are copied | "samples above each of seven thresholds" | 1.66 s | 0.45 s |
+| All three, which replace each other in part | `energy_by_account` 2 | timeout | 0.34 s |
+| A full join in place | `alarms_and_energy_by_day` 1 | 1.74 s | 0.17 s |
+| Joins with each input of a union | `energy_during_alarms_in_two_tables` 2 | 0.37 s | 0.15 s |
+| A union partitioned in place | `jumps_across_two_tables` 2 | 0.30 s | 0.14 s |
+| Totals return to the rows | `share_of_district` 2 | 2.21 s | 0.17 s |
+| The same for `first_value` | `largest_sensor_by_hour` 3 | timeout | 0.30 s |
+| One evaluation of a CTE | "four uses of a join's groups" | 1.34 s | 0.38 s |
+| One join below several `count(DISTINCT)` | `distinct_counts_of_a_join` 2 | 0.95 s | 0.35 s |
+| Null-safe keys by the holder index | `alarm_days_without_samples` 2 | 0.28 s | 0.12 s |
+| An extremum for an inequality under `DISTINCT` | `sensors_above_an_earlier_value` 2 | timeout | 0.06 s |
+| `EXISTS` by a minimum or a maximum | `latest_sample` 4 | 2.29 s | 0.07 s |
+| The same for `<>` | `samples_of_changing_sensors` 2 | 0.51 s | 0.10 s |
+| `NOT EXISTS` between two rows, by successors | `tap_at_each_alarm` 4 | 0.41 s | 0.12 s |
+| A correlated `LIMIT` as an as-of join | `tap_at_each_alarm` 2 | 0.39 s | 0.11 s |
+| A filter above a left join, evaluated below it | `accounts_without_alarms` 3 | 0.18 s | 0.12 s |
+| A left join as an anti join | `latest_sample` 5 | timeout | 0.06 s |
+| An outer join below an inner join as inner | `energy_of_one_district_through_a_view` 2 | 0.19 s | 0.10 s |
+| No left join that only adds duplicates | `plans_through_a_view` 2 | 0.18 s | 0.03 s |
+| A count as `EXISTS` | `sensors_above_an_earlier_value` 3 | timeout | 0.06 s |
+| `NOT IN` compares only rows with a NULL | `new_values` 2 and 3 | timeout | 0.70, 0.39 s |
+| Bounds through joins | `missing_hours` 3 | 0.32 s | 0.22 s |
+| Range conditions from a difference | `energy_around_alarms` 2 and 3 | timeout | 0.21, 0.22 s |
+| A key for the calendar | `sensors_by_day` 2 | 0.15 s | 0.06 s |
+| A union of alternatives | `samples_at_rate_changes` 2 | 0.14 s | 0.06 s |
+| The first rows for `array_agg` | `largest_sensor_by_hour` 2 | timeout | 0.17 s |
+| Percentiles narrow a join's histogram | "a median over a many-to-many join" | 1.70 s | 0.35 s |
+| The domain has the outer filters | "a correlated count under a filtered view" | 0.20 s | 0.25 s |
+
+The last row is a loss, and we did not find why. Its gain in the first table was for a `LATERAL` limit, which is now an
+as-of join and needs no domain. We kept it, because it also keeps a subquery from raising errors for rows that `WHERE` removes.
+
+With 640 nodes on that machine, bounds take the counts of `benchmarks/generated/linked_faults.py --seed 5512` from 0.99 s to 0.60 s.
+
+We listed spellings that the rules would probably miss before we ran them. On 5ea1b92, 9 of the first 71 forms took over 1.5 times
+the fastest form plus 0.2 s, four of them over 6 s. The generated workloads draw only the grouping over a union among those.
+
+## Groupings over a union
+
+| Design | Result |
+| --- | --- |
+| Merge a union of disjoint filters on one table into one scan | Not built. It would have made the generated `union` form equal to the plain one, and done nothing for two tables. |
+| Keep the placement facts that all inputs share, and add up their statistics | Built. It covers inputs of one table. |
+| Move each input's rows to a larger input's rows with their key, and partition the rest among themselves | Built. It takes up to two exchanges between neighbours for each pair of inputs, so it stops at five inputs. |
+
+The third design first lost to a worse plan. `raised_at` is nearly unique, so no instant was on two nodes, and `raised_at::date`
+inherited that locality. The planner then elected one node for each day, and took 1.8 s instead of 0.2 s.
+
 ## Outer joins from a small side
 
 We built three designs, and the search chooses by cost, because none covers the others.
@@ -97,3 +156,19 @@ Both were found by fresh seeds after the strategies had landed, and both are fix
 - Copying the left rows finds the unmatched ones by their exact values. A merging exchange kept only one of `'1 month'` and
   `'30 days'`, so the other row seemed unmatched. That cause is from reading the code; the reproduction passes without the
   strategy. It no longer applies if the condition reads a left column with such values.
+
+## An audit of the rewrites
+
+Reading the outer-join strategies again, for NULL keys, equal values, duplicates and errors, found no further fault in them. It
+found a class that no generated query can reach, because each of those has one correct answer: a `LIMIT` with ties or
+without an order that is evaluated twice. Ties are broken by the columns that remain after pruning, and an unordered limit takes
+rows as they arrive, so two copies can differ.
+
+| Copied by | Symptom | Fix |
+| --- | --- | --- |
+| Holistic aggregates of different values | 1,949 of 2,000 rows, as groups of one copy lacked a partner | One shared evaluation |
+| Grouping sets with a holistic call | A total that was not the sum of its groups | The same |
+| The NULL test of `IN` | From reading only | The limit gets an order, if its column may be NULL |
+
+The first version of the second fix shared a join, whose columns decorrelation then moved. That gave two wrong answers and an
+internal error in 73,000 generated queries, which we had run only after the change was on the main branch.
