@@ -287,6 +287,7 @@ fn limit_result_count(call: &Expr, inputs: &[ColumnEstimate]) -> Option<f64> {
         {
             count_periods(0, 86_400.0)
         }
+        Function::IsNull | Function::IsNotNull if inputs[0].null_fraction == 0.0 => Some(1.0),
         Function::Modulo => get_divisor(),
         Function::Divide if call.get_type().is_integer() => {
             let (low, high) = inputs[0].range?;
