@@ -67,7 +67,9 @@ join, or an as-of subquery. One query in five is now such an idiom, with random 
 
 Three differences had been attributed to PostgreSQL 15 by reading. Those queries were not kept, so we reduced the claim to
 `SELECT a, b, count(*) FROM t WHERE a = 1 GROUP BY CUBE (a, b) ORDER BY 1 NULLS FIRST, 2, 3`. Version 15.18 plans the sort key
-`b, count(*)` and returns the rows out of order. Version 18.6 sorts by `a` too.
+`b, count(*)` and returns the rows out of order. Version 18.6 sorts by `a` too. A later run
+reported such a difference against 15.18, and the same scenario had none against 18.6.
 
 A fresh seed found that `ROLLUP (upper(c), c)` gave a subquery the key `upper(c)`. PostgreSQL matches only columns inside a
-subquery, so it computes `upper(NULL)` in the subtotal.
+subquery, so it computes `upper(NULL)` in the subtotal. That is fixed. Another found that PostgreSQL does not match `x % 3` to the key
+`mod(x, 3)`. We match keys after binding, where the two are one expression, and documented the difference.
