@@ -32,3 +32,6 @@ pub use segment::{BLOCK_ROW_COUNT, SEGMENT_ROW_COUNT, Segment, SegmentId};
 pub use sketch::DistinctSketch;
 pub use snapshot::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, SnapshotVersion, TableSnapshot};
 pub use zone::Zone;
+
+/// The partial aggregate of a segment is cached only if it has at least this many rows per group.
+pub const MIN_PARTIAL_ROWS_PER_GROUP: usize = 8;

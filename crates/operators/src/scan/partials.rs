@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Aggregate, AggregateCall, has_distinguishable_equal_values};
 use cutwise_expression::{ColumnId, Expr, Field, evaluate_predicate};
-use cutwise_segment::{BLOCK_ROW_COUNT, Part, SEGMENT_ROW_COUNT, Segment};
+use cutwise_segment::{
+    BLOCK_ROW_COUNT, MIN_PARTIAL_ROWS_PER_GROUP, Part, SEGMENT_ROW_COUNT, Segment,
+};
 use cutwise_types::Result;
 
 use super::cache::{Partial, PartialDefinition, PartialKey};
@@ -28,8 +30,6 @@ use crate::collector::collect_rows;
 use crate::runtime_filter::{RuntimeFilter, translate_filters};
 use crate::stream::{Flow, Sink, emit_batch};
 
-/// A partial is kept only if it has at least this many rows per group.
-const MIN_ROWS_PER_GROUP: usize = 8;
 /// Columns are added to the keys only while this many rows per group are expected to remain.
 const MIN_ROWS_PER_EXTENDED_GROUP: usize = 24;
 /// A missing partial is not computed if a scan would read under one in this many blocks.
@@ -225,7 +225,7 @@ fn compute_partial(
         aggregator.add_chunk(&columns, &chunk)?;
         let is_too_large = aggregator
             .count_groups()
-            .is_none_or(|count| count * MIN_ROWS_PER_GROUP > part.row_count());
+            .is_none_or(|count| count * MIN_PARTIAL_ROWS_PER_GROUP > part.row_count());
         Ok(if is_too_large { Flow::Break(()) } else { Flow::Continue(()) })
     });
     let collect_groups =

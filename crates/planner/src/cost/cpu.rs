@@ -1,7 +1,7 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
 use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
-use cutwise_segment::MAX_TEXT_DICTIONARY_LENGTH;
+use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
 
 use crate::candidate::Candidate;
 use crate::estimation::profile::{ColumnProfile, Profile};
@@ -147,13 +147,21 @@ impl CpuModel {
         output: &Profile,
     ) -> f64 {
         let group_count = output.get_largest_row_count();
-        let row_seconds = aggregate.group_by.len() as f64 * estimate_lookup_seconds(group_count)
-            + aggregate.calls.len() as f64 * estimate_lookup_seconds(group_count) / 2.0;
-        let seconds =
-            input.profile.get_largest_row_count() * row_seconds + group_count * ENTRY_SECONDS;
+        let row_count = input.profile.get_largest_row_count();
+        // A scan is in time order, so a segment and the processor's cache hold one period's groups.
+        let has_runs =
+            is_scan_pipeline(input) && row_count >= MIN_PARTIAL_ROWS_PER_GROUP as f64 * group_count;
+        let time_keys =
+            aggregate.group_by.iter().filter(|(_, key)| has_runs && key.get_type().is_datetime());
+        let period_counts =
+            time_keys.map(|(_, key)| input.profile.estimate_expr(key).distinct_count);
+        let active_count = group_count / period_counts.fold(1.0, f64::max);
+        let lookup_count = aggregate.group_by.len() as f64 + aggregate.calls.len() as f64 / 2.0;
+        let seconds = row_count * lookup_count * estimate_lookup_seconds(active_count)
+            + group_count * ENTRY_SECONDS;
         if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
             seconds + self.estimate_sort_seconds(&input.profile) / 2.0
-        } else if group_count <= MAX_CACHED_GROUP_COUNT && is_scan_pipeline(input) {
+        } else if active_count <= MAX_CACHED_GROUP_COUNT && is_scan_pipeline(input) {
             seconds * CACHED_COST_SHARE
         } else {
             seconds + self.estimate_spill_seconds(output, &input.profile)
