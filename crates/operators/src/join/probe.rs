@@ -137,6 +137,17 @@ impl<'a> Prober<'a> {
             try_continue!(self.match_pairs(chunk, Pairs { probe_rows, build_rows }, sink));
         } else if let Some(ranges) = ranges {
             try_continue!(self.match_ranges(ranges, chunk, &probe_rows, key_ids, sink));
+        } else if self.join.kind.outputs_right_columns()
+            && let Some([mut probe_rows, mut build_rows]) =
+                table.pair_nearly_unique_rows(&probe_rows, list_matched_ids)
+        {
+            let length = probe_rows.len().min(CHUNK_ROW_COUNT);
+            let rest = Pairs {
+                probe_rows: probe_rows.split_off(length),
+                build_rows: build_rows.split_off(length),
+            };
+            try_continue!(self.match_pairs(chunk, Pairs { probe_rows, build_rows }, sink));
+            try_continue!(self.match_pairs(chunk, rest, sink));
         } else if self.join.kind.outputs_right_columns() {
             try_continue!(self.match_candidates(chunk, &probe_rows, &get_candidates, sink));
         } else if self.join.residual.is_none() {

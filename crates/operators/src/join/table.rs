@@ -4,7 +4,7 @@
 //! first tested in a bitmap, and dense unique ones need nothing else.
 
 use cutwise_algebra::JoinKey;
-use cutwise_types::simd::{find_min_max, map_pairs, map_slice};
+use cutwise_types::simd::{find_min_max, fold_slice, gather_clamped, map_pairs, map_slice};
 use cutwise_types::{Batch, ColumnData, find_set_indexes};
 
 use crate::keys::{ABSENT, KeyPacker, KeyTable, ValueSet};
@@ -16,6 +16,8 @@ const MIN_COMPACTED_ROW_COUNT: usize = 4096;
 const MAX_SPAN_PER_ROW: usize = 2;
 /// A filter that passed over half of a chunk's rows is not tried for this many chunks.
 const FILTER_BACKOFF_CHUNK_COUNT: u32 = 31;
+/// Keys are nearly unique if there are this many for each further row.
+const KEYS_PER_REPEAT: usize = 8;
 
 pub(super) struct JoinTable {
     packer: Option<KeyPacker>,
@@ -110,9 +112,41 @@ impl JoinTable {
 
     /// Counts the build rows that have each of `key_ids`. Returns zero if the keys are unique.
     pub fn count_repeated_matches(&self, key_ids: &[u32]) -> u64 {
-        let counts =
-            key_ids.iter().filter(|&&id| id != ABSENT).map(|&id| self.get_rows(id).len() as u64);
-        self.get_repeated_keys().map_or(0, |_| counts.sum())
+        let Some((offsets, _)) = self.get_repeated_keys() else { return 0 };
+        fold_slice(&find_lists(offsets, key_ids).1, 0, |sum, length| sum + u64::from(length))
+    }
+
+    /// Returns each of `probe_rows` once for each build row of its id in `key_ids`, and those build
+    /// rows. Returns `None` unless nearly all ids have one row, so that the work is mostly copying.
+    pub fn pair_nearly_unique_rows(
+        &self,
+        probe_rows: &[u32],
+        key_ids: impl FnOnce() -> Vec<u32>,
+    ) -> Option<[Vec<u32>; 2]> {
+        let is_nearly_unique =
+            |pair_count, key_count| pair_count - key_count <= key_count / KEYS_PER_REPEAT;
+        let (offsets, rows) = self
+            .get_repeated_keys()
+            .filter(|(_, rows)| is_nearly_unique(rows.len(), self.keys.key_count()))?;
+        let (starts, lengths) = find_lists(offsets, &key_ids());
+        let pair_count = fold_slice(&lengths, 0, |sum, length| sum + length as usize);
+        if !is_nearly_unique(pair_count, probe_rows.len()) {
+            return None;
+        }
+        let first_rows = gather_clamped(rows, &starts, |start| start as usize);
+        let (mut pairs, mut copied_count) = ([(); 2].map(|()| Vec::with_capacity(pair_count)), 0);
+        for index in find_set_indexes(&map_slice(&lengths, |length| length > 1)) {
+            let index = index as usize;
+            pairs[0].extend_from_slice(&probe_rows[copied_count..index]);
+            pairs[1].extend_from_slice(&first_rows[copied_count..index]);
+            pairs[1].extend_from_slice(&rows[starts[index] as usize..][..lengths[index] as usize]);
+            let length = pairs[1].len();
+            pairs[0].resize(length, probe_rows[index]);
+            copied_count = index + 1;
+        }
+        pairs[0].extend_from_slice(&probe_rows[copied_count..]);
+        pairs[1].extend_from_slice(&first_rows[copied_count..]);
+        Some(pairs)
     }
 
     /// Returns the fields of [`RowLayout::Grouped`], or `None` if the keys are unique.
@@ -129,6 +163,14 @@ impl JoinTable {
         };
         &rows[offsets[key_id as usize] as usize..offsets[key_id as usize + 1] as usize]
     }
+}
+
+/// Returns the start and the length of the rows of each of `key_ids`. [`ABSENT`] has none.
+fn find_lists(offsets: &[u32], key_ids: &[u32]) -> (Vec<u32>, Vec<u32>) {
+    let [starts, ends] =
+        [0, 1].map(|step| gather_clamped(&offsets[step..], key_ids, |id| id as usize));
+    let lengths = map_pairs(&starts, &ends, |start, end| end - start);
+    (starts, lengths)
 }
 
 /// Returns `None` unless `keys` is one column of integers without NULL.

@@ -17,9 +17,10 @@ fn get_field(id: u32) -> Field {
 
 #[test]
 fn every_key_distribution_matches_a_hash_map() {
-    let distributions: [fn(i64) -> i64; 4] = [
+    let distributions: [fn(i64) -> i64; 5] = [
         |index| 900 * (7 - index * 3 / 2),
         |index| index / 2,
+        |index| index - index / 50 - index / 1001,
         |index| index * index,
         |index| mix_bits(index as u64) as i64,
     ];
