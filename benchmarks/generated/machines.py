@@ -21,7 +21,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
 from cluster import Cluster
 from mesh import Mesh
 from reference import Record
@@ -40,10 +39,11 @@ def configure_cluster(
 ) -> None:
     """Each host gets an equal number of nodes that are close in the mesh."""
     topology = json.loads((bundle / "topology.json").read_text())
-    order = Mesh(bundle / "topology.json").list_spectral_orders()[0]
+    mesh = Mesh(bundle / "topology.json")
+    parts = mesh.partition_nodes(mesh.list_spectral_orders()[0], len(hosts))
     nodes = []
-    for host, indexes in zip(hosts, np.array_split(order, len(hosts)), strict=True):
-        for number, index in enumerate(sorted(indexes)):
+    for host, indexes in zip(hosts, parts, strict=True):
+        for number, index in enumerate(indexes):
             port = base_port + PORTS_PER_NODE * number
             topology["nodes"][index]["address"] = f"{host}:{port + 1}"
             nodes.append(

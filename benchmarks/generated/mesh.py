@@ -54,6 +54,29 @@ class Mesh:
             for vector in vectors.T[1 : 1 + BALANCED_CUT_COUNT]
         ]
 
+    def partition_nodes(self, nodes: list[int], part_count: int) -> list[list[int]]:
+        """Divides `nodes` into parts of equal size with few links between them."""
+        if part_count == 1:
+            return [sorted(nodes)]
+        left_count = part_count // 2
+        size = len(nodes) * left_count // part_count
+        graph = self.graph.subgraph(nodes).copy()
+        random = np.random.default_rng(0)
+        orders = [nodes, *(random.permutation(nodes).tolist() for _ in range(20))]
+        bisections = (
+            networkx.community.kernighan_lin_bisection(
+                graph, (set(order[:size]), set(order[size:])), seed=0
+            )
+            for order in orders
+        )
+        sides = min(bisections, key=lambda sides: networkx.cut_size(graph, *sides))
+        left, right = sorted(sides, key=len)
+        return self.partition_nodes(
+            [node for node in nodes if node in left], left_count
+        ) + self.partition_nodes(
+            [node for node in nodes if node in right], part_count - left_count
+        )
+
     def find_balanced_cuts(self) -> list[Cut]:
         """Returns the sparsest cut in each spectral order."""
         cuts = []
