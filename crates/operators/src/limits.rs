@@ -7,6 +7,8 @@ pub struct OperatorLimits {
     /// A hash table with more keys or bytes is split into partitions.
     pub(crate) table_key_count: usize,
     pub(crate) table_bytes: usize,
+    /// Replaces `table_key_count` for groups that index an array, which beats partitioning for longer.
+    pub(crate) dense_key_count: usize,
     /// The most rows and bytes that are sorted or partitioned at once.
     pub(crate) batch_row_count: usize,
     pub(crate) batch_bytes: usize,
@@ -20,6 +22,7 @@ impl OperatorLimits {
     pub fn from_memory_limit(memory_bytes: usize) -> Self {
         Self {
             table_key_count: 1 << 20,
+            dense_key_count: 1 << 22,
             table_bytes: memory_bytes / 6,
             batch_row_count: 1 << 18,
             batch_bytes: (memory_bytes / 32).min(24 << 20),
@@ -33,6 +36,7 @@ impl OperatorLimits {
     pub fn force_spilling(self, row_count: usize) -> Self {
         Self {
             table_key_count: row_count,
+            dense_key_count: row_count,
             batch_row_count: row_count,
             partition_count: 4,
             resident_bytes: 0,

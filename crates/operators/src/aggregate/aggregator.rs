@@ -187,9 +187,13 @@ impl<'a> Aggregator<'a> {
         let is_unique = self.depth == 0
             && self.groups.column_count() > 1
             && (self.row_count as f64) < MIN_ROWS_PER_GROUP * group_count as f64;
+        let max_group_count = match (is_unique, self.groups.is_dense()) {
+            (true, _) => limits.table_key_count / UNIQUE_TABLE_FRACTION,
+            (false, true) => limits.dense_key_count,
+            (false, false) => limits.table_key_count,
+        };
         if can_overflow
-            && group_count
-                < limits.table_key_count / if is_unique { UNIQUE_TABLE_FRACTION } else { 1 }
+            && group_count < max_group_count
             && self.context.try_resize_table(&mut self.reservation, 2 * state_bytes)
         {
             return Ok(());

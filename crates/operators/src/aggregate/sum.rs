@@ -18,6 +18,8 @@ use super::lanes::{MAX_LANE_ADDEND, has_few_groups, sum_in_lanes};
 
 /// Numerics with further scales, such as quotients, are added in arbitrary precision.
 const MAX_SCALE_COUNT: usize = 4;
+/// A chunk with fewer rows for each group adds them directly, instead of a total for every group.
+const MIN_ROWS_PER_TOTAL: usize = 4;
 
 #[derive(Default)]
 pub(super) struct SumAccumulator {
@@ -257,13 +259,28 @@ fn sum_few_groups(groups: &[u32], group_count: usize, values: &[i64]) -> Option<
     if group_count == 1 {
         return Some(vec![sum_integers(values)?]);
     }
-    if !has_few_groups(groups, group_count)
-        || test_any(values, |value| value.unsigned_abs() > MAX_LANE_ADDEND)
-    {
+    if MIN_ROWS_PER_TOTAL * group_count > groups.len() {
         return None;
     }
-    let totals = sum_in_lanes(groups, group_count, values, |value| [value]);
-    totals.into_iter().map(|[total]| total.try_into().ok()).collect()
+    // Rows in time order use only the groups of their period, which have neighbouring ids.
+    let widen_range = |(min, max): (u32, u32), group: u32| (min.min(group), max.max(group));
+    let (first_group, last_group) = fold_slice(groups, (u32::MAX, 0), widen_range);
+    let mut totals = vec![0; group_count];
+    match totals.get_mut(first_group as usize..=last_group as usize)? {
+        [total] => *total = sum_integers(values)?,
+        totals
+            if has_few_groups(groups, totals.len())
+                && !test_any(values, |value| value.unsigned_abs() > MAX_LANE_ADDEND) =>
+        {
+            let offsets = map_slice(groups, move |group| group - first_group);
+            let sums = sum_in_lanes(&offsets, totals.len(), values, |value| [value]);
+            for (total, [sum]) in totals.iter_mut().zip(sums) {
+                *total = sum.try_into().ok()?;
+            }
+        }
+        _ => return None,
+    }
+    Some(totals)
 }
 
 /// Returns `None` on overflow. The halves of under 2^31 values cannot overflow separately.

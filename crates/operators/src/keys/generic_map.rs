@@ -77,6 +77,11 @@ impl<T: Key> GenericMap<T> {
         self.value_bytes + self.ids.estimate_bytes()
     }
 
+    /// Whether a lookup is one access to an array.
+    pub fn is_dense(&self) -> bool {
+        self.stem.is_some() && self.ids.is_dense()
+    }
+
     /// Allocates an id that no key maps to. May be called once.
     pub fn allocate_null_id(&mut self, placeholder: T) {
         self.ids.allocate_null_id();

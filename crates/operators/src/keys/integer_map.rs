@@ -52,6 +52,11 @@ impl IntegerMap {
         8 * self.keys.capacity() + 4 * self.slots.len()
     }
 
+    /// Whether the keys index an array.
+    pub fn is_dense(&self) -> bool {
+        matches!(self.layout, SlotLayout::Array { .. })
+    }
+
     pub fn clear(&mut self) {
         self.keys.clear();
         self.slots.fill(ABSENT);

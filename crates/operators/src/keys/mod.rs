@@ -87,6 +87,11 @@ impl KeyTable {
         }
     }
 
+    /// Whether a lookup is one access to an array.
+    pub fn is_dense(&self) -> bool {
+        matches!(&self.columns[..], [column] if column.values.is_dense())
+    }
+
     pub fn key_count(&self) -> usize {
         self.key_count
     }

@@ -86,6 +86,9 @@ impl PairMap {
         value_ids: &[u32],
     ) -> bool {
         let old_count = self.dependent_ids.len();
+        if prefix_count == old_count && old_count > 0 {
+            return gather_clamped(&self.dependent_ids, prefix_ids, |id| id as usize) == value_ids;
+        }
         self.dependent_ids.resize(prefix_count, ABSENT);
         let (stored_ids, mut is_dependent) = (self.dependent_ids.as_mut_slice(), true);
         for (&prefix_id, &value_id) in prefix_ids.iter().zip(value_ids) {

@@ -61,6 +61,15 @@ impl ValueMap {
         matches!(&self.entries, Entries::Texts(map) if map.has_one_dictionary())
     }
 
+    /// Whether a lookup is one access to an array.
+    pub fn is_dense(&self) -> bool {
+        match &self.entries {
+            Entries::Fixed(_, map) => map.is_dense(),
+            Entries::Texts(map) => map.texts.is_dense(),
+            Entries::Generic(_) => false,
+        }
+    }
+
     pub fn clear(&mut self) {
         self.null_id = None;
         match &mut self.entries {
