@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 
 use cutwise_algebra::{AggregateCall, AggregateFunction};
 use cutwise_expression::{ColumnId, Expr, Function, evaluate_predicate};
+use cutwise_types::simd::{map_slice, test_any};
 use cutwise_types::{Batch, Column, ColumnData, DataType, Result, find_set_indexes};
 
 use super::Aggregator;
@@ -234,19 +235,31 @@ impl SumEvaluator<'_> {
         Ok(())
     }
 
-    /// Returns false, and adds nothing, unless the product is one of two ordinary doubles.
+    /// Returns false, and adds nothing, unless the product is one of two ordinary doubles or counts.
     fn try_add_product(&mut self, factors: &[Expr], groups: &[u32], chunk: &Batch) -> Result<bool> {
-        if !factors.iter().all(|factor| factor.get_type().is_float()) {
+        if factors.iter().any(|factor| *factor.get_type() == DataType::ExactFloat) {
             return Ok(false);
         }
         let factors = evaluate_all(factors, self.columns, chunk)?;
         let (groups, factors) = select_rows(groups, &factors, find_non_null_rows(&factors.columns));
-        match (&factors.columns[0].data, &factors.columns[1].data) {
-            (ColumnData::Float(left), ColumnData::Float(right)) => {
-                self.sums.add_products(&groups, self.group_count, left, right)
+        match [0, 1].map(|index| convert_to_doubles(&factors.columns[index].data)) {
+            [Some(left), Some(right)] => {
+                self.sums.add_products(&groups, self.group_count, &left, &right)
             }
             _ => Ok(false),
         }
+    }
+}
+
+/// Returns `None` unless the conversion is exact.
+fn convert_to_doubles(data: &ColumnData) -> Option<Cow<'_, [f64]>> {
+    match data {
+        ColumnData::Float(values) => Some(values.into()),
+        ColumnData::Integer(values) | ColumnData::Decimal { scale: 0, mantissas: values } => {
+            let is_inexact = |value: i64| value.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
+            (!test_any(values, is_inexact)).then(|| map_slice(values, |value| value as f64).into())
+        }
+        _ => None,
     }
 }
 

@@ -65,6 +65,31 @@ fn sums_of_doubles_and_of_their_products_are_exact_at_every_magnitude() {
 }
 
 #[test]
+fn products_with_counts_are_exact_on_both_sides_of_53_bits() {
+    for count in [3, -(1 << 53), (1 << 53) + 1, i64::MAX] {
+        let rows = [count, 7].map(|count| [0, count, 0].map(Value::Integer).to_vec());
+        let multiply = |count, _| {
+            let factor = Expr::literal(Value::Float(0.1), DataType::Double);
+            Expr::call(Function::Multiply, vec![factor, count], DataType::ExactFloat)
+        };
+        let expected = &ExactFloat::from(0.1) * &ExactFloat::new((i128::from(count) + 7).into(), 0);
+        assert_eq!(sum_groups(&rows, DataType::BigInt, multiply), [Value::ExactFloat(expected)]);
+    }
+}
+
+#[test]
+fn sums_are_exact_if_each_chunk_has_few_of_many_groups() {
+    for rows_per_group in [300, 10_000] {
+        let rows = Vec::from_iter(
+            (0..60_000).map(|row| [row / rows_per_group, row, 0].map(Value::Integer).to_vec()),
+        );
+        let starts = (0..60_000).step_by(rows_per_group as usize);
+        let expected = starts.map(|start| Value::Integer((start..start + rows_per_group).sum()));
+        assert!(expected.eq(sum_groups(&rows, DataType::BigInt, |value, _| value)));
+    }
+}
+
+#[test]
 fn each_group_has_the_greatest_scale_of_its_own_values() {
     let parse = |text: &str| text.parse::<Numeric>().map_or(Value::Null, Value::Numeric);
     let rows = [
