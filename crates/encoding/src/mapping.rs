@@ -1,5 +1,7 @@
 //! Lossless mappings from columns to integers, shared by the link and segment formats.
 
+use std::hint::black_box;
+
 use cutwise_types::simd::{find_min_max, map_slice, test_any};
 use cutwise_types::{Column, ColumnData, Text, find_set_indexes};
 use serde::{Deserialize, Serialize};
@@ -135,6 +137,8 @@ pub(crate) fn sort_dictionary_by_key<'a, Key: Ord>(
 ) -> (Vec<Text>, Vec<i64>) {
     let (used_codes, mut indexes) = list_used_codes(codes);
     let get_text = |index: usize| &dictionary[used_codes[index] as usize];
+    // This loop is short enough for its cache misses to overlap.
+    black_box((0..used_codes.len()).fold(0, |bits, index| bits | get_text(index).len()));
     let mut order: Vec<(Key, usize)> =
         (0..used_codes.len()).map(|index| (get_key(get_text(index)), index)).collect();
     order.sort();

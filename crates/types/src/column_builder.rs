@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::{Column, ColumnData, Text, Value};
+use crate::{Column, ColumnData, NULL_INDEX, Text, Value};
 
 impl FromIterator<Value> for Column {
     fn from_iter<I: IntoIterator<Item = Value>>(values: I) -> Self {
@@ -139,6 +139,8 @@ fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Text>>) -> Option<Colum
         _ => true,
     });
     let mut builder = DictionaryBuilder::default();
+    let mut translations =
+        if is_shared { HashMap::default() } else { create_translations(columns) };
     let codes = concatenate_rows(columns, |data, output| {
         let ColumnData::Text { dictionary, codes } = data else { return false };
         if is_shared {
@@ -152,6 +154,19 @@ fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Text>>) -> Option<Colum
         {
             output.extend((builder.entries.len() as u32..).take(codes.len()));
             builder.entries.extend(codes.iter().map(|&code| dictionary[code as usize].clone()));
+        } else if let Some(new_codes) = translations.get_mut(&Arc::as_ptr(dictionary)) {
+            let first_new_code = builder.entries.len();
+            let mut used_codes = Vec::new();
+            output.extend(codes.iter().map(|&code| {
+                if new_codes[code as usize] == NULL_INDEX {
+                    new_codes[code as usize] = (first_new_code + used_codes.len()) as u32;
+                    used_codes.push(code);
+                }
+                new_codes[code as usize]
+            }));
+            builder
+                .entries
+                .extend(used_codes.iter().map(|&code| dictionary[code as usize].clone()));
         } else {
             output
                 .extend(codes.iter().map(|&code| builder.intern_text(&dictionary[code as usize])));
@@ -160,6 +175,25 @@ fn concatenate_text(columns: &[&Column], first: &Arc<Vec<Text>>) -> Option<Colum
     })?;
     let dictionary = if is_shared { first.clone() } else { Arc::new(builder.entries) };
     Some(ColumnData::Text { dictionary, codes })
+}
+
+/// Returns an empty table of new codes for each large dictionary whose rows repay one. Its used
+/// entries are then copied without hashing.
+fn create_translations(columns: &[&Column]) -> HashMap<*const Vec<Text>, Vec<u32>> {
+    const MAX_ENTRIES_PER_ROW: usize = 16;
+    let mut counts = HashMap::default();
+    for column in columns {
+        if let ColumnData::Text { dictionary, codes } = &column.data
+            && dictionary.len() >= MAX_INTERNED_COUNT
+        {
+            counts.entry(Arc::as_ptr(dictionary)).or_insert((dictionary.len(), 0)).1 += codes.len();
+        }
+    }
+    // Texts that repeat often are still interned, because other dictionaries probably have them too.
+    counts.retain(|_, &mut (entry_count, row_count)| {
+        (row_count / 4..MAX_ENTRIES_PER_ROW * row_count).contains(&entry_count)
+    });
+    counts.into_iter().map(|(address, counts)| (address, vec![NULL_INDEX; counts.0])).collect()
 }
 
 #[derive(Default)]

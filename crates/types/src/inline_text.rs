@@ -140,6 +140,7 @@ impl Text {
 /// Appends numbers to one stem in registers, which is several times faster than formatting them.
 pub struct NumberedTextBuilder {
     stem_words: [u64; 2],
+    stem_masks: [u64; 2],
     stem_length: usize,
 }
 
@@ -147,7 +148,28 @@ impl NumberedTextBuilder {
     /// Returns `None` unless `stem` and eight digits fit an inline text.
     pub fn new(stem: &str) -> Option<Self> {
         let text = InlineText::new(stem).filter(|_| stem.len() + 8 <= MAX_INLINE_LENGTH)?;
-        Some(Self { stem_words: [text.0, text.1].map(u64::from_le), stem_length: stem.len() })
+        let mask = (1u128 << (8 * stem.len())) - 1;
+        Some(Self {
+            stem_masks: [mask as u64, (mask >> 64) as u64],
+            stem_words: [text.0, text.1].map(u64::from_le),
+            stem_length: stem.len(),
+        })
+    }
+
+    /// If `text` is the stem and up to eight more bytes, returns those as the top bytes of a
+    /// little-endian word, and their number.
+    #[inline(always)]
+    pub(crate) fn strip_stem(&self, text: &Text) -> Option<(u64, usize)> {
+        let Representation::Inline(InlineText(first, second, third)) = text.0 else { return None };
+        let words = [first, second, third.get()].map(u64::from_le);
+        let length = ((words[2] >> 56) as usize - 1).wrapping_sub(self.stem_length);
+        let has_stem = (words[0] & self.stem_masks[0] == self.stem_words[0])
+            & (words[1] & self.stem_masks[1] == self.stem_words[1]);
+        let (low, high) =
+            if self.stem_length < 8 { (words[0], words[1]) } else { (words[1], words[2]) };
+        let suffix =
+            ((u128::from(high) << 64 | u128::from(low)) >> (8 * (self.stem_length % 8))) as u64;
+        (has_stem && length <= 8).then(|| (suffix.unbounded_shl(64 - 8 * length as u32), length))
     }
 
     /// `digit_count` includes leading zeros, and is at most eight. `number` has no more digits.

@@ -34,7 +34,7 @@ pub use exact_float::{ExactFloat, FloatFormat, create_float_overflow_error, deco
 pub use hash::{combine_hashes, hash_column, hash_row, hash_rows, hash_text, hash_value, mix_bits};
 pub use identifiers::{NodeId, NodeSet, Position, TableId};
 pub use inline_text::{MAX_INLINE_LENGTH, NumberedTextBuilder, Text};
-pub use key_hash::{MAX_KEY_DIGIT_COUNT, StemHash, hash_key_text, hash_with_stem};
+pub use key_hash::{MAX_KEY_DIGIT_COUNT, StemHash, hash_key_text, hash_key_texts};
 pub use numeric::{MAX_RESULT_SCALE, Numeric, Rounding, compute_power_of_ten};
 pub use oid::{POSTGRES_TYPES, PostgresType};
 pub use possible_loss::PossibleLoss;

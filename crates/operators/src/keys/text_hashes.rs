@@ -1,10 +1,6 @@
 //! Hashes the entries of text dictionaries for tables and sets.
 
-use std::hint::black_box;
-
-use cutwise_types::{Text, hash_with_stem};
-
-use crate::stream::CHUNK_ROW_COUNT;
+use cutwise_types::{Text, hash_key_texts};
 
 /// Once a dictionary has had one row for this many entries, all entries are looked up in their
 /// order. That is several times faster for each than in the order of the rows.
@@ -17,18 +13,8 @@ pub(super) struct KeyHashes {
 }
 
 pub(super) fn hash_texts(texts: &[&Text]) -> KeyHashes {
-    let stem = texts.first().and_then(|text| hash_with_stem(text).1);
-    let (mut hashes, mut is_shared) = (Vec::with_capacity(texts.len()), true);
-    for texts in texts.chunks(CHUNK_ROW_COUNT) {
-        // This loop is short enough for its cache misses to overlap.
-        black_box(texts.iter().fold(0, |bits, text| bits | text.len()));
-        for text in texts {
-            let (hash, text_stem) = hash_with_stem(text);
-            is_shared &= text_stem == stem;
-            hashes.push(hash as i64);
-        }
-    }
-    KeyHashes { hashes, stem: stem.filter(|_| is_shared) }
+    let (hashes, stem) = hash_key_texts(texts);
+    KeyHashes { hashes: hashes.into_iter().map(|hash| hash as i64).collect(), stem }
 }
 
 pub(super) fn list_texts<'a>(dictionary: &'a [Text], codes: &[u32]) -> Vec<&'a Text> {
