@@ -241,10 +241,42 @@ pub fn find_text(text: &str, target: &str) -> Option<usize> {
     match *target {
         [] => Some(0),
         _ if text.len() > 48 => memchr::memmem::find(text, target),
+        _ if text.len() >= target.len() + 7 => find_by_words(text, target),
         [byte] => text.iter().position(|&other| other == byte),
         [first, .., last] => text.windows(target.len()).position(|window| {
             (window[0] == first) & (window[target.len() - 1] == last) && window.iter().eq(target)
         }),
+    }
+}
+
+/// Tests the first and last byte of the nonempty `target` at eight offsets at once. `text` is at
+/// least seven bytes longer.
+#[inline(always)]
+fn find_by_words(text: &[u8], target: &[u8]) -> Option<usize> {
+    let repeat_byte = |byte| u64::from_le_bytes([byte; 8]);
+    let (last_start, mut start) = (text.len() - target.len() - 7, 0);
+    loop {
+        let compare_byte = |index: usize| {
+            Some(
+                u64::from_le_bytes(*text[start + index..].first_chunk()?)
+                    ^ repeat_byte(target[index]),
+            )
+        };
+        let differences = compare_byte(0)? | compare_byte(target.len() - 1)?;
+        // The top bit of each zero byte, and perhaps of later bytes.
+        let mut candidates =
+            differences.wrapping_sub(repeat_byte(1)) & !differences & repeat_byte(0x80);
+        while candidates != 0 {
+            let offset = start + candidates.trailing_zeros() as usize / 8;
+            if text[offset..offset + target.len()].iter().eq(target) {
+                return Some(offset);
+            }
+            candidates &= candidates - 1;
+        }
+        if start == last_start {
+            return None;
+        }
+        start = last_start.min(start + 8);
     }
 }
 
@@ -375,4 +407,18 @@ fn expand_format(
         }
     }
     Ok(output)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::find_text;
+
+    #[test]
+    fn the_first_match_is_found_at_every_length() {
+        for seed in 0..5000 {
+            let bits = format!("{:064b}", cutwise_types::mix_bits(seed));
+            let (text, target) = (&bits[..seed as usize % 53], &bits[64 - seed as usize % 7..]);
+            assert_eq!(find_text(text, target), text.find(target), "{target} in {text}");
+        }
+    }
 }

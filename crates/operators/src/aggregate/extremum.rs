@@ -105,6 +105,16 @@ impl ExtremumAccumulator {
                     },
                 );
             }
+            (_, Text { dictionary, codes }) if group_count == 1 && !codes.is_empty() => {
+                let mut best_code = codes[0];
+                for &code in codes {
+                    if dictionary[code as usize].cmp(&dictionary[best_code as usize]) == direction {
+                        best_code = code;
+                    }
+                }
+                let best = Text { dictionary: dictionary.clone(), codes: vec![best_code] };
+                self.add_generic_values(&[0], 1, &best.into());
+            }
             _ => self.add_generic_values(groups, group_count, values),
         }
     }
