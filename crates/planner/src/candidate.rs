@@ -11,7 +11,7 @@ use cutwise_types::{NodeId, NodeSet};
 
 use crate::context::Setup;
 use crate::cost::Cost;
-use crate::cost::cpu::estimate_scan_seconds;
+use crate::cost::cpu::{estimate_read_share, estimate_scan_seconds};
 use crate::cost::network::Transfer;
 use crate::estimation::profile::{ColumnProfile, Origin, Profile};
 use crate::estimation::scan_profile::profile_scan;
@@ -142,9 +142,14 @@ impl Planner<'_> {
     }
 
     pub fn create_filtered_scan(&self, scan: &Scan, predicate: &Expr) -> Rc<Candidate> {
-        let input = self.create_scan(scan);
+        let mut input = self.create_scan(scan);
+        let skipped_share = 1.0 - estimate_read_share(&input.profile, predicate);
+        let scan_seconds = input.cost.compute_seconds;
+        Rc::make_mut(&mut input).cost.add_compute(-skipped_share * scan_seconds);
         let mut candidate =
             self.derive_candidate(Plan::default().filter(predicate.clone()), &input);
+        let filter_seconds = candidate.cost.compute_seconds - input.cost.compute_seconds;
+        candidate.cost.add_compute(-skipped_share * filter_seconds);
         self.estimator.apply_scan_size(scan, predicate, &input.profile, &mut candidate.profile);
         self.estimator.apply_feedback(candidate)
     }

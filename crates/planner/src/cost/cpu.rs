@@ -1,6 +1,7 @@
 //! The CPU time of each local operator, on the node that has the most rows.
 
 use cutwise_algebra::{Aggregate, Join, Plan, RangeCondition};
+use cutwise_expression::Expr;
 use cutwise_segment::{MAX_TEXT_DICTIONARY_LENGTH, MIN_PARTIAL_ROWS_PER_GROUP};
 
 use crate::candidate::Candidate;
@@ -9,10 +10,10 @@ use crate::estimation::profile::{ColumnProfile, Profile};
 /// The time to decode, compare, copy or add one value.
 pub const VALUE_SECONDS: f64 = 1e-9;
 /// The time to sort, encode and decode one row of a message.
-pub const MESSAGE_ROW_SECONDS: f64 = 120e-9;
+pub const MESSAGE_ROW_SECONDS: f64 = 170e-9;
 const SORTED_ROW_SECONDS: f64 = 80e-9;
 /// The time to add one entry to a hash table, and to output it.
-const ENTRY_SECONDS: f64 = 25e-9;
+const ENTRY_SECONDS: f64 = 45e-9;
 /// The time to find one key in a hash table: the least, and the addition for a cache miss.
 const LOOKUP_SECONDS: (f64, f64) = (2e-9, 25e-9);
 /// Half of the lookups in a table of this many entries miss the processor's cache.
@@ -25,10 +26,10 @@ const HELD_VALUE_BYTES: f64 = 32.0;
 /// share its cost.
 const MAX_CACHED_GROUP_COUNT: f64 = 130_000.0;
 const CACHED_COST_SHARE: f64 = 0.5;
-/// The time to decode a text that is in no dictionary, to look it up, and to sort, encode and decode it.
-const TEXT_VALUE_SECONDS: f64 = 30e-9;
-const TEXT_LOOKUP_SECONDS: f64 = 100e-9;
-const TEXT_MESSAGE_SECONDS: f64 = 1e-6;
+/// The time to decode a text that is in no dictionary, to look it up, and to send it in a message.
+const TEXT_VALUE_SECONDS: f64 = 25e-9;
+const TEXT_LOOKUP_SECONDS: f64 = 45e-9;
+const TEXT_MESSAGE_SECONDS: f64 = 250e-9;
 
 fn count_texts_without_dictionary<'a>(columns: impl Iterator<Item = &'a ColumnProfile>) -> f64 {
     let texts = columns.filter(|column| column.field.data_type.is_text());
@@ -58,6 +59,21 @@ pub fn estimate_routing_seconds(profile: &Profile) -> f64 {
 pub fn estimate_scan_seconds(profile: &Profile) -> f64 {
     let text_seconds = count_texts_without_dictionary(profile.columns.iter()) * TEXT_VALUE_SECONDS;
     estimate_output_seconds(profile) + profile.get_largest_row_count() * text_seconds
+}
+
+/// The share of the rows of `scan` that zone maps leave for `predicate`. Rows are stored in time order.
+pub fn estimate_read_share(scan: &Profile, predicate: &Expr) -> f64 {
+    let bounds_time = |conjunct: &Expr| match conjunct.as_call() {
+        Some((
+            function,
+            [Expr::Column(field), Expr::Literal { .. }]
+            | [Expr::Literal { .. }, Expr::Column(field)],
+        )) => function.is_comparison() && field.data_type.is_datetime(),
+        _ => false,
+    };
+    let bounds =
+        Vec::from_iter(predicate.clone().split_conjuncts().into_iter().filter(bounds_time));
+    if bounds.is_empty() { 1.0 } else { scan.estimate_selectivity(&Expr::join_conjuncts(bounds)) }
 }
 
 fn estimate_lookup_seconds(entry_count: f64) -> f64 {
