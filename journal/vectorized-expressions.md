@@ -59,4 +59,6 @@ DuckDB's 17 ns for a whole `length` statement, so the target of half of DuckDB's
 In one later run, which also had word-wise comparison in `max` and other work on the operators, the medians
 for many values were 1.20 for formatting, 2.19 for text and 2.04 for patterns.
 
+Inline texts later replaced the recycling ([text-keys.md](text-keys.md)).
+
 Numerics that differ in scale have the same limit: a column of them is a vector of boxed values.
