@@ -13,8 +13,10 @@ use crate::{Session, StatementResult, TransactionStatus};
 
 /// Converting fewer bytes costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
-/// The memory of the rows of one `Copy` operation.
-const COPY_CHUNK_BYTES: usize = 2 << 20;
+/// The encoded size of one `Copy` operation. The links are idle for a round trip after each.
+const COPY_CHUNK_BYTES: usize = 1 << 20;
+/// Bounds the memory of the rows of one operation.
+const MAX_COMPRESSION_RATIO: usize = 16;
 
 pub struct RoutedTransaction {
     channel: Channel,
@@ -80,10 +82,15 @@ impl Session {
         table: TableId,
         rows: &Batch,
     ) -> Result<()> {
-        let chunk_count = rows.estimate_bytes().div_ceil(COPY_CHUNK_BYTES).max(1);
-        let indexes = Vec::from_iter(0..rows.row_count as u32);
-        for indexes in indexes.chunks(rows.row_count.div_ceil(chunk_count).max(1)) {
-            let rows = encode_rows(rows.take(indexes)).await;
+        let row_bytes = rows.estimate_bytes().div_ceil(rows.row_count.max(1)).max(1);
+        let (mut start, mut compression_ratio) = (0, 2);
+        while start < rows.row_count {
+            let row_count = (COPY_CHUNK_BYTES * compression_ratio).div_ceil(row_bytes);
+            let chunk = rows.slice(start..rows.row_count.min(start + row_count));
+            start += chunk.row_count;
+            let rows = encode_rows(chunk).await;
+            compression_ratio =
+                (row_count * row_bytes / rows.len()).clamp(1, MAX_COMPRESSION_RATIO);
             self.forward_operation(home, Operation::Copy { table, rows }, false).await?;
         }
         Ok(())
