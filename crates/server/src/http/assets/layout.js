@@ -7,11 +7,13 @@ const ITERATION_COUNT = 30;
 const MAX_PAIRS_PER_ITERATION = 400_000;
 const FINAL_STEP_SIZE = 0.05;
 
-/** Returns a function that draws numbers in (0, 1) from the Park-Miller generator. */
+/** Returns a function that draws numbers in [0, 1) from a linear congruential generator. */
 function createRandom() {
-  const modulus = 2 ** 31 - 1;
-  let state = 1;
-  return () => (state = (state * 48271) % modulus) / modulus;
+  const state = new Uint32Array([1]);
+  return () => {
+    state[0] = Math.imul(state[0], 1664525) + 1013904223;
+    return state[0] / 2 ** 32;
+  };
 }
 
 function computeHopCounts(neighbours, source) {
