@@ -81,7 +81,9 @@ def test_adbc_reads_arrow_tables(dsn):
 def test_duckdb_attaches_the_database(dsn):
     paths = files("duckdb-extension-postgres-scanner")
     [extension] = [path for path in paths if path.suffix == ".duckdb_extension"]
-    with duckdb.connect() as database:
+    # DuckDB then loads only a build with its own makers' signature.
+    options = {"allow_unsigned_extensions": False, "allow_community_extensions": False}
+    with duckdb.connect(config=options) as database:
         database.load_extension(str(extension.locate()))
         database.execute(f"ATTACH '{dsn}' AS grid (TYPE postgres, READ_ONLY); USE grid")
         assert ("tool_readings",) in database.execute("SHOW TABLES").fetchall()
