@@ -60,3 +60,22 @@ After deleting a random 99% of 20 million rows of two integers (one run, the med
 | The same rows, written anew | 0.42 MB | 2.1 ms |
 
 The difference is 3 bytes a row: one in the segment, and two in the checkpoint, which must know the live rows of a lost segment.
+
+## An only replica with an empty disk
+
+Its download of the row ids takes 14 s for the table above, and writes were refused after 3 s. A manifest without exact ids would end the delay, but a home
+with an old disk could then adopt deleted rows from that replica, so it needs a new log format and a new kind of refusal. It was not built. The home had no replica
+during the whole outage before, so its writes now just wait for as long as the replica reports a running download.
+
+## Compressed transfers
+
+A bulk write takes the time of its segments on one link. These are the sizes after zstd on each chunk of 32 KiB, which takes about 0.1 ms:
+
+| Table | Level 1 | Level 3 |
+| --- | --- | --- |
+| The reference workload's readings | 89% | 89% |
+| Sequential ids with 10 random bits, whose entropy is 90% of the segment | 91% | 90% |
+| Exponential readings with a rare flag | 70% | 69% |
+| Events with a random UUID | 97% | 97% |
+
+Sending a different half to each candidate could halve the time, but then no replica has a whole write. It was not built.

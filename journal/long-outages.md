@@ -75,3 +75,10 @@ fragment; a write acknowledged through a third neighbour would be missing from t
 | Candidates serve only under a lease from the catalog, and a home with a quorum replaces both after it | It helps only the quorum's side, only after the lease, and takes replica reads from the other side. No old candidate would know the new list, so a home with an old disk could fork its log |
 
 The second was built later; see healing.md.
+
+## The order of a drop and a seal
+
+A home dropped a dead candidate after one catalog change, while that node's seal took two. If the home died just after the drop, the other
+fragment stayed unreadable. Beginning the seal 0.5 s earlier shortens that window, and passed the test once. It failed after an unrelated change of timing, when the drop
+was again committed before the seal's first change. The drop now also waits for the seal, for at most 2 s. In such cases that delays
+the point from which restarts are tolerated by two catalog changes.

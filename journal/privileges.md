@@ -43,3 +43,22 @@ locked it out. SCRAM does not show whether two wrong proofs come from one passwo
 Never limiting valid logins would let a guesser stop waiting after a few milliseconds. The limiter therefore delays only
 failures, which slows every client that waits for its reply, and refuses all logins beyond 20 failures a second. In
 the test, 120 such clients delay no valid login. The cost is that one address can test 20 passwords a second, not one.
+
+## Stored keys in errors
+
+The session cut the key from the text of a `23505` error. A commit reports the same conflict as `40001` if the transaction also
+has an `ON CONFLICT`, and a role without `SELECT` then saw `(9, hidden)`. The key now travels beside the message with its table's id, and
+is appended only after a check of the privilege. A path that misses the check shows too little instead of too much.
+
+## Outdated passwords and guesses
+
+SCRAM gives the server no way to recognize a repeated wrong password.
+
+| Option | Guesses a second | 120 clients with an outdated password |
+| --- | --- | --- |
+| Delay every login by up to 10 s, and refuse beyond that (d0c88f3) | 1 | Lock their address out |
+| Delay only failures by up to 10 s, and refuse at a higher rate (5ea1b92) | 20 | No effect |
+| Keep the salt and the previous verifier, and do not count that password | 1 | Not built. It misses a password that the client hashed, and one that was never valid |
+| **Delay only failures, by up to 130 s** | 1 | No effect if they wait for the reply. With a connection timeout of N seconds, N clients are tolerated |
+
+The burst stays at 150 failures, where d0c88f3 had 30, because those clients may all fail at once.

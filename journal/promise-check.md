@@ -285,3 +285,24 @@ A model that wrote none of these changes reviewed them.
 | The simulation maps seeds to schedules differently, and runs 750 | As many general seeds, but about 97 instead of 125 of the earlier outages. The earlier 625 seeds also pass with the earlier mapping |
 | The simulation's blackouts lose any three nodes, and a witness may lag by 5 s instead of 65 s | Stricter |
 | The inference test of a restart corrupts one block instead of removing all values | Slightly looser: it detects only a read of the first column |
+
+### The looser tests, replaced
+
+| Test | Now |
+| --- | --- |
+| `replica_changes.rs` | Its earlier timing, with a [change of the controller](long-outages.md#the-order-of-a-drop-and-a-seal) |
+| The login limiter | One guess a second again. The [burst](privileges.md#outdated-passwords-and-guesses) stays at 150 |
+| Warnings after `FORCE` | Only for a home whose disk was lost, and never for a write that a surviving disk had before the first fault. After a forced blackout, every write must return to its table |
+| `54000` from a paused coordinator | A failure again. A pause no longer counts toward the time limit |
+| Outage seeds | 48 more, so about 134 are of the earlier kinds |
+| The inference restart | Every block of every column is corrupted |
+
+5,000 fresh seeds, from 17,100,000 and 17,200,000, pass the stricter checker.
+
+### 298 of 302 queries of the readable nodes
+
+One `churn` run of seed 1 had this result, and its history was not kept. Seeds 1 and 2 then answered 302 of 302 and 310 of 310.
+In seed 1 the partition leaves s023 alone for 15 s, and exactly four such queries go to it meanwhile. If one of its writes is in flight
+when the links fail, that write is in doubt, no node is readable, and the queries wait and are refused. The repetition shows that wait on s022, and an engine
+test shows the refusal. This is the likely cause, not a proven one. An empty answer would pass the check, but would mislead more than the refusal,
+so both the refusal and the check stay.

@@ -41,3 +41,30 @@ a release build and `ca32231` a `dev` build. They ran one after the other, with 
 The window costs up to 2.5% of the throughput. An insert of an idle session still crosses the window twice, for its ping
 and for its entry. Pacing just under the measured rate would empty the window, but needs periodic probes for a faster
 link. It was not built.
+
+## Paths that the kernel misreports
+
+Linux keeps its minimum round trip for 300 s, and counts bytes as delivered when the next TCP endpoint has them. After a
+rise in latency the window was therefore too small, and behind a proxy it never filled.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter minimum of the smoothed round trip | Not built. It includes the window's own queue, so the window would grow by 30 ms each period |
+| A ping behind a pause of the sender alone | Not built. The reply waits in the other direction's queue, with the same growth on a link that is full both ways |
+| **A ping after both ends have paused, only on a link that seems slow** | Built |
+| Receipts on every link | Not built, for the reasons above |
+| **Receipts only if the two ends see different ports** | Built. A transparent proxy that keeps both ports is not detected |
+
+The first version used every probed round trip. A rate limiter that delays the packet after a full one made it 50 ms too long,
+and a link at 12.5% was then reported at 100%. A probe now enlarges the window only if the window explains the measured rate.
+
+One run of `slow_link.py --loss-percent 0` for each cell, all at once on one 8-core machine, with release builds:
+
+| True path | 5ea1b92: load, median and slowest insert, measured rate | With probes and receipts |
+| --- | --- | --- |
+| As configured | 16.7 s, 103 ms, 123 ms, 100% | 16.7 s, 102 ms, 112 ms, 100% |
+| 1 Mbit/s | 16.6 s, 116 ms, 223 ms, 51% | 16.7 s, 119 ms, 224 ms, 52% |
+| `--added-latency-ms 95` | 152 s, 558 ms, 632 ms, 11% | 20.1 s, 515 ms, 619 ms, 100% |
+| `--proxy` | 16.7 s, 190 ms, 503 ms, 100% | 16.8 s, 106 ms, 133 ms, 100% |
+| `--proxy`, 1 Mbit/s | 16.5 s, 173 ms, 4.1 s, 100% | 17.0 s, 115 ms, 228 ms, 51% |
+| `--proxy`, 0.25 Mbit/s | `40003` | 17.2 s, 498 ms, 939 ms, 13% |
