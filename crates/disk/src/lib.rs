@@ -1,6 +1,7 @@
 //! The files of a node, behind a trait that a simulation can replace.
 
 mod file_system;
+#[cfg(any(test, feature = "testing"))]
 mod memory;
 mod private_file;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use cutwise_types::{Error, Result, SqlState};
 
 pub use file_system::FileSystemDisk;
+#[cfg(any(test, feature = "testing"))]
 pub use memory::{DiskImage, MemoryDisk};
 pub use private_file::{create_file_beside, persist_file, write_private_file};
 

@@ -37,6 +37,7 @@ mod settings;
 mod system_tables;
 mod table_locks;
 mod temporary_tables;
+#[cfg(feature = "testing")]
 mod test_cluster;
 mod transaction;
 mod upsert;
@@ -52,6 +53,7 @@ pub use passwords::{create_verifier, verify_password};
 pub use prepared::PreparedStatement;
 pub use result::{Outcome, ResultSet, StatementResult};
 pub use session::{CancelHandle, Session};
+#[cfg(feature = "testing")]
 pub use test_cluster::TestCluster;
 pub use transaction::TransactionStatus;
 

@@ -46,6 +46,7 @@ pub struct NodeConfig {
     /// Receives the unnamed files of queries that exceed memory.
     pub spill_directory: std::path::PathBuf,
     /// Makes operators spill inputs of a few rows, for tests.
+    #[cfg(feature = "testing")]
     pub forces_spilling: bool,
     pub admission_limits: AdmissionLimits,
     /// Adds each link's `latency_ms`, for links that have no delay of their own.
@@ -65,6 +66,7 @@ impl NodeConfig {
             seed,
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
             spill_directory: std::env::temp_dir(),
+            #[cfg(feature = "testing")]
             forces_spilling: false,
             admission_limits: AdmissionLimits::DEFAULT,
             emulates_latency: false,
@@ -107,6 +109,7 @@ impl Node {
         let mut resources =
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
         resources.spill_storage = Arc::new(SpillDirectory(config.spill_directory.clone()));
+        #[cfg(feature = "testing")]
         if config.forces_spilling {
             resources.limits = resources.limits.force_spilling(3);
         }

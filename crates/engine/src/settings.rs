@@ -46,6 +46,7 @@ enum Domain {
     Text,
     Boolean,
     Duration,
+    #[cfg(feature = "testing")]
     OptionalInteger,
     TimeZone,
     Choice(&'static [&'static str]),
@@ -76,9 +77,12 @@ const DEFINITIONS: &[Definition] = &[
     define(UNAVAILABLE_TIMEOUT, "10s", Domain::Duration, "How long a statement waits for an unreachable fragment."),
     define(MAX_QUERY_TIME, "1min", Domain::Duration, "The longest predicted time of an admitted query; 0 is no limit."),
     define(SEND_TIMEOUT, "1min", Domain::Duration, "How long a client may read none of its result; 0 is no limit."),
+    #[cfg(feature = "testing")]
     define(PERTURBATION_SEED, "", Domain::OptionalInteger, "Makes the planner choose random strategies, for tests."),
     define(CONTENT_CACHE, "on", Domain::Choice(&["on", "off", "all"]), "Whether unchanged messages and stage outputs are reused. It never changes an answer."),
+    #[cfg(feature = "testing")]
     define(FORCE_REPLANNING, "off", Domain::Boolean, "Changes each query's plan between stages, for tests."),
+    #[cfg(feature = "testing")]
     define(FORCE_STREAMING, "off", Domain::Boolean, "Treats each stage's output as too large to hold, for tests."),
     define(STATEMENT_TIMEOUT, "0", Domain::Duration, "The longest time of a statement; 0 is no limit."),
     define(DEFAULT_READ_ONLY, "off", Domain::Boolean, "Whether new transactions are read-only."),
@@ -187,6 +191,7 @@ impl Definition {
                     "on or off".into(),
                 )
             }
+            #[cfg(feature = "testing")]
             Domain::OptionalInteger => (
                 (value.is_empty() || value.parse::<u64>().is_ok()).then(|| value.to_owned()),
                 "an unsigned integer".into(),

@@ -29,7 +29,9 @@ mod write;
 
 pub use bulk::{BulkLoad, StagedDeletion, StagedRows};
 pub use configuration::{HandoverState, QuorumRead, SealState, StoreConfiguration};
-pub use cutwise_disk::{Disk, DiskImage, FileSystemDisk, MemoryDisk};
+pub use cutwise_disk::{Disk, FileSystemDisk};
+#[cfg(feature = "testing")]
+pub use cutwise_disk::{DiskImage, MemoryDisk};
 pub use cutwise_types::Position;
 pub use divergence::DivergedCopy;
 pub use fragment::keys::{create_duplicate_key_error, find_rows_by_key};

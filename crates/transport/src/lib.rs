@@ -16,6 +16,7 @@ mod handshake;
 mod identity;
 mod link;
 mod link_state;
+#[cfg(feature = "testing")]
 mod memory;
 mod mesh;
 mod message;
@@ -41,6 +42,7 @@ pub use handshake::PROTOCOL_VERSION;
 pub use identity::{ClusterId, ClusterIdentity};
 pub use link::LinkStatistics;
 pub use link_state::LinkState;
+#[cfg(feature = "testing")]
 pub use memory::MemoryNetwork;
 pub use mesh::{Mesh, MeshConfig};
 pub use message::{
