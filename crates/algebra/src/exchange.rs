@@ -32,13 +32,15 @@ pub struct Exchange {
     pub limit: SizeLimit,
 }
 
-/// The sizes at which an exchange or a lookup aborts its attempt, so that the query is planned again.
+/// The sizes of an exchange or a lookup at which its query is planned again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SizeLimit {
-    /// The most bytes that one rank may send.
+    /// The estimate for the sum over the senders.
+    pub expected_bytes: u64,
+    /// This many further bytes delay the plan so much that the coordinator looks for a faster one.
+    pub tolerated_bytes: u64,
+    /// A rank that would send more aborts the attempt.
     pub sender_bytes: u64,
-    /// The most bytes that all ranks together may send in individually routed messages.
-    pub routed_bytes: u64,
     /// Whether the senders of a `Merge` sketch their keys, because it is expected to exceed the limit.
     pub counts_keys: bool,
     /// Identifies the rows across plans of one query, for reporting their true size.

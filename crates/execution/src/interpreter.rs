@@ -17,7 +17,7 @@ use futures::future::{BoxFuture, Shared, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 
-use crate::exchange::{RankSizes, StartedLookup, wait_for_oversize};
+use crate::exchange::{RankSizes, StartedLookup, sum_delays};
 use crate::executor::ExecutorState;
 use crate::query::{QueryProgram, compute_shape};
 use crate::stage::{
@@ -44,7 +44,7 @@ pub(crate) struct ProgramContext<'a> {
     pub central_tree: &'a Tree,
     pub profiler: &'a Profiler,
     /// What this rank has measured of each exchange.
-    pub sizes: RankSizes,
+    pub sizes: Arc<RankSizes>,
     pub is_recursive: bool,
     /// Whether overload may still refuse the query on this rank.
     pub is_refusable: AtomicBool,
@@ -98,7 +98,7 @@ impl<'a> Interpreter<'a> {
         let result = tokio::select! {
             biased;
             result = try_join(answer, run_services(services)) => result,
-            result = wait_for_oversize(&interpreter.size_reports) => result,
+            result = sum_delays(&interpreter.size_reports, &context.sizes) => result,
         };
         validation.await.ok();
         result.map(drop)

@@ -67,11 +67,13 @@ impl ObservedSize {
         self.max_routed_byte_count = self.max_routed_byte_count.max(other.max_routed_byte_count);
     }
 
-    /// Returns the factor that extrapolates the sums to `sender_count` senders.
-    pub(crate) fn get_scale(&self, sender_count: usize) -> f64 {
-        match self.sender_count {
-            0 => 1.0,
-            measured_count => (sender_count as f64 / f64::from(measured_count)).max(1.0),
+    /// Returns the rows of all `sender_count` senders. Those that were not measured may be the largest.
+    pub(crate) fn correct_estimate(&self, estimated_row_count: f64, sender_count: usize) -> f64 {
+        let row_count = self.row_count as f64;
+        match self.sender_count as usize {
+            0 => row_count.max(estimated_row_count),
+            count if count >= sender_count => row_count,
+            count => (row_count * sender_count as f64 / count as f64).max(estimated_row_count),
         }
     }
 }
@@ -173,6 +175,8 @@ pub struct PlannedQuery {
     pub has_priced_setup: bool,
     /// The limit of each local join. `None` if a join may stop early.
     pub max_join_time: Option<Duration>,
+    /// The delay that each `SizeLimit::tolerated_bytes` stands for.
+    pub tolerated_seconds: f64,
     /// `Some` if the plan's known sizes exceed the time budget. It must then not run.
     pub refusal: Option<Error>,
     pub column_names: ColumnNames,

@@ -35,7 +35,7 @@ pub use crate::estimation::measured_scans::{FilteredScan, list_filtered_scans};
 use crate::narrowing::narrow_inputs;
 pub use crate::output::column_names::ColumnNames;
 use crate::output::explain::{explain_plan, list_decompositions};
-use crate::output::limits::{check_time_budget, choose_max_join_time};
+use crate::output::limits::{check_time_budget, choose_max_join_time, compute_tolerated_seconds};
 use crate::output::routing::route_plan;
 use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
@@ -107,6 +107,7 @@ fn plan_with_options(
         setups,
         has_priced_setup: planner.search.has_priced_setup.get(),
         max_join_time,
+        tolerated_seconds: compute_tolerated_seconds(root.cost),
         refusal,
         column_names: routed.column_names,
         exchange_estimates,

@@ -9,8 +9,8 @@ use futures::future::try_join_all;
 use super::ExchangeRun;
 use super::chunks::{decode_rows, encode_rows, split_by_weight};
 
-/// A broadcast over several trees takes one turn for this much of its byte limit.
-const TURN_BYTE_LIMIT: u64 = 128 << 10;
+/// A broadcast over several trees takes one turn for this many expected bytes.
+const TURN_BYTES: u64 = 32 << 10;
 const MAX_TURN_COUNT: u64 = 16;
 
 impl ExchangeRun<'_> {
@@ -34,7 +34,7 @@ impl ExchangeRun<'_> {
         }
         // The trees take turns, so that those that share a link all start at once.
         let turn_count = if route.trees.len() > 1 {
-            (self.meter.limit.sender_bytes / TURN_BYTE_LIMIT).clamp(1, MAX_TURN_COUNT) as usize
+            (self.meter.limit.expected_bytes / TURN_BYTES).clamp(1, MAX_TURN_COUNT) as usize
         } else {
             1
         };

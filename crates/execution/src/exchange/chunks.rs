@@ -46,13 +46,17 @@ pub(crate) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
 }
 
-/// Corrects [`estimate_encoded_bytes`], which misses that more rows have smaller gaps once they are
-/// sorted. All rows are encoded only if that may bring their size to `max_bytes`.
-pub(super) fn refine_encoded_bytes(rows: &Batch, max_bytes: u64) -> u64 {
-    let saved_bits = (rows.row_count / SAMPLE_ROW_COUNT).checked_ilog2().map_or(0, |bits| bits + 1);
-    let saved_bytes = rows.row_count as u64 * u64::from(saved_bits) / 8;
-    let min_bytes = estimate_encoded_bytes(rows).saturating_sub(saved_bytes);
-    if min_bytes > max_bytes { min_bytes } else { encode_rows(rows).len() as u64 }
+/// As [`estimate_encoded_bytes`], and allows for the smaller gaps between more rows once they are sorted.
+pub(super) fn estimate_sorted_bytes(rows: &Batch) -> u64 {
+    let (unsorted_bytes, stride) =
+        (estimate_encoded_bytes(rows), rows.row_count / SAMPLE_ROW_COUNT);
+    if stride < 2 {
+        return unsorted_bytes;
+    }
+    let indexes = Vec::from_iter((0..SAMPLE_ROW_COUNT).map(|index| (index * stride) as u32));
+    let sample_bits = (8 * encode_rows(&rows.take(&indexes)).len()) as f64 / indexes.len() as f64;
+    let row_bits = (sample_bits - (stride as f64).log2()).max(sample_bits / stride as f64);
+    unsorted_bytes.min((row_bits * rows.row_count as f64 / 8.0) as u64)
 }
 
 /// Minimizes the chunks' headers plus the transmission time that one chunk adds at each hop. Every

@@ -23,10 +23,10 @@ use cutwise_segment::DistinctSketch;
 use cutwise_types::{Batch, ColumnData, NodeSet, Result, hash_rows};
 
 pub(crate) use self::chunks::estimate_encoded_bytes;
-use self::chunks::refine_encoded_bytes;
+use self::chunks::estimate_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
-pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, wait_for_oversize};
+pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
 
@@ -75,12 +75,12 @@ impl Interpreter<'_> {
         let input = self.run_pipeline(stage, inputs, overflow).await?;
         let is_complete = input.deferred.is_none();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
-        let sends_all_rows = overflow == Overflow::Measure { byte_limit }
-            && !matches!(exchange.kind, ExchangeKind::Shuffle { .. } | ExchangeKind::ToNode { .. });
         let mut is_oversize = false;
         if exchange.senders.contains(self.rank.id()) {
-            let max_bytes = if sends_all_rows { byte_limit } else { u64::MAX };
-            let size = self.measure_input(&input, max_bytes).await?;
+            let size = input.discarded.unwrap_or_else(|| OutputSize {
+                row_count: input.rows.row_count() as u64,
+                byte_count: estimate_sorted_bytes(&input.rows.batch),
+            });
             meter.record_input(size, is_complete);
             if let ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } =
                 exchange.kind
@@ -91,7 +91,12 @@ impl Interpreter<'_> {
                     self.compute_rows(rows.row_count, move |_| Ok(sketch_keys(&rows, key_count)));
                 meter.record_keys(sketch.await?);
             }
-            is_oversize = size.byte_count > max_bytes || input.discarded.is_some();
+            is_oversize = input.discarded.is_some();
+            if let ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. } = exchange.kind {
+                is_oversize |=
+                    overflow == Overflow::Measure { byte_limit } && size.byte_count > byte_limit;
+                meter.report_bytes(size.byte_count);
+            }
         }
         let run = ExchangeRun {
             interpreter: self,
@@ -104,19 +109,6 @@ impl Interpreter<'_> {
         let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await?;
         drop(input.rows);
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
-    }
-
-    async fn measure_input(&self, input: &StageOutput, max_bytes: u64) -> Result<OutputSize> {
-        if let Some(size) = input.discarded {
-            return Ok(size);
-        }
-        let (rows, row_count) = (input.rows.batch.clone(), input.rows.row_count());
-        let mut byte_count = estimate_encoded_bytes(&rows);
-        if byte_count > max_bytes {
-            let refine = move |_: &_| Ok(refine_encoded_bytes(&rows, max_bytes));
-            byte_count = self.compute_rows(row_count, refine).await?;
-        }
-        Ok(OutputSize { row_count: row_count as u64, byte_count })
     }
 
     async fn move_rows(

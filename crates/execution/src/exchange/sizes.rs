@@ -1,7 +1,6 @@
-//! Measures the exchanges of a rank, and limits the sum of their individually routed messages.
+//! Measures the exchanges of a rank, and tells the coordinator by how much they delay the plan.
 //!
-//! No rank sees all those messages. A sender with more than half of an equal share of the limit
-//! therefore reports its bytes to the coordinator, so at most half of the limit goes unreported.
+//! A sender reports its bytes before it sends them, if they are well above an equal share of the estimate.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -16,16 +15,25 @@ use cutwise_types::{NodeId, mix_bits};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::interpreter::Interpreter;
 use crate::query::SizeCheck;
 use crate::stage::{OutputSize, StageId};
 
 const ATTEMPT_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// The unreported excess of an exchange is about its tolerated bytes divided by this.
+const UNREPORTED_DIVISOR: u64 = 4;
 
 /// By [`SizeLimit::fingerprint`].
 pub(crate) type ObservedSizes = BTreeMap<u32, ObservedSize>;
-pub(crate) type RankSizes = Arc<Mutex<SizeSummary>>;
+
+#[derive(Default)]
+pub(crate) struct RankSizes {
+    pub summary: Mutex<SizeSummary>,
+    /// On the coordinator, the sum over the exchanges of their excess over their tolerated bytes.
+    pub delay_ratio: watch::Sender<f64>,
+}
 
 /// The measurements of one attempt on a set of ranks.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -55,7 +63,7 @@ impl SizeSummary {
 
 /// What the ranks on this node measured in their latest attempts. It outlives an aborted job, so that
 /// the sizing pass that follows can gather it.
-pub(crate) struct SizeLog(Mutex<LruCache<(u32, NodeId), RankSizes>>);
+pub(crate) struct SizeLog(Mutex<LruCache<(u32, NodeId), Arc<RankSizes>>>);
 
 impl Default for SizeLog {
     fn default() -> Self {
@@ -64,7 +72,7 @@ impl Default for SizeLog {
 }
 
 impl SizeLog {
-    pub fn open_sizes(&self, attempt_id: u32, rank: NodeId) -> RankSizes {
+    pub fn open_sizes(&self, attempt_id: u32, rank: NodeId) -> Arc<RankSizes> {
         self.0.lock().get_or_insert((attempt_id, rank), Arc::default).clone()
     }
 }
@@ -80,12 +88,12 @@ struct SizeReport {
 pub(crate) struct SizeMeter {
     pub limit: SizeLimit,
     stage: StageId,
-    sizes: RankSizes,
-    /// The routed bytes that the rank may send without a report.
+    sizes: Arc<RankSizes>,
+    /// The bytes that the rank may send without a report.
     max_unreported_bytes: u64,
     /// Whether the exchange runs once for each iteration of a recursion.
     is_repeated: bool,
-    routed_bytes: Mutex<u64>,
+    sent_bytes: Mutex<u64>,
     coordinator: NodeId,
     reports: Communicator,
 }
@@ -93,10 +101,12 @@ pub(crate) struct SizeMeter {
 impl Interpreter<'_> {
     pub fn create_meter(&self, stage: StageId, limit: SizeLimit, sender_count: usize) -> SizeMeter {
         let limit = match self.program.size_check {
-            SizeCheck::Off => SizeLimit { sender_bytes: u64::MAX, routed_bytes: u64::MAX, ..limit },
+            SizeCheck::Off => {
+                SizeLimit { sender_bytes: u64::MAX, tolerated_bytes: u64::MAX, ..limit }
+            }
             SizeCheck::Forced { seed } => match mix_bits(seed ^ stage.0 as u64) % 4 {
                 0 | 1 => SizeLimit { sender_bytes: 0, ..limit },
-                2 => SizeLimit { routed_bytes: 0, ..limit },
+                2 => SizeLimit { expected_bytes: 0, tolerated_bytes: 1, ..limit },
                 _ => limit,
             },
             SizeCheck::On => limit,
@@ -105,25 +115,28 @@ impl Interpreter<'_> {
             limit,
             stage,
             sizes: self.sizes.clone(),
-            max_unreported_bytes: limit.routed_bytes / (2 * sender_count.max(1) as u64),
+            max_unreported_bytes: (limit.expected_bytes
+                + limit.tolerated_bytes / UNREPORTED_DIVISOR)
+                / sender_count.max(1) as u64,
             is_repeated: self.is_recursive,
-            routed_bytes: Mutex::new(0),
+            sent_bytes: Mutex::new(0),
             coordinator: self.rank.control_tree.root,
             reports: self.size_reports.detach_clock(),
         }
     }
 }
 
-/// Returns, on the coordinator, once the reports of one exchange exceed its limit.
-pub(crate) async fn wait_for_oversize<T>(reports: &Communicator) -> JobResult<T> {
+/// Keeps `sizes.delay_ratio` current. Returns only an error.
+pub(crate) async fn sum_delays<T>(reports: &Communicator, sizes: &RankSizes) -> JobResult<T> {
     let mut sums: BTreeMap<usize, u64> = BTreeMap::new();
     loop {
-        let (_, report) = reports.receive_any::<SizeReport>().await?;
-        let sum = sums.entry(report.stage_index).or_default();
-        *sum += report.byte_count;
-        if *sum > report.limit.routed_bytes {
-            return Err(Failure::Oversize { fingerprint: report.limit.fingerprint });
-        }
+        let SizeReport { stage_index, limit, byte_count } = reports.receive_any().await?.1;
+        let sum = sums.entry(stage_index).or_default();
+        *sum += byte_count;
+        let excess_bytes = sum.saturating_sub(limit.expected_bytes).min(byte_count);
+        sizes
+            .delay_ratio
+            .send_modify(|ratio| *ratio += excess_bytes as f64 / limit.tolerated_bytes as f64);
     }
 }
 
@@ -135,7 +148,7 @@ impl SizeMeter {
     /// Records the rank's input, or a part of it unless it `is_complete`.
     pub fn record_input(&self, input: OutputSize, is_complete: bool) {
         let OutputSize { row_count, byte_count } = input;
-        let mut sizes = self.sizes.lock();
+        let mut sizes = self.sizes.summary.lock();
         let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.row_count = size.row_count.max(row_count);
         size.byte_count = size.byte_count.max(byte_count);
@@ -145,36 +158,40 @@ impl SizeMeter {
 
     /// Records the bytes that the rank sends, or would send, after merging its children's rows.
     pub fn record_merged_bytes(&self, byte_count: u64) {
-        let mut sizes = self.sizes.lock();
+        let mut sizes = self.sizes.summary.lock();
         let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.merged_byte_count = size.merged_byte_count.max(byte_count);
     }
 
     pub fn record_keys(&self, sketch: DistinctSketch) {
-        self.sizes.lock().keys.insert(self.limit.fingerprint, sketch);
+        self.sizes.summary.lock().keys.insert(self.limit.fingerprint, sketch);
     }
 
     pub fn check_sender_bytes(&self, byte_count: u64) -> JobResult<()> {
         if byte_count > self.limit.sender_bytes { Err(self.create_failure()) } else { Ok(()) }
     }
 
-    /// Must precede the sending of `byte_count` bytes in routed messages.
-    pub fn add_routed_bytes(&self, byte_count: usize) -> JobResult<()> {
-        let mut total = self.routed_bytes.lock();
+    /// Must precede the sending of `byte_count` bytes. Returns all bytes of this run so far.
+    pub fn report_bytes(&self, byte_count: u64) -> u64 {
+        let mut total = self.sent_bytes.lock();
         let reported_bytes = if *total > self.max_unreported_bytes { *total } else { 0 };
-        *total += byte_count as u64;
-        let mut sizes = self.sizes.lock();
-        let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
-        size.routed_byte_count = size.routed_byte_count.max(*total);
-        size.max_routed_byte_count = size.routed_byte_count;
-        drop(sizes);
-        self.check_sender_bytes(*total)?;
+        *total += byte_count;
         if *total > self.max_unreported_bytes && !self.is_repeated {
             let (stage_index, byte_count) = (self.stage.0, *total - reported_bytes);
             let report = SizeReport { stage_index, limit: self.limit, byte_count };
             self.reports.send(self.coordinator, &report);
         }
-        Ok(())
+        *total
+    }
+
+    /// As [`Self::report_bytes`], for individually routed messages.
+    pub fn add_routed_bytes(&self, byte_count: usize) -> JobResult<()> {
+        let total = self.report_bytes(byte_count as u64);
+        let mut sizes = self.sizes.summary.lock();
+        let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
+        size.routed_byte_count = size.routed_byte_count.max(total);
+        size.max_routed_byte_count = size.routed_byte_count;
+        self.check_sender_bytes(total)
     }
 }
 
@@ -186,16 +203,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn senders_within_their_own_limit_fail_by_their_sum() {
-        let limit =
-            SizeLimit { sender_bytes: 500, routed_bytes: 1000, counts_keys: false, fingerprint: 7 };
-        let failure = Failure::Oversize { fingerprint: 7 };
-        for (byte_counts, expected) in [
-            (&[100; 10][..], None),
-            (&[102; 10], Some(Err::<(), _>(failure.clone()))),
-            (&[500, 500, 2], None),
-            (&[400, 400, 400], Some(Err(failure))),
-        ] {
+    fn delay_is_the_excess_of_all_senders_together() {
+        let limit = SizeLimit {
+            expected_bytes: 400,
+            tolerated_bytes: 400,
+            sender_bytes: 500,
+            ..SizeLimit::default()
+        };
+        for (byte_counts, expected) in
+            [(&[50; 10][..], 0.0), (&[400], 0.0), (&[100; 10], 1.5), (&[500, 500, 2], 1.5)]
+        {
             let (network, coordinator) = (LocalNetwork::new(11), NodeId(10));
             let reports = network.create_communicator(coordinator);
             for (rank, byte_count) in (0..).map(NodeId).zip(byte_counts) {
@@ -205,7 +222,7 @@ mod tests {
                     sizes: Arc::default(),
                     max_unreported_bytes: 50,
                     is_repeated: false,
-                    routed_bytes: Mutex::new(0),
+                    sent_bytes: Mutex::new(0),
                     coordinator,
                     reports: network.create_communicator(rank),
                 };
@@ -213,7 +230,9 @@ mod tests {
                     meter.add_routed_bytes(byte_count / 2).unwrap();
                 }
             }
-            assert_eq!(wait_for_oversize(&reports).now_or_never(), expected, "{byte_counts:?}");
+            let sizes = RankSizes::default();
+            assert!(sum_delays::<()>(&reports, &sizes).now_or_never().is_none());
+            assert_eq!(*sizes.delay_ratio.borrow(), expected, "{byte_counts:?}");
         }
     }
 }

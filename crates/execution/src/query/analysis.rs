@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use cutwise_algebra::{ExchangeKind, Plan};
 use cutwise_job::{Failure, Fault, JobOutput, Stale};
-use cutwise_planner::{ObservedSize, PlannedQuery};
+use cutwise_planner::PlannedQuery;
 use cutwise_topology::Topology;
 
 use super::QueryOutput;
 use crate::StageProfile;
+use crate::exchange::ObservedSizes;
 
 pub(super) fn add_measurements(
     lines: &mut Vec<String>,
@@ -87,7 +88,7 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
         }
         Some(Failure::Stale(Stale::Statistics(_))) => "the statistics were stale".to_owned(),
         Some(Failure::Stale(_)) => "a holder index was stale".to_owned(),
-        Some(Failure::Superseded) => "the sizing pass led to a faster plan".to_owned(),
+        Some(Failure::Superseded) => "measured sizes led to a faster plan".to_owned(),
         Some(Failure::Oversize { fingerprint }) => {
             let mut name = String::new();
             planned.plan.root.visit_operators(&mut |operator| match operator {
@@ -104,17 +105,9 @@ pub(super) fn describe_outcome(failure: Option<&Failure>, planned: &PlannedQuery
     }
 }
 
-/// `size` is that of the exchange that aborted the previous attempt.
-pub(super) fn describe_gathered_size(size: Option<&ObservedSize>) -> String {
-    let amount = match size.copied().unwrap_or_default() {
-        ObservedSize { row_count: 0, routed_byte_count, .. } => {
-            format!("{routed_byte_count} bytes")
-        }
-        ObservedSize { row_count, byte_count, .. } => {
-            format!("{row_count} rows of {byte_count} bytes")
-        }
-    };
-    format!("Gathering the attempt's sizes: that exchange had {amount}")
+pub(super) fn describe_gathered_sizes(sizes: &ObservedSizes) -> String {
+    let row_count = sizes.values().map(|size| size.row_count).max().unwrap_or(0);
+    format!("Gathering the attempt's sizes: the largest exchange had {row_count} rows")
 }
 
 fn describe_profile(stage: &StageProfile, plan: &Plan, topology: &Topology) -> String {

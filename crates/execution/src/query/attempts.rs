@@ -24,11 +24,12 @@ use super::feedback::{KnownSizes, ShapeFeedback};
 use super::messages::{check_binding, create_unavailable_error, describe_replica_read};
 use super::planning::PlannedAttempt;
 use super::program::{compute_shape, needs_central_tree};
-use super::sizing::{AbortedAttempt, SizingPass};
+use super::sizing::{SizingPass, StartedAttempt};
 use super::{
     Measurements, QueryLog, QueryOutput, QueryProgram, QueryRequest, ShapeCosts, SizeCheck,
 };
 use crate::CacheMode;
+use crate::exchange::SizeLog;
 use crate::executor::ExecutorState;
 
 /// The budget applies to predictions, so a running query gets at least this long.
@@ -56,9 +57,10 @@ pub(crate) struct QueryRun<'a> {
     /// The pass that is measuring the scans, and when it started.
     pub(super) scan_sizing: Mutex<Option<(Instant, Shared<SizingPass>)>>,
     /// The previous attempt, until a sizing pass has gathered its sizes.
-    pub(super) aborted_attempt: Mutex<Option<AbortedAttempt>>,
+    pub(super) aborted_attempt: Mutex<Option<StartedAttempt>>,
     /// The plan that superseded the previous attempt, and the mesh for which it is valid.
     pub(super) next_plan: Mutex<Option<(PlannedQuery, Arc<MeshView>)>>,
+    pub(super) size_log: &'a SizeLog,
     pub(super) shape_feedback: &'a ShapeFeedback,
     steps: Mutex<Steps>,
     query_log: &'a QueryLog,
@@ -129,6 +131,7 @@ impl<'a> QueryRun<'a> {
             scan_sizing: Mutex::default(),
             aborted_attempt: Mutex::default(),
             next_plan: Mutex::default(),
+            size_log: &executor.size_log,
             shape_feedback: &executor.shape_feedback,
             steps: Mutex::default(),
             query_log: &executor.query_log,
@@ -266,22 +269,29 @@ impl<'a> QueryRun<'a> {
         let planning_time = start_time.elapsed();
         self.named_indexes.clone_from(&attempt.indexes);
         let job = self.build_job(&attempt, mode, cost)?;
-        let mut result = tokio::select! {
-            biased;
-            result = self.retrier.run_job(job) => result,
-            planned = self.find_faster_plan(&attempt, self.choose_setup_policy(mode)) => {
-                *self.next_plan.lock() = Some((planned, attempt.view.clone()));
-                Err(Failure::Superseded)
-            }
+        let match_factors =
+            self.known_sizes.lock().as_ref().map(|sizes| sizes.match_factors.clone());
+        let started = StartedAttempt {
+            id: self.get_attempt_id(),
+            planned: attempt.planned.clone(),
+            match_factors: match_factors.unwrap_or_default(),
         };
+        let mut result = tokio::select! {
+                    biased;
+                    result = self.retrier.run_job(job) => result,
+                    planned = self.find_faster_plan(&attempt, &started, self.choose_setup_policy(mode)) => {
+                        // Only `call_planner` decides that a refusal is final.
+        *self.next_plan.lock() = planned.refusal.is_none().then(|| (planned, attempt.view.clone()));
+                        Err(Failure::Superseded)
+                    }
+                };
         if let Err(Failure::Error(error)) = &mut result
             && error.state == SqlState::TOO_MANY_PAIRS
         {
             error.message = attempt.planned.column_names.insert_qualified_names(&error.message);
         }
-        if let Err(Failure::Oversize { fingerprint }) = result {
-            let (id, planned) = (self.get_attempt_id(), attempt.planned.clone());
-            *self.aborted_attempt.lock() = Some(AbortedAttempt { id, planned, fingerprint });
+        if let Err(Failure::Oversize { .. }) = result {
+            *self.aborted_attempt.lock() = Some(started);
         }
         let outcome = describe_outcome(result.as_ref().err(), &attempt.planned);
         self.record_step(

@@ -8,6 +8,7 @@ mod log;
 mod messages;
 mod planning;
 mod program;
+mod replanning;
 mod search;
 mod setup;
 mod sizing;

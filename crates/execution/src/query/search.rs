@@ -1,6 +1,5 @@
 //! Calls the planner, and decides whether its input is worth a sizing pass.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,19 +12,18 @@ use cutwise_planner::{
 use cutwise_runtime::{run_compute, yield_if_preempted};
 use cutwise_topology::Graph;
 use cutwise_types::{Error, SqlState, TableId};
-use futures::future::try_join;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::QueryRun;
 use super::feedback::{KnownSizes, SizeSource};
-use super::planning::{PlannedAttempt, classify_error};
-use super::{QueryRun, compute_shape};
+use super::planning::classify_error;
 
 /// The time of a sizing pass beyond its round trip.
 const SIZING_SECONDS: f64 = 0.015;
 /// A plan on guessed sizes whose network time exceeds this many sizing passes has one run beside it.
 /// CPU time does not count, because most of it is in scans, which every plan has.
-const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
+pub(super) const MAX_UNCHECKED_COST_RATIO: f64 = 3.0;
 /// A plan that takes longer than this many does not rely on the sizes of an earlier query.
 const MAX_UNMEASURED_COST_RATIO: f64 = 10.0;
 
@@ -53,15 +51,7 @@ impl QueryRun<'_> {
         let aborted = self.aborted_attempt.lock().take();
         let mut sizes = match aborted {
             None => self.measure_scans(&input).await?,
-            Some(aborted) => {
-                let (mut sizes, exchange_sizes) = try_join(
-                    self.measure_scans(&input),
-                    self.gather_exchange_sizes(&aborted, &input),
-                )
-                .await?;
-                sizes.add_exchange_sizes(exchange_sizes, &aborted.planned, &input.scans);
-                self.known_sizes.lock().insert(sizes).clone()
-            }
+            Some(aborted) => self.measure_attempt(&aborted, &input).await?,
         };
         let planned = self.search_plan(&input, sizes.clone()).await?;
         if planned.refusal.is_none() || !sizes.has_inherited_exchanges {
@@ -100,36 +90,7 @@ impl QueryRun<'_> {
         Ok((!needs_sizing).then_some(planned))
     }
 
-    /// Runs the sizing pass beside the job of `attempt`. Returns only if a plan on the measured sizes
-    /// is faster than the rest of that job.
-    pub(super) async fn find_faster_plan(
-        &self,
-        attempt: &PlannedAttempt,
-        setup_policy: SetupPolicy,
-    ) -> PlannedQuery {
-        let PlannedAttempt { catalog, view, planned, .. } = attempt;
-        let (start_time, has_started) = (Instant::now(), self.scan_sizing.lock().is_some());
-        let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
-        if source == Some(SizeSource::Statistics)
-            && (has_started
-                || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO)
-            && let input = self.create_search_input(catalog, view, setup_policy)
-            && self.is_filtered_join(&input.scans)
-            && let Ok(sizes) = self.measure_scans(&input).await
-            && !sizes.confirms_assumptions()
-            && let seconds = planned.predict_seconds(&sizes.list_measured_scans(&input.scans))
-            && let Ok(other) = self.search_plan(&input, sizes).await
-        {
-            let is_faster = other.prediction.seconds < seconds - start_time.elapsed().as_secs_f64()
-                && compute_shape(&other.plan.root) != compute_shape(&planned.plan.root);
-            if is_faster || other.refusal.is_some() {
-                return other;
-            }
-        }
-        pending().await
-    }
-
-    fn create_search_input<'a>(
+    pub(super) fn create_search_input<'a>(
         &self,
         catalog: &'a Arc<CatalogSnapshot>,
         view: &MeshView,
@@ -143,14 +104,14 @@ impl QueryRun<'_> {
         }
     }
 
-    fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
+    pub(super) fn is_filtered_join(&self, scans: &[FilteredScan]) -> bool {
         self.request.options.planner.sizing_pass
             && scans.iter().any(|scan| scan.is_guessed)
             && self.request.plan.list_scans().len() > 1
     }
 
     /// Returns the network time of `planned` over that of a sizing pass.
-    fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
+    pub(super) fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
         let latencies = graph.get_latencies(self.node.id);
         let latency_seconds =
             self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
@@ -186,7 +147,7 @@ impl QueryRun<'_> {
         }
     }
 
-    async fn search_plan(
+    pub(super) async fn search_plan(
         &self,
         input: &SearchInput<'_>,
         sizes: KnownSizes,

@@ -1,5 +1,5 @@
 //! The sizing pass: one round trip that measures a query's filtered scans on samples of blocks,
-//! and gathers what the ranks of an aborted attempt measured.
+//! and gathers what the ranks of a delayed or aborted attempt measured.
 //!
 //! It takes no fence, because its results affect cost only. See journal/sizing-pass.md.
 
@@ -9,7 +9,7 @@ use cutwise_algebra::{Plan, ScanSize};
 use cutwise_collective::Communicator;
 use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Rank};
 use cutwise_operators::{ScanSummary, measure_scan};
-use cutwise_planner::{FilteredScan, PlannedQuery};
+use cutwise_planner::{FilteredScan, MatchFactors, PlannedQuery};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_types::NodeSet;
 use futures::FutureExt;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::QueryRun;
-use super::analysis::describe_gathered_size;
+use super::analysis::describe_gathered_sizes;
 use super::feedback::{KnownSizes, SizeSource};
 use super::search::SearchInput;
 use crate::exchange::{ObservedSizes, SizeSummary};
@@ -27,7 +27,7 @@ use crate::executor::ExecutorState;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SizingProgram {
     plans: Vec<Plan>,
-    aborted_attempt_id: Option<u32>,
+    attempt_id: Option<u32>,
 }
 
 pub(super) type SizingPass = BoxFuture<'static, JobResult<SizingResult>>;
@@ -39,11 +39,12 @@ pub(super) struct SizingResult {
     exchange_sizes: ObservedSizes,
 }
 
-/// An attempt in which the exchange or lookup with `fingerprint` exceeded its limit.
-pub(super) struct AbortedAttempt {
+/// An attempt whose ranks record their sizes.
+pub(super) struct StartedAttempt {
     pub id: u32,
     pub planned: Arc<PlannedQuery>,
-    pub fingerprint: u32,
+    /// Those that `planned` assumes.
+    pub match_factors: MatchFactors,
 }
 
 impl SizingProgram {
@@ -72,8 +73,8 @@ impl SizingProgram {
         };
         let channel = communicator.open_channel(self.plans.len());
         let gather_exchange_sizes = async {
-            let Some(id) = self.aborted_attempt_id else { return Ok(ObservedSizes::new()) };
-            let sizes = executor.size_log.open_sizes(id, rank.id()).lock().clone();
+            let Some(id) = self.attempt_id else { return Ok(ObservedSizes::new()) };
+            let sizes = executor.size_log.open_sizes(id, rank.id()).summary.lock().clone();
             let total = channel.reduce(&rank.control_tree, sizes, SizeSummary::merge).await?;
             Ok(total.unwrap_or_default().finish())
         };
@@ -100,7 +101,7 @@ impl QueryRun<'_> {
             Vec::from_iter(input.scans.iter().filter(is_measured).map(FilteredScan::build_plan));
         let mut scan_sizes = Vec::new().into_iter();
         if !plans.is_empty() {
-            let program = SizingProgram { plans, aborted_attempt_id: None };
+            let program = SizingProgram { plans, attempt_id: None };
             let start_pass =
                 || (Instant::now(), self.create_pass(program, NodeSet::new(), input).shared());
             let (start_time, pass) = self.scan_sizing.lock().get_or_insert_with(start_pass).clone();
@@ -115,18 +116,21 @@ impl QueryRun<'_> {
         Ok(sizes)
     }
 
-    /// Returns what the ranks of `aborted` measured.
-    pub(super) async fn gather_exchange_sizes(
+    /// As [`Self::measure_scans`], and also adds what the ranks of `attempt` have measured.
+    pub(super) async fn measure_attempt(
         &self,
-        aborted: &AbortedAttempt,
+        attempt: &StartedAttempt,
         input: &SearchInput<'_>,
-    ) -> JobResult<ObservedSizes> {
-        let program = SizingProgram { plans: Vec::new(), aborted_attempt_id: Some(aborted.id) };
+    ) -> JobResult<KnownSizes> {
+        let program = SizingProgram { plans: Vec::new(), attempt_id: Some(attempt.id) };
         let (ranks, start_time) =
-            (aborted.planned.plan.routes[0].trees[0].0.list_members(), Instant::now());
-        let sizes = self.create_pass(program, ranks, input).await?.exchange_sizes;
-        self.record_step(start_time, describe_gathered_size(sizes.get(&aborted.fingerprint)));
-        Ok(sizes)
+            (attempt.planned.plan.routes[0].trees[0].0.list_members(), Instant::now());
+        let (mut sizes, SizingResult { exchange_sizes, .. }) =
+            try_join(self.measure_scans(input), self.create_pass(program, ranks, input)).await?;
+        self.record_step(start_time, describe_gathered_sizes(&exchange_sizes));
+        sizes.match_factors.clone_from(&attempt.match_factors);
+        sizes.add_exchange_sizes(exchange_sizes, &attempt.planned, &input.scans);
+        Ok(self.known_sizes.lock().insert(sizes).clone())
     }
 
     /// The pass reaches `ranks` and the homes of the program's scans.

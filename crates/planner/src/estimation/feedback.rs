@@ -45,9 +45,8 @@ impl Estimator<'_> {
     /// Returns the most rows that an earlier attempt found in a projection or an aggregate of the
     /// rows that `lineage` and `profile` describe.
     pub fn find_observed_row_count(&self, lineage: u64, profile: &Profile) -> f64 {
-        let count_rows = |(_, size): (_, &ObservedSize)| {
-            size.row_count as f64 * size.get_scale(profile.node_count as usize)
-        };
+        let count_rows =
+            |(_, size): (_, &ObservedSize)| size.correct_estimate(0.0, profile.node_count as usize);
         let fingerprints = list_related_fingerprints(lineage, &profile.reductions);
         self.observed_sizes.range(fingerprints).map(count_rows).fold(0.0, f64::max)
     }
@@ -57,11 +56,9 @@ impl Estimator<'_> {
         if let Some(observed) = self.find_observed_size(&candidate) {
             let profile = &mut candidate.profile;
             let row_count = observed.row_count as f64;
-            let sender_count = candidate.nodes.len();
-            profile.correct_row_count(match observed.sender_count as usize >= sender_count {
-                true => row_count,
-                false => profile.row_count.max(row_count * observed.get_scale(sender_count)),
-            });
+            profile.correct_row_count(
+                observed.correct_estimate(profile.row_count, candidate.nodes.len()),
+            );
             profile.known_row_count = match &candidate.combine {
                 Combine::Merge { key_count, .. } => (profile.columns[..*key_count].iter())
                     .filter(|key| key.origin.is_stored_column())

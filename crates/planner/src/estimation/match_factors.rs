@@ -37,6 +37,12 @@ struct Sources {
 }
 
 impl ExchangeEstimate {
+    /// Returns the measured over the estimated rows.
+    fn find_growth(&self, sizes: &BTreeMap<u32, ObservedSize>) -> Option<f64> {
+        let size = sizes.get(&self.fingerprint)?;
+        Some(size.correct_estimate(self.row_count, self.sender_count) / self.row_count)
+    }
+
     /// Returns the measured over the estimated rows of each scan below.
     fn iterate_scan_errors(&self, scans: &[(FilteredScan, ScanSize)]) -> impl Iterator<Item = f64> {
         scans.iter().filter_map(|(measured, size)| {
@@ -46,11 +52,38 @@ impl ExchangeEstimate {
     }
 }
 
+/// Returns by what factor each measured exchange is larger than its inputs explain.
+fn trace_errors(
+    estimates: &[ExchangeEstimate],
+    sizes: &BTreeMap<u32, ObservedSize>,
+    scans: &[(FilteredScan, ScanSize)],
+) -> Vec<Option<f64>> {
+    let mut errors: Vec<Option<f64>> = Vec::new();
+    for estimate in estimates {
+        // A smaller input explains nothing, because an aggregate may keep all its groups.
+        let explained: f64 = (estimate.iterate_scan_errors(scans).map(|error| error.max(1.0)))
+            .chain(estimate.sources.exchanges.iter().filter_map(|&index| errors[index]))
+            .product();
+        errors.push(estimate.find_growth(sizes).map(|growth| (growth / explained).max(1.0)));
+    }
+    errors
+}
+
 impl PlannedQuery {
-    /// Predicts the time on measured `scans`, if each exchange grows in proportion to each scan below.
-    pub fn predict_seconds(&self, scans: &[(FilteredScan, ScanSize)]) -> f64 {
+    /// Predicts the time on the measured `sizes`, if any other exchange grows in proportion to each
+    /// of its inputs.
+    pub fn predict_seconds(
+        &self,
+        sizes: &BTreeMap<u32, ObservedSize>,
+        scans: &[(FilteredScan, ScanSize)],
+    ) -> f64 {
+        let errors = trace_errors(&self.exchange_estimates, sizes, scans);
         let delays = self.exchange_estimates.iter().map(|estimate| {
-            estimate.busy_seconds * (estimate.iterate_scan_errors(scans).product::<f64>() - 1.0)
+            let input_errors = estimate.sources.exchanges.iter().filter_map(|&index| errors[index]);
+            let growth = (estimate.find_growth(sizes)).unwrap_or_else(|| {
+                estimate.iterate_scan_errors(scans).chain(input_errors).product()
+            });
+            estimate.busy_seconds * (growth - 1.0)
         });
         self.prediction.seconds + delays.sum::<f64>()
     }
@@ -65,25 +98,13 @@ impl MatchFactors {
         sizes: &BTreeMap<u32, ObservedSize>,
         scans: &[(FilteredScan, ScanSize)],
     ) -> f64 {
-        // `None` for an exchange that was not measured.
-        let mut errors: Vec<Option<f64>> = Vec::new();
-        for estimate @ ExchangeEstimate { sources, .. } in estimates {
-            let Some(size) = sizes.get(&estimate.fingerprint) else {
-                errors.push(None);
-                continue;
-            };
-            // A smaller input explains nothing, because an aggregate may keep all its groups.
-            let explained: f64 = (estimate.iterate_scan_errors(scans).map(|error| error.max(1.0)))
-                .chain(sources.exchanges.iter().filter_map(|&index| errors[index]))
-                .product();
-            let row_count = size.row_count as f64 * size.get_scale(estimate.sender_count);
-            let error = (row_count / estimate.row_count / explained).max(1.0);
+        let errors = trace_errors(estimates, sizes, scans);
+        for (ExchangeEstimate { sources, .. }, error) in estimates.iter().zip(&errors) {
             let unmeasured = sources.exchanges.iter().filter(|&&index| errors[index].is_none());
             let suspects = unmeasured.map(|&index| &estimates[index].sources).chain([sources]);
             for signature in BTreeSet::from_iter(suspects.flat_map(|stage| &stage.key_signatures)) {
-                *self.0.entry(*signature).or_insert(1.0) *= error as f32;
+                *self.0.entry(*signature).or_insert(1.0) *= error.unwrap_or(1.0) as f32;
             }
-            errors.push(Some(error));
         }
         errors.into_iter().flatten().fold(1.0, f64::max)
     }

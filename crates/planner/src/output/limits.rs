@@ -12,17 +12,14 @@ use crate::cost::network::Transfer;
 use crate::output::routing::{RoutedExchange, RoutedPlan, find_bottleneck};
 use crate::planner::Planner;
 
-/// An operator may delay a plan by this many times the plan's predicted time. A new attempt would
-/// cost about as much: it repeats the work so far, and its plan is no cheaper than this one seemed.
-const MAX_DELAY_RATIO: f64 = 2.0;
-/// Aborting, a sizing pass and planning again take about this long beside that.
+/// Gathering sizes and planning again take about this long beyond a round trip.
 const REPLANNING_SECONDS: f64 = 0.05;
+/// An operator that would cause this many tolerated delays stops without waiting for a faster plan.
+const ABORT_RATIO: f64 = 8.0;
 
-/// A conservative plan has already cost an attempt, and a third plan is unlikely to be much better.
-fn compute_max_delay_seconds(planner: &Planner, plan_cost: Cost) -> f64 {
-    MAX_DELAY_RATIO.powi(1 + i32::from(planner.options.is_conservative))
-        * plan_cost.get_elapsed_seconds()
-        + REPLANNING_SECONDS
+/// After a smaller delay no new attempt is faster, because it repeats half of the plan on average.
+pub fn compute_tolerated_seconds(plan_cost: Cost) -> f64 {
+    plan_cost.get_elapsed_seconds() / 2.0 + REPLANNING_SECONDS
 }
 
 /// Keeps three significant bits, so that the plans of similar queries compress each other.
@@ -31,21 +28,42 @@ fn round_limit(limit: f64) -> u64 {
     limit.next_multiple_of(1 << (limit.ilog2() - 2))
 }
 
-/// `operator` is an exchange of `input`, or a lookup whose `routed_bytes` are the estimate of its fill.
+/// `operator` is an exchange of `input`, or a lookup that has its `expected_bytes`. Unless its route
+/// `is_packed`, all bytes of a collective may cross one link.
 pub fn choose_size_limit(
     planner: &Planner,
     plan_cost: Cost,
     operator: &Plan,
     transfer: &Transfer,
     input: &Candidate,
+    is_packed: bool,
 ) -> SizeLimit {
-    let delay_seconds = compute_max_delay_seconds(planner, plan_cost);
+    let tolerated_seconds = compute_tolerated_seconds(plan_cost);
     if let (Plan::Lookup(lookup), Some(collective)) = (operator, &transfer.collective) {
         let rate = planner.context.graph.get_cut_capacity(collective.root, &input.nodes);
-        let fill_bytes = (1.0 + MAX_DELAY_RATIO) * lookup.limit.routed_bytes as f64;
-        let limit = round_limit(fill_bytes + delay_seconds * rate);
-        return SizeLimit { sender_bytes: limit, routed_bytes: limit, ..lookup.limit };
+        let expected_bytes = lookup.limit.expected_bytes as f64;
+        // The plan's cost lacks the fill.
+        let tolerated_bytes = expected_bytes / 2.0 + tolerated_seconds * rate;
+        return SizeLimit {
+            expected_bytes: round_limit(expected_bytes),
+            tolerated_bytes: round_limit(tolerated_bytes),
+            sender_bytes: round_limit(expected_bytes + ABORT_RATIO * tolerated_bytes),
+            ..lookup.limit
+        };
     }
+    let (mut expected_bytes, mut expected_seconds) = (transfer.total_bytes, transfer.busy_seconds);
+    if transfer.collective.is_some() {
+        expected_bytes = planner.estimator.estimate_message_size(input).sent_bytes;
+        if !is_packed {
+            expected_seconds = transfer.total_bytes / planner.network.link_rate;
+        }
+    }
+    let rate = if expected_seconds > 0.0 {
+        expected_bytes / expected_seconds
+    } else {
+        planner.network.link_rate
+    };
+    let delay_seconds = ABORT_RATIO * tolerated_seconds;
     let budget_seconds = planner.context.time_budget.as_secs_f64();
     let max_seconds =
         (transfer.busy_seconds + delay_seconds).min(budget_seconds / transfer.get_time_share());
@@ -70,10 +88,8 @@ pub fn choose_size_limit(
     let min_bytes = (REPLANNING_SECONDS + plan_cost.latency_seconds) * planner.network.link_rate;
     SizeLimit {
         sender_bytes: round_limit(sender_bytes.max(min_bytes)),
-        routed_bytes: match transfer.collective {
-            Some(_) => 0,
-            None => round_limit(total_bytes.max(min_bytes)),
-        },
+        expected_bytes: round_limit(expected_bytes),
+        tolerated_bytes: round_limit(tolerated_seconds * rate),
         counts_keys,
         fingerprint: input.get_fingerprint(),
     }
@@ -90,8 +106,8 @@ pub fn choose_max_join_time(planner: &Planner, root: &Candidate, plan: &Plan) ->
     // No further plan follows a conservative one.
     if !planner.context.options.is_conservative {
         let compute_seconds = root.cost.get_elapsed_compute_seconds();
-        max_seconds =
-            max_seconds.min(compute_seconds + compute_max_delay_seconds(planner, root.cost));
+        max_seconds = max_seconds
+            .min(compute_seconds + ABORT_RATIO * compute_tolerated_seconds(root.cost) / 2.0);
     }
     Some(Duration::from_millis(round_limit(1e3 * max_seconds)))
 }

@@ -157,7 +157,7 @@ fn create_lookup(
     let setup = Setup { name, seconds, filled_share: Some(1.0 / fill_query_count) };
     // A new key costs a request and its reply. With filtered keys, every query has one.
     let miss_seconds = 2.0 * transfer.latency_seconds * (fill_query_count / 4.0).min(1.0);
-    lookup.limit.routed_bytes = cold_bytes as u64;
+    lookup.limit.expected_bytes = cold_bytes as u64;
     let operator = Plan::Lookup(Box::new(lookup));
     let mut candidate = planner.create_candidate(
         operator,

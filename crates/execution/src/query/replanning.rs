@@ -1,0 +1,87 @@
+//! Looks for a faster plan while an attempt runs.
+
+use std::future::pending;
+
+use cutwise_metadata::SetupPolicy;
+use cutwise_planner::PlannedQuery;
+use tokio::time::Instant;
+
+use super::feedback::SizeSource;
+use super::planning::PlannedAttempt;
+use super::search::{MAX_UNCHECKED_COST_RATIO, SearchInput};
+use super::sizing::StartedAttempt;
+use super::{QueryRun, compute_shape};
+
+/// A plan on measured sizes is replaced only by one that is this many times faster.
+const MIN_REPEATED_GAIN: f64 = 3.0;
+
+impl QueryRun<'_> {
+    /// Returns only if a plan on measured sizes is faster than the rest of the job of `attempt`, or
+    /// is refused.
+    pub(super) async fn find_faster_plan(
+        &self,
+        attempt: &PlannedAttempt,
+        started: &StartedAttempt,
+        setup_policy: SetupPolicy,
+    ) -> PlannedQuery {
+        let PlannedAttempt { catalog, view, planned, .. } = attempt;
+        let create_input = || self.create_search_input(catalog, view, setup_policy);
+        let (start_time, rank_sizes) =
+            (Instant::now(), self.size_log.open_sizes(started.id, self.node.id));
+        let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
+        let needs_sizing = self.scan_sizing.lock().is_some()
+            || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO;
+        if source == Some(SizeSource::Statistics)
+            && needs_sizing
+            && let Some(other) = self.plan_on_scans(planned, &create_input(), start_time).await
+        {
+            return other;
+        }
+        let is_first_plan = source == Some(SizeSource::Statistics)
+            || source == Some(SizeSource::ThisQuery)
+                && !self.retrier.get_feedback().has_misestimate();
+        let min_gain = if is_first_plan { 1.0 } else { MIN_REPEATED_GAIN };
+        let (mut delay_ratios, mut max_ratio) = (rank_sizes.delay_ratio.subscribe(), 1.0);
+        while delay_ratios.wait_for(|&ratio| ratio > max_ratio).await.is_ok()
+            && let input = create_input()
+            && let Ok(sizes) = self.measure_attempt(started, &input).await
+            && let scans = sizes.list_measured_scans(&input.scans)
+            && let seconds = planned.predict_seconds(&sizes.exchange_sizes, &scans)
+            && let Ok(other) = self.search_plan(&input, sizes).await
+        {
+            let ratio = *delay_ratios.borrow();
+            let seconds =
+                seconds.max(planned.prediction.seconds + ratio * planned.tolerated_seconds);
+            if is_replacement(&other, (seconds - start_time.elapsed().as_secs_f64()) / min_gain) {
+                return other;
+            }
+            max_ratio = 2.0 * ratio;
+        }
+        pending().await
+    }
+
+    /// Runs the sizing pass beside the job of `planned`, which began at `start_time`.
+    async fn plan_on_scans(
+        &self,
+        planned: &PlannedQuery,
+        input: &SearchInput<'_>,
+        start_time: Instant,
+    ) -> Option<PlannedQuery> {
+        if !self.is_filtered_join(&input.scans) {
+            return None;
+        }
+        let sizes =
+            self.measure_scans(input).await.ok().filter(|sizes| !sizes.confirms_assumptions())?;
+        let seconds = planned
+            .predict_seconds(&sizes.exchange_sizes, &sizes.list_measured_scans(&input.scans));
+        let other = self.search_plan(input, sizes).await.ok()?;
+        // The same plan is faster only by the error of `seconds`.
+        let is_same = compute_shape(&other.plan.root) == compute_shape(&planned.plan.root);
+        let max_seconds = if is_same { 0.0 } else { seconds - start_time.elapsed().as_secs_f64() };
+        is_replacement(&other, max_seconds).then_some(other)
+    }
+}
+
+fn is_replacement(planned: &PlannedQuery, max_seconds: f64) -> bool {
+    planned.prediction.seconds < max_seconds || planned.refusal.is_some()
+}
