@@ -75,8 +75,12 @@ impl Profile {
     pub fn aggregate(&self, aggregate: &Aggregate) -> Self {
         let mut profile = self.project(&aggregate.group_by);
         let keys = || profile.columns.iter();
-        let max_share = if profile.columns.len() > 1 { MAX_GROUP_SHARE } else { 1.0 };
-        let row_count = (profile.count_tuples(&profile.columns).local * self.node_count)
+        let may_merge = profile.columns.len() > 1 && !self.assumes_merged_keys;
+        let max_share = if may_merge { MAX_GROUP_SHARE } else { 1.0 };
+        let tuple_count = profile.count_tuples(&profile.columns).local * self.node_count;
+        let assumes_merged_keys =
+            tuple_count > MAX_GROUP_SHARE * self.row_count && profile.columns.len() > 1;
+        let row_count = tuple_count
             .min(max_share * self.row_count)
             .max(keys().map(|key| key.estimate.distinct_count).fold(1.0, f64::max));
 
@@ -84,10 +88,15 @@ impl Profile {
             .filter(|key| key.origin.is_stored_column())
             .map(|key| key.estimate.distinct_count);
         profile.known_row_count = known_counts.fold(0.0, f64::max).min(self.known_row_count);
-        // A frequent value has no more groups than a rare one can have.
+        profile.assumes_merged_keys = assumes_merged_keys;
+        // A frequent value has at most one group for each combination of the other keys.
+        let combination_count: f64 =
+            profile.columns.iter().map(|key| key.estimate.distinct_count).product();
+        let group_count = combination_count.min(row_count);
         for ColumnProfile { estimate, .. } in &mut profile.columns {
-            estimate.skew =
-                estimate.skew.min(1.0 / estimate.distinct_count - 1.0 / row_count).max(0.0);
+            let max_share = combination_count / estimate.distinct_count / group_count;
+            let excess_share = (max_share - 1.0 / estimate.distinct_count).clamp(0.0, 1.0);
+            estimate.skew = estimate.skew.min(excess_share * estimate.skew.sqrt());
         }
         let group_size = self.row_count / row_count;
         profile.columns.extend(aggregate.calls.iter().map(|(id, call)| {

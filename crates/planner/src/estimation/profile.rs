@@ -34,6 +34,8 @@ pub struct Profile {
     pub reductions: Reductions,
     /// `Some` only for the unfiltered rows of a scan.
     pub scanned_table: Option<Arc<TableStatistics>>,
+    /// Whether `row_count` already assumes that an aggregate merges correlated keys.
+    pub assumes_merged_keys: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -122,7 +124,13 @@ impl ColumnEstimate {
 
     /// Returns the probability that a random value equals a random value of `other`.
     pub fn estimate_equality(&self, other: &Self) -> f64 {
-        1.0 / self.domain_size.max(other.domain_size) + (self.skew * other.skew).sqrt()
+        1.0 / self.domain_size.max(other.domain_size)
+            + (self.get_significant_skew() * other.get_significant_skew()).sqrt()
+    }
+
+    /// The error of the distinct count makes a uniform column seem slightly skewed.
+    fn get_significant_skew(&self) -> f64 {
+        (self.skew - (1.0 - UNIQUE_RATIO) / self.domain_size).max(0.0)
     }
 
     /// Restricts the column to values that `other` also has.
@@ -207,6 +215,7 @@ impl Profile {
             partitioner: None,
             reductions: Reductions::default(),
             scanned_table: None,
+            assumes_merged_keys: false,
         }
     }
 

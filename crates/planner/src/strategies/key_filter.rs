@@ -132,7 +132,10 @@ fn filter_rows(planner: &Planner, rows: &Rc<Candidate>, filter: &KeyFilter) -> R
                 .any(|(id, expr)| *expr == key.left && expr.as_column() == Some(*id))
         })
     {
-        let input = filter_rows(planner, &rows.inputs[0], filter);
+        // The input's own reductions may refer to the atoms of another block.
+        let mut input = rows.inputs[0].clone();
+        Rc::make_mut(&mut input).profile.reductions = rows.profile.reductions.clone();
+        let input = filter_rows(planner, &input, filter);
         let groups = planner.derive_candidate(rows.operator.clone(), &input);
         return planner
             .estimator
