@@ -173,6 +173,8 @@ pub struct PlannedQuery {
     pub setups: Vec<Setup>,
     /// Whether the search considered a missing holder index or unfilled slices.
     pub has_priced_setup: bool,
+    /// Whether [`PlanningContext::measured_scans`] was empty.
+    pub has_guessed_scans: bool,
     /// The limit of each local join. `None` if a join may stop early.
     pub max_join_time: Option<Duration>,
     /// The delay that each `SizeLimit::tolerated_bytes` stands for.

@@ -106,6 +106,7 @@ fn plan_with_options(
         prediction,
         setups,
         has_priced_setup: planner.search.has_priced_setup.get(),
+        has_guessed_scans: context.measured_scans.is_empty(),
         max_join_time,
         tolerated_seconds: compute_tolerated_seconds(root.cost),
         refusal,

@@ -14,6 +14,8 @@ use super::{QueryRun, compute_shape};
 
 /// A plan on measured sizes is replaced only by one that is this many times faster.
 const MIN_REPEATED_GAIN: f64 = 3.0;
+/// A plan for other sizes is slower than the best by at least this share of the change of the prediction.
+const REGRET_SHARE: f64 = 0.25;
 
 impl QueryRun<'_> {
     /// Returns only if a plan on measured sizes is faster than the rest of the job of `attempt`, or
@@ -31,15 +33,15 @@ impl QueryRun<'_> {
         let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
         let needs_sizing = self.scan_sizing.lock().is_some()
             || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO;
-        if source == Some(SizeSource::Statistics)
+        let is_first_plan = matches!(source, Some(SizeSource::Statistics | SizeSource::ThisQuery))
+            && !self.retrier.get_feedback().has_misestimate();
+        if is_first_plan
+            && planned.has_guessed_scans
             && needs_sizing
             && let Some(other) = self.plan_on_scans(planned, &create_input(), start_time).await
         {
             return other;
         }
-        let is_first_plan = source == Some(SizeSource::Statistics)
-            || source == Some(SizeSource::ThisQuery)
-                && !self.retrier.get_feedback().has_misestimate();
         let min_gain = if is_first_plan { 1.0 } else { MIN_REPEATED_GAIN };
         let (mut delay_ratios, mut max_ratio) = (rank_sizes.delay_ratio.subscribe(), 1.0);
         while delay_ratios.wait_for(|&ratio| ratio > max_ratio).await.is_ok()
@@ -70,11 +72,12 @@ impl QueryRun<'_> {
         if !self.is_filtered_join(&input.scans) {
             return None;
         }
-        let sizes =
-            self.measure_scans(input).await.ok().filter(|sizes| !sizes.confirms_assumptions())?;
+        let sizes = self.measure_scans(input).await.ok()?;
         let seconds = planned
             .predict_seconds(&sizes.exchange_sizes, &sizes.list_measured_scans(&input.scans));
         let other = self.search_plan(input, sizes).await.ok()?;
+        let change = (planned.prediction.seconds - other.prediction.seconds).abs();
+        let seconds = seconds.max(other.prediction.seconds + REGRET_SHARE * change);
         // The same plan is faster only by the error of `seconds`.
         let is_same = compute_shape(&other.plan.root) == compute_shape(&planned.plan.root);
         let max_seconds = if is_same { 0.0 } else { seconds - start_time.elapsed().as_secs_f64() };

@@ -9,8 +9,8 @@ use itertools::izip;
 use crate::estimation::profile::{ColumnEstimate, Profile, UNIQUE_RATIO};
 
 const DEFAULT_SELECTIVITY: f64 = 1.0 / 3.0;
-/// A bound on a computed value usually selects exceptions.
-const THRESHOLD_SELECTIVITY: f64 = 0.1;
+/// A pattern, or a bound on a computed value, usually selects exceptions.
+const EXCEPTION_SELECTIVITY: f64 = 0.1;
 /// Statistics lag behind writes, so a range beyond the recorded one may still have rows.
 const MIN_RANGE_SELECTIVITY: f64 = 1e-5;
 
@@ -190,11 +190,12 @@ impl Profile {
                 }
             }
             (_, [value, Expr::Literal { value: bound, .. }]) if function.is_comparison() => {
-                self.narrow_range(value, function, bound).unwrap_or(THRESHOLD_SELECTIVITY)
+                self.narrow_range(value, function, bound).unwrap_or(EXCEPTION_SELECTIVITY)
             }
             (_, [Expr::Literal { value: bound, .. }, value]) => (function.commute_comparison())
                 .and_then(|commuted| self.narrow_range(value, commuted, bound))
-                .unwrap_or(THRESHOLD_SELECTIVITY),
+                .unwrap_or(EXCEPTION_SELECTIVITY),
+            (Function::Pattern(_) | Function::Any(_), _) => EXCEPTION_SELECTIVITY,
             _ => DEFAULT_SELECTIVITY,
         }
     }

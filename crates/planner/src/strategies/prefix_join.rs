@@ -57,10 +57,10 @@ pub fn plan_prefix_join(
     {
         return Ok(None);
     }
-    let prefix_joins = list_prefix_joins(planner, input, keys, limit, growth);
-    planner.search.is_in_prefix_join.set(false);
     let get_score = |prefix_join: &Candidate| prefix_join.cost.get_score();
     let max_score = get_score(full_plan) / 2.0 / growth;
+    let prefix_joins = list_prefix_joins(planner, input, keys, limit, growth, max_score);
+    planner.search.is_in_prefix_join.set(false);
     let prefix_joins = prefix_joins?.into_iter();
     Ok((prefix_joins.min_by(|left, right| get_score(left).total_cmp(&get_score(right)))).filter(
         |prefix_join| planner.policy.make_choice(get_score(prefix_join) < max_score, limit),
@@ -73,6 +73,7 @@ fn list_prefix_joins(
     keys: &[SortKey],
     limit: u64,
     growth: f64,
+    max_score: f64,
 ) -> Result<Vec<Rc<Candidate>>> {
     let (result, mut sites) = list_prefix_sites(planner, input, keys)?;
     sites.retain(|site| site.keys.is_empty() == keys.is_empty());
@@ -85,21 +86,30 @@ fn list_prefix_joins(
         let row_count = SAFETY_FACTOR * growth * (needed_count + site.peer_count);
         (row_count < site.row_count / 2.0).then_some((site, row_count))
     };
+    let join_prefix = |site: &PrefixSite, row_count: f64| {
+        let mut restricted = input.clone();
+        let atom = (site.path.iter().rev())
+            .fold(&mut restricted, |plan, &index| plan.list_children_mut().remove(index));
+        let row_count = (row_count as u64).next_power_of_two();
+        *atom = restrict_input(planner, std::mem::take(atom), site.keys.clone(), row_count);
+        let rows = restricted.sort(keys.to_vec(), 0, Some(limit));
+        planner.gather_cheapest(&planner.distribute_plan(&require_row_count(planner, rows, limit))?)
+    };
     (sites.into_iter().filter_map(size_prefix))
         .sorted_by(|(left, left_count), (right, right_count)| {
             (left_count / left.row_count).total_cmp(&(right_count / right.row_count))
         })
         .take(MAX_SITE_COUNT)
         .map(|(site, row_count)| {
-            let mut restricted = input.clone();
-            let atom = (site.path.iter().rev())
-                .fold(&mut restricted, |plan, &index| plan.list_children_mut().remove(index));
-            let row_count = (row_count as u64).next_power_of_two();
-            *atom = restrict_input(planner, std::mem::take(atom), site.keys, row_count);
-            let rows = restricted.sort(keys.to_vec(), 0, Some(limit));
-            planner.gather_cheapest(
-                &planner.distribute_plan(&require_row_count(planner, rows, limit))?,
-            )
+            let short = join_prefix(&site, row_count)?;
+            let long_count = 2.0 * SAFETY_FACTOR * row_count;
+            if short.cost.get_score() >= max_score || long_count >= site.row_count / 2.0 {
+                return Ok(short);
+            }
+            // The first rows may not be typical, so a longer prefix is worth a slightly higher cost.
+            let long = join_prefix(&site, long_count)?;
+            let max_score = max_score.min(short.cost.get_score() * (1.0 + 1.0 / SAFETY_FACTOR));
+            Ok(if long.cost.get_score() < max_score { long } else { short })
         })
         .collect()
 }
