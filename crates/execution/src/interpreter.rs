@@ -267,7 +267,7 @@ impl<'a> Interpreter<'a> {
             let (output, cpu_time) =
                 measure_cpu_time(|| pipeline.compute_output(overflow, max_held_bytes, context));
             let output = output?;
-            if let (Some(entry), None, None) = (entry, &output.deferred, output.discarded) {
+            if let (Some(entry), None, None) = (entry, &output.deferred, &output.discarded) {
                 entry.store_output(&output.rows.batch, cpu_time)?;
             }
             Ok((output, Some(cpu_time)))

@@ -117,10 +117,6 @@ pub(crate) fn decide_retry(
     let (mut refresh, mut is_delayed) = (None, false);
     match attempt.failure {
         Failure::Error(error) if state.work_around_error(error.state) => {}
-        Failure::Error(error) if error.state == SqlState::TOO_MANY_PAIRS => {
-            let message = format!("{}; see cutwise.max_query_time", error.message);
-            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
-        }
         Failure::Error(error) => return Err(error),
         Failure::Fault(Fault::Unavailable(error)) => {
             if attempt.end_time - unavailable_since >= limits.unavailable_timeout {

@@ -175,6 +175,8 @@ pub struct PlannedQuery {
     pub has_priced_setup: bool,
     /// Whether [`PlanningContext::measured_scans`] was empty.
     pub has_guessed_scans: bool,
+    /// Whether `max_join_time` is the greatest that any plan gets.
+    pub is_conservative: bool,
     /// The limit of each local join. `None` if a join may stop early.
     pub max_join_time: Option<Duration>,
     /// The delay that each `SizeLimit::tolerated_bytes` stands for.

@@ -42,7 +42,17 @@ use crate::sharing::bind_shared_values;
 
 /// Distributes the normalized logical `plan`. Its rows arrive at the coordinator.
 pub fn plan_query(plan: &Plan, context: &PlanningContext) -> Result<PlannedQuery> {
-    let planned = plan_with_options(plan, context, context.options)?;
+    let mut planned = plan_with_options(plan, context, context.options)?;
+    // An attempt with lower limits would only delay a probable refusal.
+    if planned.prediction.seconds > context.time_budget.as_secs_f64()
+        && planned.refusal.is_none()
+        && planned.max_join_time.is_some()
+        && !planned.is_conservative
+    {
+        let options = PlannerOptions { is_conservative: true, ..context.options };
+        let other = plan_with_options(plan, &PlanningContext { options, ..*context }, options)?;
+        planned = if other.refusal.is_none() { other } else { planned };
+    }
     if planned.refusal.is_none() {
         return Ok(planned);
     }
@@ -106,6 +116,7 @@ fn plan_with_options(
         prediction,
         setups,
         has_priced_setup: planner.search.has_priced_setup.get(),
+        is_conservative: context.options.is_conservative,
         has_guessed_scans: context.measured_scans.is_empty(),
         max_join_time,
         tolerated_seconds: compute_tolerated_seconds(root.cost),

@@ -103,7 +103,7 @@ async fn join_with_too_many_pairs_is_refused_by_name_unless_it_stops_early() {
     assert_eq!(error.state, SqlState::LIMIT_EXCEEDED);
     assert!(error.message.contains("[bills.status#") && error.message.contains("s001"), "{error}");
     let records = cluster.get_node(NodeId(0)).unwrap().executor.list_queries();
-    assert_eq!(records[0].measurements.attempt_count, 2);
+    assert_eq!(records[0].measurements.attempt_count, 1);
 
     let sql = format!("{setting}; SELECT EXISTS (SELECT {join})");
     assert_eq!(run_query(&cluster, &sql).await.0, "t");

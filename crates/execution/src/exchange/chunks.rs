@@ -41,13 +41,13 @@ pub(super) fn decode_rows(bytes: &[u8], column_count: usize) -> Result<Batch> {
 }
 
 /// Estimates the encoded size of `rows` from a sample.
-pub(crate) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
+pub(super) fn estimate_encoded_bytes(rows: &Batch) -> u64 {
     let sample = rows.slice(0..rows.row_count.min(SAMPLE_ROW_COUNT));
     encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count.max(1) as u64
 }
 
 /// As [`estimate_encoded_bytes`], and allows for the smaller gaps between more rows once they are sorted.
-pub(super) fn estimate_sorted_bytes(rows: &Batch) -> u64 {
+pub(crate) fn estimate_sorted_bytes(rows: &Batch) -> u64 {
     let (unsorted_bytes, stride) =
         (estimate_encoded_bytes(rows), rows.row_count / SAMPLE_ROW_COUNT);
     if stride < 2 {

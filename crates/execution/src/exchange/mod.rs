@@ -19,16 +19,14 @@ use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::JobResult;
 use cutwise_operators::combine_batches;
-use cutwise_segment::DistinctSketch;
-use cutwise_types::{Batch, ColumnData, NodeSet, Result, hash_rows};
+use cutwise_types::{Batch, NodeSet, Result};
 
-pub(crate) use self::chunks::estimate_encoded_bytes;
-use self::chunks::estimate_sorted_bytes;
+pub(crate) use self::chunks::estimate_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
-use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
+use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};
 
 /// One run of an exchange on one rank.
 struct ExchangeRun<'a> {
@@ -52,6 +50,14 @@ impl Interpreter<'_> {
     ) -> JobResult<StageOutput> {
         let meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
         let byte_limit = meter.limit.sender_bytes;
+        let key_count = match exchange.kind {
+            ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. }
+                if meter.limit.counts_keys =>
+            {
+                key_count
+            }
+            _ => 0,
+        };
         let keeps_own_rows = match &exchange.kind {
             ExchangeKind::Reduce { route, combine: Combine::Concatenate, .. } => {
                 self.get_route(*route)?.trees[0].0.root == self.rank.id()
@@ -65,11 +71,11 @@ impl Interpreter<'_> {
             ExchangeKind::Reduce { route, .. }
                 if self.get_route(*route)?.trees[0].0.root != self.rank.id() =>
             {
-                Overflow::Measure { byte_limit }
+                Overflow::Measure { byte_limit, key_count }
             }
             ExchangeKind::Broadcast { .. }
             | ExchangeKind::Shuffle { .. }
-            | ExchangeKind::ToNode { .. } => Overflow::Measure { byte_limit },
+            | ExchangeKind::ToNode { .. } => Overflow::Measure { byte_limit, key_count },
             _ => Overflow::Hold,
         };
         let input = self.run_pipeline(stage, inputs, overflow).await?;
@@ -77,24 +83,20 @@ impl Interpreter<'_> {
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
         let mut is_oversize = false;
         if exchange.senders.contains(self.rank.id()) {
-            let size = input.discarded.unwrap_or_else(|| OutputSize {
-                row_count: input.rows.row_count() as u64,
-                byte_count: estimate_sorted_bytes(&input.rows.batch),
-            });
-            meter.record_input(size, is_complete);
-            if let ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } =
-                exchange.kind
-                && meter.limit.counts_keys
-            {
-                let rows = input.rows.batch.clone();
-                let sketch =
-                    self.compute_rows(rows.row_count, move |_| Ok(sketch_keys(&rows, key_count)));
-                meter.record_keys(sketch.await?);
-            }
+            let (mut size, rows) =
+                (input.discarded.clone().unwrap_or_default(), input.rows.batch.clone());
+            let sketched_count = if key_count > 0 { rows.row_count } else { 0 };
+            let size = self
+                .compute_rows(sketched_count, move |_| {
+                    size.add_rows(&rows, key_count);
+                    Ok(size)
+                })
+                .await?;
+            meter.record_input(&size, is_complete);
             is_oversize = input.discarded.is_some();
             if let ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. } = exchange.kind {
-                is_oversize |=
-                    overflow == Overflow::Measure { byte_limit } && size.byte_count > byte_limit;
+                is_oversize |= overflow == Overflow::Measure { byte_limit, key_count }
+                    && size.byte_count > byte_limit;
                 meter.report_bytes(size.byte_count);
             }
         }
@@ -158,11 +160,6 @@ impl ExchangeRun<'_> {
             })
             .await
     }
-}
-
-fn sketch_keys(rows: &Batch, key_count: usize) -> DistinctSketch {
-    let hashes = hash_rows(&rows.columns[..key_count], rows.row_count).into_iter();
-    DistinctSketch::from_column(&ColumnData::Integer(hashes.map(u64::cast_signed).collect()).into())
 }
 
 fn evaluate_keys(keys: &[Expr], fields: &[Field], rows: &Batch) -> Result<Batch> {

@@ -146,9 +146,10 @@ impl SizeMeter {
     }
 
     /// Records the rank's input, or a part of it unless it `is_complete`.
-    pub fn record_input(&self, input: OutputSize, is_complete: bool) {
-        let OutputSize { row_count, byte_count } = input;
+    pub fn record_input(&self, input: &OutputSize, is_complete: bool) {
+        let OutputSize { row_count, byte_count, .. } = *input;
         let mut sizes = self.sizes.summary.lock();
+        sizes.keys.extend(input.keys.clone().map(|keys| (self.limit.fingerprint, keys)));
         let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.row_count = size.row_count.max(row_count);
         size.byte_count = size.byte_count.max(byte_count);
@@ -161,10 +162,6 @@ impl SizeMeter {
         let mut sizes = self.sizes.summary.lock();
         let size = sizes.exchanges.entry(self.limit.fingerprint).or_default();
         size.merged_byte_count = size.merged_byte_count.max(byte_count);
-    }
-
-    pub fn record_keys(&self, sketch: DistinctSketch) {
-        self.sizes.summary.lock().keys.insert(self.limit.fingerprint, sketch);
     }
 
     pub fn check_sender_bytes(&self, byte_count: u64) -> JobResult<()> {

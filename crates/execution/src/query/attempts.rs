@@ -289,6 +289,10 @@ impl<'a> QueryRun<'a> {
             && error.state == SqlState::TOO_MANY_PAIRS
         {
             error.message = attempt.planned.column_names.insert_qualified_names(&error.message);
+            if attempt.planned.is_conservative {
+                let message = format!("{}; see cutwise.max_query_time", error.message);
+                *error = Error::new(SqlState::LIMIT_EXCEEDED, message);
+            }
         }
         if let Err(Failure::Oversize { .. }) = result {
             *self.aborted_attempt.lock() = Some(started);

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use cutwise_algebra::{Plan, RelationId};
 use cutwise_expression::Field;
 use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
-use cutwise_segment::TableSnapshot;
-use cutwise_types::{Batch, Result, TableId};
+use cutwise_segment::{DistinctSketch, TableSnapshot};
+use cutwise_types::{Batch, ColumnData, Result, TableId, hash_rows};
 
 use super::StageId;
-use crate::exchange::estimate_encoded_bytes;
+use crate::exchange::estimate_sorted_bytes;
 
 /// Work on fewer rows than this takes less time than a switch to a compute thread.
 const INLINE_ROW_COUNT: usize = 256;
@@ -33,11 +33,25 @@ pub(crate) struct StageOutput {
     pub logical_time: u32,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct OutputSize {
     pub row_count: u64,
     /// In a message.
     pub byte_count: u64,
+    pub keys: Option<DistinctSketch>,
+}
+
+impl OutputSize {
+    /// Sketches the first `key_count` columns, if there are any.
+    pub fn add_rows(&mut self, rows: &Batch, key_count: usize) {
+        self.row_count += rows.row_count as u64;
+        self.byte_count += estimate_sorted_bytes(rows);
+        if key_count > 0 {
+            let hashes = hash_rows(&rows.columns[..key_count], rows.row_count).into_iter();
+            let hashes = ColumnData::Integer(hashes.map(u64::cast_signed).collect());
+            self.keys.get_or_insert_default().merge(&DistinctSketch::from_column(&hashes.into()));
+        }
+    }
 }
 
 impl From<Relation> for StageOutput {
@@ -56,6 +70,8 @@ pub(crate) enum Overflow {
     /// Once the encoded rows also exceed `byte_limit`, they are only counted.
     Measure {
         byte_limit: u64,
+        /// See [`OutputSize::add_rows`].
+        key_count: usize,
     },
 }
 
@@ -166,13 +182,10 @@ impl Pipeline {
             byte_count += chunk.estimate_bytes().max(chunk.row_count);
             chunks.push(chunk);
             if byte_count > max_held_bytes {
-                let Overflow::Measure { byte_limit } = overflow else {
+                let Overflow::Measure { byte_limit, key_count } = overflow else {
                     return Ok(ControlFlow::Break(()));
                 };
-                for chunk in &chunks[measured_count..] {
-                    size.row_count += chunk.row_count as u64;
-                    size.byte_count += estimate_encoded_bytes(chunk);
-                }
+                chunks[measured_count..].iter().for_each(|chunk| size.add_rows(chunk, key_count));
                 is_discarded = size.byte_count > byte_limit;
                 chunks.truncate(if is_discarded { 0 } else { usize::MAX });
                 measured_count = chunks.len();

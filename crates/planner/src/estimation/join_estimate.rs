@@ -176,8 +176,14 @@ impl Profile {
                 // A column that a key determines is at most as local as that key.
                 let remote_share =
                     self.estimate_remote_share(join.keys.iter().map(|key| &key.left));
+                // A right row whose key is not local on both sides has left its node.
+                let right_share =
+                    right.estimate_remote_share(join.keys.iter().map(|key| &key.right));
+                let moved_share = remote_share.unwrap_or(0.0).max(right_share.unwrap_or(0.0));
                 for column in &mut matches.columns {
-                    column.estimate.remote_share = column.estimate.remote_share.or(remote_share);
+                    let own_share =
+                        column.estimate.remote_share.map(|share| share.max(moved_share));
+                    column.estimate.remote_share = own_share.or(remote_share);
                     column.estimate.is_nearly_unique &= is_left_key_unique;
                     column.update_counts(|count| count.local = count.local.min(local_match_count));
                 }
