@@ -59,9 +59,12 @@ async fn wrong_guess_costs_one_attempt_and_only_the_first_query_of_its_shape() {
     for _ in 0..2 {
         let (text, attempt_count) = run_query(&cluster, &explain).await;
         assert_eq!(attempt_count, 2, "{text}");
-        for expected in
-            ["Attempt 1: Reduce", "had 39001 rows", "Sizing pass", "Attempt 2: finished"]
-        {
+        for expected in [
+            "Attempt 1: measured sizes led",
+            "had 39001 rows",
+            "Sizing pass",
+            "Attempt 2: finished",
+        ] {
             assert!(text.contains(expected), "{text}");
         }
     }

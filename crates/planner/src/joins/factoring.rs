@@ -9,9 +9,8 @@ use crate::hypergraph::AtomSet;
 use crate::joins::block::Block;
 use crate::joins::measure::{Factor, Measure, coalesce_count, combine_exactly};
 
-/// An argument that expands to more terms or factors than these stays one factor.
-const MAX_TERM_COUNT: usize = 6;
-const MAX_EXTREME_FACTOR_COUNT: usize = 8;
+/// An argument that expands to more terms or factors than this stays one factor.
+const MAX_OPERAND_COUNT: usize = 8;
 
 /// A product of `values` over the rows that satisfy `filters`.
 #[derive(Clone, Default)]
@@ -182,7 +181,7 @@ impl Block<'_> {
         // NaN is the greatest float, so it hides the greatest number, which a least product needs.
         let is_hidden_by_nan =
             is_product && data_type.is_float() && function == AggregateFunction::Min;
-        if values.len() > MAX_EXTREME_FACTOR_COUNT || is_hidden_by_nan {
+        if values.len() > MAX_OPERAND_COUNT || is_hidden_by_nan {
             values = vec![argument.clone()];
         }
         let mut measure = self.build_measure(function, Term { filters, values }, is_safe);
@@ -262,7 +261,7 @@ impl Block<'_> {
         let operation = strip_widening_casts(expr);
         let terms =
             self.spans_atoms(expr).then(|| self.expand_operation(operation, filters, range_checks));
-        let Some(terms) = terms.flatten().filter(|terms| terms.len() <= MAX_TERM_COUNT) else {
+        let Some(terms) = terms.flatten().filter(|terms| terms.len() <= MAX_OPERAND_COUNT) else {
             return vec![create_term(expr)];
         };
         if is_arithmetic(operation) && operation.get_type().is_integer() {

@@ -24,10 +24,6 @@ use crate::planner::Planner;
 use crate::strategies::join_placement::create_join;
 use crate::strategies::key_filter::prepare_semijoin;
 
-/// The assumed share of the partials above the cutoff. If the sums are less skewed, the executor
-/// aborts the third round, and the next plan uses its measured size.
-const HEAVY_SHARE: f64 = 0.02;
-
 fn multiply(left: Expr, right: Expr) -> Expr {
     combine_exactly(Function::Multiply, left, right)
 }
@@ -97,7 +93,7 @@ fn run_threshold_rounds(
     merge_selected_groups(
         planner,
         partials,
-        &find_heavy_groups(planner, partials, value, &threshold),
+        &find_heavy_groups(planner, partials, value, &threshold, limit),
     )
 }
 
@@ -146,9 +142,14 @@ fn find_heavy_groups(
     partials: &Rc<Candidate>,
     value: &Expr,
     threshold_row: &Rc<Candidate>,
+    group_count: u64,
 ) -> Rc<Candidate> {
     let threshold = threshold_row.profile.columns[0].field.to_expr();
     let node_count = partials.nodes.len() as i64;
+    // By Zipf's law, `2k` totals exceed `t / 2`, and `2kn` partials exceed `t / 2n`. If the sums are
+    // less skewed, a plan on the measured sizes replaces this one.
+    let large_count = 2.0 * group_count as f64;
+    let heavy_share = (large_count * node_count as f64 / partials.profile.row_count).min(1.0);
     // Keeps the rows with `2n * sum >= limit`.
     let filter_by_sum = |input: &Rc<Candidate>, sum: &Expr, limit: Expr| {
         let scaled_sum = multiply(Expr::bigint(2 * node_count), sum.clone());
@@ -167,8 +168,8 @@ fn find_heavy_groups(
         .profile
         .columns
         .iter_mut()
-        .for_each(|column| column.estimate.distinct_count *= HEAVY_SHARE);
-    heavy.profile.sample_rows(HEAVY_SHARE);
+        .for_each(|column| column.estimate.distinct_count *= heavy_share);
+    heavy.profile.sample_rows(heavy_share);
     let mut calls = CallList::new(planner);
     let sum = calls.add_call(AggregateCall::new(
         AggregateFunction::Sum,
@@ -195,7 +196,7 @@ fn find_heavy_groups(
     );
     let bounded = Rc::unwrap_or_clone(filter_by_sum(&sums, &sum, limit));
     let mut profile = bounded.profile.clone();
-    profile.sample_rows(HEAVY_SHARE);
+    profile.sample_rows((large_count / profile.row_count).min(1.0));
     Rc::new(Candidate { profile, ..bounded })
 }
 
