@@ -75,15 +75,28 @@ pub(super) fn encode_chunks(rows: &Batch, hop_count: usize) -> Vec<Bytes> {
         return Vec::new();
     }
     let sample_row_count = rows.row_count.min(SAMPLE_ROW_COUNT);
-    let sample = encode_batch(&rows.slice(0..sample_row_count));
+    let sample_start = (rows.row_count - sample_row_count) / 2;
+    let sample = encode_batch(&rows.slice(sample_start..sample_start + sample_row_count));
     if sample_row_count == rows.row_count && sample.len() <= 2 * MIN_CHUNK_BYTES {
         return vec![sample.into()];
     }
     let total_bytes = sample.len() * rows.row_count / sample_row_count;
     let chunk_bytes = choose_chunk_bytes(total_bytes, hop_count);
     let chunk_row_count = (chunk_bytes * sample_row_count).div_ceil(sample.len());
-    let ranges = split_by_content(rows, chunk_row_count);
-    ranges.map(|range| encode_batch(&rows.slice(range)).into()).collect()
+    encode_ranges(rows, chunk_row_count, chunk_bytes)
+}
+
+/// Divides a range again if its rows are far larger than those of the sample.
+fn encode_ranges(rows: &Batch, chunk_row_count: usize, chunk_bytes: usize) -> Vec<Bytes> {
+    let encode_range = |range| {
+        let rows = rows.slice(range);
+        let chunk = encode_batch(&rows);
+        if chunk.len() <= 2 * chunk_bytes || rows.row_count == 1 {
+            return vec![chunk.into()];
+        }
+        encode_ranges(&rows, (rows.row_count * chunk_bytes).div_ceil(chunk.len()), chunk_bytes)
+    };
+    split_by_content(rows, chunk_row_count).flat_map(encode_range).collect()
 }
 
 /// Divides `rows` into ranges of slightly under `max_row_count` rows. A range ends before the row
@@ -167,6 +180,17 @@ mod tests {
         let decoded: Vec<_> =
             chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows()).collect();
         assert_eq!(decoded, rows);
+    }
+
+    #[test]
+    fn chunks_stay_short_where_keys_are_sparser_than_the_sample() {
+        let keys =
+            (0..40_000).chain((1..20_000).map(|index| (index << 20) + mix_bits(index) % 1000));
+        let rows = Vec::from_iter(keys.map(|key| vec![Value::Integer(key as i64)]));
+        let chunks = encode_chunks(&Batch::from_rows(1, &rows), 4);
+        assert!(chunks.iter().all(|chunk| chunk.len() <= 2 * MAX_FRAME_PAYLOAD_BYTES));
+        let decoded = chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows());
+        assert_eq!(Vec::from_iter(decoded), rows);
     }
 
     #[test]
