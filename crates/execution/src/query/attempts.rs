@@ -269,12 +269,11 @@ impl<'a> QueryRun<'a> {
         let planning_time = start_time.elapsed();
         self.named_indexes.clone_from(&attempt.indexes);
         let job = self.build_job(&attempt, mode, cost)?;
-        let match_factors =
-            self.known_sizes.lock().as_ref().map(|sizes| sizes.match_factors.clone());
+        let corrections = self.known_sizes.lock().as_ref().map(|sizes| sizes.corrections.clone());
         let started = StartedAttempt {
             id: self.get_attempt_id(),
             planned: attempt.planned.clone(),
-            match_factors: match_factors.unwrap_or_default(),
+            corrections: corrections.unwrap_or_default(),
         };
         let mut result = tokio::select! {
                     biased;

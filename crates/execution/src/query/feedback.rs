@@ -21,13 +21,19 @@ pub(super) struct KnownSizes {
     pub assumed_row_counts: Vec<f64>,
     /// One for each filtered scan, or none before a sizing pass.
     pub scan_sizes: Vec<Option<ScanSize>>,
-    pub exchange_sizes: ObservedSizes,
-    pub match_factors: MatchFactors,
+    pub corrections: Corrections,
     pub failed_prefix_count: u32,
-    pub is_conservative: bool,
-    /// Whether an earlier query measured some of `exchange_sizes`.
+    /// Whether an earlier query measured some of the exchanges.
     pub has_inherited_exchanges: bool,
     pub source: SizeSource,
+}
+
+/// What the exchanges of earlier attempts have shown.
+#[derive(Clone, Default)]
+pub(super) struct Corrections {
+    pub exchange_sizes: ObservedSizes,
+    pub match_factors: MatchFactors,
+    pub is_conservative: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -73,9 +79,13 @@ impl KnownSizes {
         scans: &[FilteredScan],
     ) {
         let scans = self.list_measured_scans(scans);
-        let error = self.match_factors.correct_joins(&planned.exchange_estimates, &sizes, &scans);
-        self.is_conservative |= error > MAX_SIZE_RATIO;
-        self.exchange_sizes.extend(sizes);
+        let error = self.corrections.match_factors.correct_joins(
+            &planned.exchange_estimates,
+            &sizes,
+            &scans,
+        );
+        self.corrections.is_conservative |= error > MAX_SIZE_RATIO;
+        self.corrections.exchange_sizes.extend(sizes);
     }
 
     pub fn list_measured_scans(&self, scans: &[FilteredScan]) -> Vec<(FilteredScan, ScanSize)> {
@@ -95,7 +105,8 @@ impl KnownSizes {
     /// Adds what the failed attempts of this query found.
     pub fn add_feedback(mut self, feedback: &PlanFeedback) -> Self {
         self.failed_prefix_count += feedback.failed_prefix_count;
-        self.is_conservative |= !feedback.allows_optimistic_plan || feedback.replan_count > 1;
+        self.corrections.is_conservative |=
+            !feedback.allows_optimistic_plan || feedback.replan_count > 1;
         self
     }
 }
@@ -127,7 +138,7 @@ impl ShapeFeedback {
                 shape,
                 KnownSizes {
                     source: SizeSource::EarlierQuery,
-                    has_inherited_exchanges: !sizes.exchange_sizes.is_empty(),
+                    has_inherited_exchanges: !sizes.corrections.exchange_sizes.is_empty(),
                     ..sizes
                 },
             );

@@ -31,7 +31,9 @@ impl QueryRun<'_> {
         let (start_time, rank_sizes) =
             (Instant::now(), self.size_log.open_sizes(started.id, self.node.id));
         let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
+        // A plan that stops early is fast only if its filters keep enough rows.
         let needs_sizing = self.scan_sizing.lock().is_some()
+            || planned.max_join_time.is_none()
             || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO;
         let is_first_plan = matches!(source, Some(SizeSource::Statistics | SizeSource::ThisQuery))
             && !self.retrier.get_feedback().has_misestimate();
@@ -48,7 +50,7 @@ impl QueryRun<'_> {
             && let input = create_input()
             && let Ok(sizes) = self.measure_attempt(started, &input).await
             && let scans = sizes.list_measured_scans(&input.scans)
-            && let seconds = planned.predict_seconds(&sizes.exchange_sizes, &scans)
+            && let seconds = planned.predict_seconds(&sizes.corrections.exchange_sizes, &scans)
             && let Ok(other) = self.search_plan(&input, sizes).await
         {
             let ratio = *delay_ratios.borrow();
@@ -56,6 +58,12 @@ impl QueryRun<'_> {
                 seconds.max(planned.prediction.seconds + ratio * planned.tolerated_seconds);
             if is_replacement(&other, (seconds - start_time.elapsed().as_secs_f64()) / min_gain) {
                 return other;
+            }
+            // Sizes that describe only some plans can mislead the search for a later query.
+            if other.prediction.seconds >= seconds
+                && let Some(sizes) = &mut *self.known_sizes.lock()
+            {
+                sizes.corrections.clone_from(&started.corrections);
             }
             max_ratio = 2.0 * ratio;
         }
@@ -73,8 +81,10 @@ impl QueryRun<'_> {
             return None;
         }
         let sizes = self.measure_scans(input).await.ok()?;
-        let seconds = planned
-            .predict_seconds(&sizes.exchange_sizes, &sizes.list_measured_scans(&input.scans));
+        let seconds = planned.predict_seconds(
+            &sizes.corrections.exchange_sizes,
+            &sizes.list_measured_scans(&input.scans),
+        );
         let other = self.search_plan(input, sizes).await.ok()?;
         let change = (planned.prediction.seconds - other.prediction.seconds).abs();
         let seconds = seconds.max(other.prediction.seconds + REGRET_SHARE * change);

@@ -58,7 +58,7 @@ impl QueryRun<'_> {
             return Ok(planned);
         }
         // The sizes of an earlier query never justify a refusal.
-        (sizes.exchange_sizes, sizes.has_inherited_exchanges) = Default::default();
+        (sizes.corrections.exchange_sizes, sizes.has_inherited_exchanges) = Default::default();
         *self.known_sizes.lock() = Some(sizes.clone());
         self.search_plan(&input, sizes).await
     }
@@ -167,7 +167,7 @@ impl QueryRun<'_> {
                 Some(seed.wrapping_add(feedback.replan_count as u64));
         }
         options.planner.failed_prefix_count = sizes.failed_prefix_count;
-        options.planner.is_conservative = sizes.is_conservative;
+        options.planner.is_conservative = sizes.corrections.is_conservative;
         let measured_scans = sizes.list_measured_scans(&input.scans);
         let cancellation = CancellationToken::new();
         let (_guard, start_time) = (cancellation.clone().drop_guard(), Instant::now());
@@ -189,8 +189,8 @@ impl QueryRun<'_> {
                 time_budget: options.max_query_time,
                 memory_bytes: node.resources.memory.get_limit_bytes(),
                 seed,
-                observed_sizes: &sizes.exchange_sizes,
-                match_factors: &sizes.match_factors,
+                observed_sizes: &sizes.corrections.exchange_sizes,
+                match_factors: &sizes.corrections.match_factors,
                 measured_scans: &measured_scans,
                 options: options.planner,
                 needs_explanation: true,

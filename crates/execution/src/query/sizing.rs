@@ -9,7 +9,7 @@ use cutwise_algebra::{Plan, ScanSize};
 use cutwise_collective::Communicator;
 use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Rank};
 use cutwise_operators::{ScanSummary, measure_scan};
-use cutwise_planner::{FilteredScan, MatchFactors, PlannedQuery};
+use cutwise_planner::{FilteredScan, PlannedQuery};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_types::NodeSet;
 use futures::FutureExt;
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::QueryRun;
 use super::analysis::describe_gathered_sizes;
-use super::feedback::{KnownSizes, SizeSource};
+use super::feedback::{Corrections, KnownSizes, SizeSource};
 use super::search::SearchInput;
 use crate::exchange::{ObservedSizes, SizeSummary};
 use crate::executor::ExecutorState;
@@ -44,7 +44,7 @@ pub(super) struct StartedAttempt {
     pub id: u32,
     pub planned: Arc<PlannedQuery>,
     /// Those that `planned` assumes.
-    pub match_factors: MatchFactors,
+    pub corrections: Corrections,
 }
 
 impl SizingProgram {
@@ -128,7 +128,7 @@ impl QueryRun<'_> {
         let (mut sizes, SizingResult { exchange_sizes, .. }) =
             try_join(self.measure_scans(input), self.create_pass(program, ranks, input)).await?;
         self.record_step(start_time, describe_gathered_sizes(&exchange_sizes));
-        sizes.match_factors.clone_from(&attempt.match_factors);
+        sizes.corrections.clone_from(&attempt.corrections);
         sizes.add_exchange_sizes(exchange_sizes, &attempt.planned, &input.scans);
         Ok(self.known_sizes.lock().insert(sizes).clone())
     }

@@ -32,7 +32,12 @@ impl KeyMatch {
     pub fn get_matched_share(&self, side: usize) -> f64 {
         let [own_count, other_count] = [side, 1 - side].map(|side| self.key_counts[side].total);
         let factor = self.frequency_factor.min(own_count / other_count).max(1.0);
-        (factor * other_count / self.domain_size).min(1.0)
+        // Keys that are frequent in both inputs add their rows. With a collision probability `p`,
+        // one key has at most `sqrt(p)` of them, and all frequent keys are assumed to have the root of that.
+        let probability =
+            (self.skew_factor / self.frequency_factor - 1.0).max(0.0) / self.domain_size;
+        let frequent_share = (other_count * probability).min(probability.sqrt().sqrt());
+        (factor * other_count / self.domain_size + frequent_share).min(1.0)
     }
 
     /// Returns the id of the scan in which the keys of `side` identify one row, if they do.
