@@ -21,7 +21,6 @@ pub struct ExchangeEstimate {
     fingerprint: u32,
     row_count: f64,
     sender_count: usize,
-    busy_seconds: f64,
     sources: Sources,
 }
 
@@ -78,12 +77,20 @@ impl PlannedQuery {
         scans: &[(FilteredScan, ScanSize)],
     ) -> f64 {
         let errors = trace_errors(&self.exchange_estimates, sizes, scans);
+        let mut busy_seconds = BTreeMap::new();
+        self.plan.root.visit_operators(&mut |operator| {
+            if let Plan::Exchange(exchange) = operator {
+                let ratio =
+                    exchange.limit.expected_bytes as f64 / exchange.limit.tolerated_bytes as f64;
+                busy_seconds.insert(exchange.limit.fingerprint, ratio * self.tolerated_seconds);
+            }
+        });
         let delays = self.exchange_estimates.iter().map(|estimate| {
             let input_errors = estimate.sources.exchanges.iter().filter_map(|&index| errors[index]);
             let growth = (estimate.find_growth(sizes)).unwrap_or_else(|| {
                 estimate.iterate_scan_errors(scans).chain(input_errors).product()
             });
-            estimate.busy_seconds * (growth - 1.0)
+            busy_seconds.get(&estimate.fingerprint).unwrap_or(&0.0) * (growth - 1.0)
         });
         self.prediction.seconds + delays.sum::<f64>()
     }
@@ -142,13 +149,13 @@ impl Collector {
             sources.exchanges.extend(other.exchanges);
             sources.key_signatures.extend(other.key_signatures);
         }
-        match (&candidate.operator, &candidate.inputs[..], &candidate.transfer) {
-            (Plan::Filter { .. }, [input], _) => {
+        match (&candidate.operator, &candidate.inputs[..]) {
+            (Plan::Filter { .. }, [input]) => {
                 if let Plan::Scan(scan) = &input.operator {
                     sources.scan_row_counts.insert(compute_hash(scan), candidate.profile.row_count);
                 }
             }
-            (Plan::Join(join), [left, right], _) => {
+            (Plan::Join(join), [left, right]) => {
                 for (key, input) in
                     join.keys.iter().flat_map(|key| [(&key.left, left), (&key.right, right)])
                 {
@@ -157,12 +164,11 @@ impl Collector {
                     sources.key_signatures.extend(columns.map(|column| column.signature));
                 }
             }
-            (Plan::Exchange(_), [input], Some(transfer)) => {
+            (Plan::Exchange(_), [input]) => {
                 self.estimates.push(ExchangeEstimate {
                     fingerprint: input.get_fingerprint(),
                     row_count: input.profile.row_count,
                     sender_count: input.nodes.len(),
-                    busy_seconds: transfer.busy_seconds * transfer.get_time_share(),
                     sources: sources.clone(),
                 });
                 sources.exchanges.insert(self.estimates.len() - 1);

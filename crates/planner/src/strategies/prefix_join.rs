@@ -106,9 +106,10 @@ fn list_prefix_joins(
             if short.cost.get_score() >= max_score || long_count >= site.row_count / 2.0 {
                 return Ok(short);
             }
-            // The first rows may not be typical, so a longer prefix is worth a slightly higher cost.
+            // The first rows may not be typical, so a longer prefix is worth a part of the cost of a failure.
             let long = join_prefix(&site, long_count)?;
-            let max_score = max_score.min(short.cost.get_score() * (1.0 + 1.0 / SAFETY_FACTOR));
+            let score = short.cost.get_score();
+            let max_score = max_score.min(score + score.min(max_score / SAFETY_FACTOR / 2.0));
             Ok(if long.cost.get_score() < max_score { long } else { short })
         })
         .collect()
