@@ -59,6 +59,23 @@ pub(crate) fn estimate_sorted_bytes(rows: &Batch) -> u64 {
     unsorted_bytes.min((row_bits * rows.row_count as f64 / 8.0) as u64)
 }
 
+/// Extrapolates the size of all rows in a range of the first column, which are as dense as the others.
+/// Unlike [`estimate_sorted_bytes`], this reads every row.
+pub(super) fn measure_sorted_bytes(rows: &Batch) -> u64 {
+    let stride = rows.row_count / SAMPLE_ROW_COUNT;
+    let Some(column) = rows.columns.first().filter(|_| stride > 2) else {
+        return encode_rows(rows).len() as u64;
+    };
+    let compare = |left: usize, right: usize| column.compare_at(left, column, right);
+    let mut pivots = Vec::from_iter((0..SAMPLE_ROW_COUNT).map(|index| index * stride));
+    pivots.sort_by(|&left, &right| compare(left, right));
+    let [low, high] =
+        [0, SAMPLE_ROW_COUNT.div_ceil(stride)].map(|offset| pivots[SAMPLE_ROW_COUNT / 2 + offset]);
+    let is_selected = |row| compare(low, row).is_le() && compare(row, high).is_le();
+    let sample = rows.filter(&Vec::from_iter((0..rows.row_count).map(is_selected)));
+    encode_rows(&sample).len() as u64 * rows.row_count as u64 / sample.row_count as u64
+}
+
 /// Minimizes the chunks' headers plus the transmission time that one chunk adds at each hop. Every
 /// frame has most of those headers, so a chunk of one frame or more fills whole frames.
 fn choose_chunk_bytes(total_bytes: usize, hop_count: usize) -> usize {
@@ -191,6 +208,16 @@ mod tests {
         assert!(chunks.iter().all(|chunk| chunk.len() <= 2 * MAX_FRAME_PAYLOAD_BYTES));
         let decoded = chunks.iter().flat_map(|chunk| decode_rows(chunk, 1).unwrap().to_rows());
         assert_eq!(Vec::from_iter(decoded), rows);
+    }
+
+    #[test]
+    fn measured_size_of_a_dense_set_is_near_its_encoded_size() {
+        let keys = (0..200_000).map(|index| index * 7919 % 250_007);
+        let rows =
+            Vec::from_iter(keys.map(|key| [key / 40, key % 40].map(Value::Integer).to_vec()));
+        let rows = Batch::from_rows(2, &rows);
+        let ratio = measure_sorted_bytes(&rows) as f64 / encode_rows(&rows).len() as f64;
+        assert!((0.7..1.4).contains(&ratio), "{ratio}");
     }
 
     #[test]

@@ -22,11 +22,12 @@ use cutwise_operators::combine_batches;
 use cutwise_types::{Batch, NodeSet, Result};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
+use self::chunks::measure_sorted_bytes;
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
-use crate::stage::{Overflow, Stage, StageOutput, StageOutputs};
+use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
 
 /// One run of an exchange on one rank.
 struct ExchangeRun<'a> {
@@ -83,18 +84,16 @@ impl Interpreter<'_> {
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
         let mut is_oversize = false;
         if exchange.senders.contains(self.rank.id()) {
-            let (mut size, rows) =
-                (input.discarded.clone().unwrap_or_default(), input.rows.batch.clone());
-            let sketched_count = if key_count > 0 { rows.row_count } else { 0 };
-            let size = self
-                .compute_rows(sketched_count, move |_| {
-                    size.add_rows(&rows, key_count);
-                    Ok(size)
-                })
-                .await?;
+            let is_collective = matches!(
+                exchange.kind,
+                ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. }
+            );
+            let max_bytes =
+                if is_collective { meter.max_unreported_bytes.min(byte_limit) } else { u64::MAX };
+            let size = self.measure_input(&input, key_count, max_bytes).await?;
             meter.record_input(&size, is_complete);
             is_oversize = input.discarded.is_some();
-            if let ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. } = exchange.kind {
+            if is_collective {
                 is_oversize |= overflow == Overflow::Measure { byte_limit, key_count }
                     && size.byte_count > byte_limit;
                 meter.report_bytes(size.byte_count);
@@ -111,6 +110,29 @@ impl Interpreter<'_> {
         let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await?;
         drop(input.rows);
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
+    }
+
+    /// Sketches the first `key_count` columns. A size above `max_estimated_bytes` is checked.
+    async fn measure_input(
+        &self,
+        input: &StageOutput,
+        key_count: usize,
+        max_estimated_bytes: u64,
+    ) -> Result<OutputSize> {
+        if let Some(size) = &input.discarded {
+            return Ok(size.clone());
+        }
+        let (mut size, rows) = (OutputSize::default(), input.rows.batch.clone());
+        size.add_rows(&rows, 0);
+        if key_count == 0 && size.byte_count <= max_estimated_bytes {
+            return Ok(size);
+        }
+        self.compute_rows(rows.row_count, move |_| {
+            let mut size = OutputSize::default();
+            size.add_rows(&rows, key_count);
+            Ok(OutputSize { byte_count: size.byte_count.min(measure_sorted_bytes(&rows)), ..size })
+        })
+        .await
     }
 
     async fn move_rows(

@@ -90,7 +90,7 @@ pub(crate) struct SizeMeter {
     stage: StageId,
     sizes: Arc<RankSizes>,
     /// The bytes that the rank may send without a report.
-    max_unreported_bytes: u64,
+    pub max_unreported_bytes: u64,
     /// Whether the exchange runs once for each iteration of a recursion.
     is_repeated: bool,
     sent_bytes: Mutex<u64>,
