@@ -65,7 +65,7 @@ impl Estimator<'_> {
                     .map(|key| key.estimate.distinct_count.min(row_count))
                     .fold(row_count / candidate.nodes.len() as f64, f64::max)
                     .max(observed.key_count as f64),
-                _ => row_count,
+                _ => profile.known_row_count.min(profile.row_count).max(row_count),
             };
         } else if matches!(candidate.operator, Plan::Filter { .. } | Plan::Join(_))
             && candidate.profile.reductions.count_joined_atoms() <= 1

@@ -101,11 +101,13 @@ pub fn choose_max_join_time(planner: &Planner, root: &Candidate, plan: &Plan) ->
     if plan.contains_operator(&stops_join) {
         return None;
     }
-    // The join's own extrapolation may be twice too high.
-    let mut max_seconds = 2.0 * planner.context.time_budget.as_secs_f64();
+    let budget_seconds = planner.context.time_budget.as_secs_f64();
+    let compute_seconds = root.cost.get_elapsed_compute_seconds();
+    // The join's own extrapolation may be twice too high, unless the prediction agrees with it.
+    let mut max_seconds =
+        if compute_seconds > 2.0 * budget_seconds { budget_seconds } else { 2.0 * budget_seconds };
     // No further plan follows a conservative one.
     if !planner.context.options.is_conservative {
-        let compute_seconds = root.cost.get_elapsed_compute_seconds();
         max_seconds = max_seconds
             .min(compute_seconds + ABORT_RATIO * compute_tolerated_seconds(root.cost) / 2.0);
     }
