@@ -41,7 +41,7 @@ pub struct SizeLimit {
     pub tolerated_bytes: u64,
     /// A rank that would send more aborts the attempt.
     pub sender_bytes: u64,
-    /// Whether the senders of a `Merge` sketch their keys, because it is expected to exceed the limit.
+    /// Whether all senders of a `Merge` sketch their keys, because it is expected to exceed the limit.
     pub counts_keys: bool,
     /// Identifies the rows across plans of one query, for reporting their true size.
     pub fingerprint: u32,

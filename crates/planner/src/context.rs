@@ -47,7 +47,7 @@ pub struct ObservedSize {
     pub byte_count: u64,
     /// The largest encoded size on one node, after merging.
     pub merged_byte_count: u64,
-    /// The distinct keys of all those rows, or zero unless `SizeLimit::counts_keys` was set.
+    /// The distinct keys of a `Merge` on the senders that had more rows than expected.
     pub key_count: u64,
     /// The senders that measured their whole input.
     pub sender_count: u32,

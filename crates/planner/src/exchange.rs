@@ -272,7 +272,9 @@ impl Planner<'_> {
             return input.clone();
         };
         let (keys, calls) = build_merge(input.profile.list_fields(), functions);
-        self.aggregate_partially(input, keys, calls)
+        let mut input = input.clone();
+        Rc::make_mut(&mut input).profile.assumes_merged_keys = true;
+        self.aggregate_partially(&input, keys, calls)
     }
 
     /// Lists the ways to bring rows with equal `keys` to one node, and combine them.

@@ -52,11 +52,7 @@ impl Interpreter<'_> {
         let meter = self.create_meter(stage.id, exchange.limit, exchange.senders.len());
         let byte_limit = meter.limit.sender_bytes;
         let key_count = match exchange.kind {
-            ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. }
-                if meter.limit.counts_keys =>
-            {
-                key_count
-            }
+            ExchangeKind::Reduce { combine: Combine::Merge { key_count, .. }, .. } => key_count,
             _ => 0,
         };
         let keeps_own_rows = match &exchange.kind {
@@ -88,8 +84,11 @@ impl Interpreter<'_> {
                 exchange.kind,
                 ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. }
             );
-            let max_bytes =
-                if is_collective { meter.max_unreported_bytes.min(byte_limit) } else { u64::MAX };
+            let max_bytes = match is_collective {
+                true if meter.limit.counts_keys => 0,
+                true => meter.max_unreported_bytes.min(byte_limit),
+                false => u64::MAX,
+            };
             let size = self.measure_input(&input, key_count, max_bytes).await?;
             meter.record_input(&size, is_complete);
             is_oversize = input.discarded.is_some();
@@ -112,7 +111,7 @@ impl Interpreter<'_> {
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
     }
 
-    /// Sketches the first `key_count` columns. A size above `max_estimated_bytes` is checked.
+    /// Above `max_estimated_bytes`, checks the size and sketches the first `key_count` columns.
     async fn measure_input(
         &self,
         input: &StageOutput,
@@ -124,7 +123,7 @@ impl Interpreter<'_> {
         }
         let (mut size, rows) = (OutputSize::default(), input.rows.batch.clone());
         size.add_rows(&rows, 0);
-        if key_count == 0 && size.byte_count <= max_estimated_bytes {
+        if size.byte_count <= max_estimated_bytes {
             return Ok(size);
         }
         self.compute_rows(rows.row_count, move |_| {

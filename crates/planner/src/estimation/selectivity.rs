@@ -47,6 +47,12 @@ impl Profile {
         };
         let mut estimate =
             ColumnEstimate::guess(expr.get_type(), multiply(|input| input.domain_size));
+        // A result that merges no values is at least as long as an input of its type.
+        for (input, argument) in inputs.iter().zip(arguments) {
+            if limit == f64::MAX && argument.get_type() == expr.get_type() {
+                estimate.value_bytes = estimate.value_bytes.max(input.value_bytes);
+            }
+        }
         if let (Function::HashBucket, [.., Expr::Literal { value: Value::Integer(count), .. }]) =
             (function, arguments)
         {
