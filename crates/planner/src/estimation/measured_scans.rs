@@ -118,8 +118,11 @@ impl Estimator<'_> {
                 let estimate = &mut column.estimate;
                 estimate.distinct_count = size.distinct_count.min(estimate.domain_size);
                 estimate.local_distinct_count = size.fragment_distinct_sum / node_count;
-                estimate.skew =
-                    (size.collision_probability - 1.0 / estimate.distinct_count).max(0.0);
+                // Values that only the filter makes frequent are not those of another table.
+                if estimate.get_significant_skew() > 0.0 {
+                    estimate.skew =
+                        (size.collision_probability - 1.0 / estimate.distinct_count).max(0.0);
+                }
             }
         }
         profile.limit_distinct_counts();

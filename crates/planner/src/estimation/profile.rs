@@ -87,7 +87,8 @@ pub struct ColumnEstimate {
     pub match_factor: f32,
 }
 
-/// A column with this many distinct values for each row is nearly unique.
+/// A column with this many distinct values for each row is nearly unique. The rest is within the error
+/// of a distinct count.
 pub const UNIQUE_RATIO: f64 = 0.7;
 
 impl ColumnEstimate {
@@ -129,7 +130,7 @@ impl ColumnEstimate {
     }
 
     /// The error of the distinct count makes a uniform column seem slightly skewed.
-    fn get_significant_skew(&self) -> f64 {
+    pub fn get_significant_skew(&self) -> f64 {
         (self.skew - (1.0 - UNIQUE_RATIO) / self.domain_size).max(0.0)
     }
 

@@ -11,6 +11,7 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, NodeId};
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
+use crate::estimation::profile::UNIQUE_RATIO;
 use crate::planner::Planner;
 use crate::strategies::join_placement::has_large_message;
 
@@ -93,9 +94,10 @@ fn divide_keys<'j>(
     sizes.sort_by(|first, second| first.0.total_cmp(&second.0));
     let [(smaller_bytes, smaller_share, smaller_home), (larger_bytes, larger_share, larger_home)] =
         sizes;
-    // An error in the guessed bytes unbalances the directions, so the gain must exceed them.
+    // An error unbalances the directions, so the gain must exceed the guessed share of the bytes, and
+    // the error of a distinct count.
     let gained_share = smaller_bytes / (smaller_bytes + larger_bytes);
-    let is_reliable = gained_share > 1.0 - smaller_share.min(larger_share);
+    let is_reliable = gained_share > 1.0 - smaller_share.min(larger_share).min(UNIQUE_RATIO);
     if smaller_home == larger_home || !(is_reliable || planner.policy.tries_all_strategies()) {
         return None;
     }

@@ -58,7 +58,7 @@ pub fn plan_prefix_join(
         return Ok(None);
     }
     let get_score = |prefix_join: &Candidate| prefix_join.cost.get_score();
-    let max_score = get_score(full_plan) / 2.0 / growth;
+    let max_score = get_score(full_plan) / 2.0 / growth.sqrt();
     let prefix_joins = list_prefix_joins(planner, input, keys, limit, growth, max_score);
     planner.search.is_in_prefix_join.set(false);
     let prefix_joins = prefix_joins?.into_iter();
@@ -82,6 +82,8 @@ fn list_prefix_joins(
             return (growth <= site.row_count).then_some((site, row_count * growth));
         }
         let rows_per_result = site.row_count / result.row_count;
+        // If a row has many results on average, a few rows may have most of them.
+        let rows_per_result = rows_per_result.max(rows_per_result.sqrt());
         let needed_count = limit as f64 * rows_per_result + 2.0 / site.surviving_share;
         let row_count = SAFETY_FACTOR * growth * (needed_count + site.peer_count);
         (row_count < site.row_count / 2.0).then_some((site, row_count))
@@ -109,7 +111,7 @@ fn list_prefix_joins(
             // The first rows may not be typical, so a longer prefix is worth a part of the cost of a failure.
             let long = join_prefix(&site, long_count)?;
             let score = short.cost.get_score();
-            let max_score = max_score.min(score + score.min(max_score / SAFETY_FACTOR / 2.0));
+            let max_score = max_score.min(score + score.min((max_score - score) / SAFETY_FACTOR));
             Ok(if long.cost.get_score() < max_score { long } else { short })
         })
         .collect()
