@@ -43,7 +43,7 @@ pub struct PlanningContext<'a> {
 pub struct ObservedSize {
     /// The sum over the senders' inputs, before merging.
     pub row_count: u64,
-    /// The encoded size of those rows.
+    /// The encoded size of those rows, or zero for an exchange by a holder index.
     pub byte_count: u64,
     /// The largest encoded size on one node, after merging.
     pub merged_byte_count: u64,

@@ -135,10 +135,13 @@ async fn lookup_of_a_frequent_key_is_stopped_and_replaced() {
         );
         cluster.run_sql(NodeId(node), &sql).await.unwrap();
     }
-    let explain = "ANALYZE; SET cutwise.eager_setup = on; SET cutwise.semijoin_reduction = off;
-        EXPLAIN ANALYZE SELECT count(*) FROM calls c JOIN bills b USING (status)
+    let query = "SELECT count(*) FROM calls c JOIN bills b USING (status)
         WHERE (c.amount + b.customer) % 7 = 3";
+    let setting = "SET cutwise.semijoin_reduction = off";
+    let (text, _) = run_query(&cluster, &format!("ANALYZE; {setting}; EXPLAIN {query}")).await;
+    assert!(text.contains("Lookup"), "{text}");
+    let explain = &format!("{setting}; EXPLAIN ANALYZE {query}");
     let (text, attempt_count) = run_query(&cluster, explain).await;
-    assert!(text.contains("Attempt 1: Lookup exceeded its limit") && attempt_count == 2, "{text}");
+    assert!(!text.contains("Lookup [") && attempt_count == 2, "{text}");
     assert_eq!(run_query(&cluster, explain).await.1, 1);
 }

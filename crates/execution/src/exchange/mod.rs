@@ -22,7 +22,7 @@ use cutwise_operators::combine_batches;
 use cutwise_types::{Batch, NodeSet, Result};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
-use self::chunks::measure_sorted_bytes;
+use self::chunks::{estimate_encoded_bytes, measure_sorted_bytes};
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
@@ -89,7 +89,13 @@ impl Interpreter<'_> {
                 true => meter.max_unreported_bytes.min(byte_limit),
                 false => u64::MAX,
             };
-            let size = self.measure_input(&input, key_count, max_bytes).await?;
+            let size = match exchange.kind {
+                // Few of their rows move, and the meter counts those.
+                ExchangeKind::ToHolders { .. } | ExchangeKind::ToOwner { .. } => {
+                    OutputSize { row_count: input.rows.row_count() as u64, ..OutputSize::default() }
+                }
+                _ => self.measure_input(&input, key_count, max_bytes).await?,
+            };
             meter.record_input(&size, is_complete);
             is_oversize = input.discarded.is_some();
             if is_collective {
@@ -121,10 +127,13 @@ impl Interpreter<'_> {
         if let Some(size) = &input.discarded {
             return Ok(size.clone());
         }
-        let (mut size, rows) = (OutputSize::default(), input.rows.batch.clone());
-        size.add_rows(&rows, 0);
-        if size.byte_count <= max_estimated_bytes {
-            return Ok(size);
+        let rows = input.rows.batch.clone();
+        let mut byte_count = estimate_encoded_bytes(&rows);
+        if byte_count > max_estimated_bytes {
+            byte_count = estimate_sorted_bytes(&rows);
+        }
+        if byte_count <= max_estimated_bytes {
+            return Ok(OutputSize { row_count: rows.row_count as u64, byte_count, keys: None });
         }
         self.compute_rows(rows.row_count, move |_| {
             let mut size = OutputSize::default();

@@ -199,6 +199,35 @@ mod tests {
 
     use super::*;
 
+    const COORDINATOR: NodeId = NodeId(10);
+
+    fn create_meter(limit: SizeLimit, reports: Communicator) -> SizeMeter {
+        SizeMeter {
+            limit,
+            stage: StageId(1),
+            sizes: Arc::default(),
+            max_unreported_bytes: 50,
+            is_repeated: false,
+            sent_bytes: Mutex::new(0),
+            coordinator: COORDINATOR,
+            reports,
+        }
+    }
+
+    #[test]
+    fn summary_adds_the_largest_run_of_each_rank() {
+        let (network, mut total) = (LocalNetwork::new(2), SizeSummary::default());
+        for (rank, row_counts) in (0..).map(NodeId).zip([[1, 9, 2], [30, 4, 5]]) {
+            let meter = create_meter(SizeLimit::default(), network.create_communicator(rank));
+            for row_count in row_counts {
+                meter.record_input(&OutputSize { row_count, ..OutputSize::default() }, true);
+            }
+            total.merge(meter.sizes.summary.lock().clone());
+        }
+        let size = total.finish()[&0];
+        assert_eq!((size.row_count, size.sender_count), (39, 2));
+    }
+
     #[test]
     fn delay_is_the_excess_of_all_senders_together() {
         let limit = SizeLimit {
@@ -210,19 +239,10 @@ mod tests {
         for (byte_counts, expected) in
             [(&[50; 10][..], 0.0), (&[400], 0.0), (&[100; 10], 1.5), (&[500, 500, 2], 1.5)]
         {
-            let (network, coordinator) = (LocalNetwork::new(11), NodeId(10));
-            let reports = network.create_communicator(coordinator);
+            let network = LocalNetwork::new(11);
+            let reports = network.create_communicator(COORDINATOR);
             for (rank, byte_count) in (0..).map(NodeId).zip(byte_counts) {
-                let meter = SizeMeter {
-                    limit,
-                    stage: StageId(1),
-                    sizes: Arc::default(),
-                    max_unreported_bytes: 50,
-                    is_repeated: false,
-                    sent_bytes: Mutex::new(0),
-                    coordinator,
-                    reports: network.create_communicator(rank),
-                };
+                let meter = create_meter(limit, network.create_communicator(rank));
                 for _ in 0..2 {
                     meter.add_routed_bytes(byte_count / 2).unwrap();
                 }

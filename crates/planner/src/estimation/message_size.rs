@@ -26,7 +26,7 @@ impl Estimator<'_> {
         let mut sent_bytes = (message_bytes * message_count).max(combined_bytes);
         let mut known_share = (profile.known_row_count / combined_row_count).min(1.0);
         let mut known_sent_share = known_share;
-        if let Some(observed) = self.find_observed_size(input).filter(|size| size.row_count > 0) {
+        if let Some(observed) = self.find_observed_size(input).filter(|size| size.byte_count > 0) {
             let merged_bytes = observed.merged_byte_count as f64;
             let row_bytes = observed.byte_count.max(1) as f64 / observed.row_count.max(1) as f64;
             combined_bytes = (row_bytes * combined_row_count).max(merged_bytes);
