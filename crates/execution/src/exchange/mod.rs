@@ -14,12 +14,15 @@ mod slice_rows;
 mod slice_server;
 mod to_node;
 
+use std::time::Duration;
+
 use cutwise_algebra::{Combine, Exchange, ExchangeKind};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
-use cutwise_job::JobResult;
+use cutwise_job::{Failure, JobResult};
 use cutwise_operators::combine_batches;
 use cutwise_types::{Batch, NodeSet, Result};
+use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
 use self::chunks::{estimate_encoded_bytes, measure_sorted_bytes};
@@ -28,6 +31,8 @@ use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
 use crate::interpreter::Interpreter;
 use crate::stage::{OutputSize, Overflow, Stage, StageOutput, StageOutputs};
+
+const MIN_ABORT_DELAY: Duration = Duration::from_millis(20);
 
 /// One run of an exchange on one rank.
 struct ExchangeRun<'a> {
@@ -75,15 +80,14 @@ impl Interpreter<'_> {
             | ExchangeKind::ToNode { .. } => Overflow::Measure { byte_limit, key_count },
             _ => Overflow::Hold,
         };
+        let start_time = Instant::now();
         let input = self.run_pipeline(stage, inputs, overflow).await?;
         let is_complete = input.deferred.is_none();
         let input = self.extract_shared_rows(stage.id, exchange, input, communicator).await?;
+        let is_collective =
+            matches!(exchange.kind, ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. });
         let mut is_oversize = false;
         if exchange.senders.contains(self.rank.id()) {
-            let is_collective = matches!(
-                exchange.kind,
-                ExchangeKind::Reduce { .. } | ExchangeKind::Broadcast { .. }
-            );
             let max_bytes = match is_collective {
                 true if meter.limit.counts_keys => 0,
                 true => meter.max_unreported_bytes.min(byte_limit),
@@ -112,7 +116,12 @@ impl Interpreter<'_> {
             is_streamed: false,
             is_oversize,
         };
-        let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await?;
+        let rows = self.move_rows(run, exchange, input.rows.batch.clone(), communicator).await;
+        if matches!(rows, Err(Failure::Oversize { .. })) && !is_collective {
+            // An immediate abort would reach the other senders just before they measure their rows.
+            sleep(MIN_ABORT_DELAY + start_time.elapsed() / 4).await;
+        }
+        let rows = rows?;
         drop(input.rows);
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
     }

@@ -96,5 +96,7 @@ impl QueryRun<'_> {
 }
 
 fn is_replacement(planned: &PlannedQuery, max_seconds: f64) -> bool {
-    planned.prediction.seconds < max_seconds || planned.refusal.is_some()
+    // A plan that stops early may fail, and then costs a further attempt.
+    let min_gain = if planned.max_join_time.is_none() { MIN_REPEATED_GAIN } else { 1.0 };
+    min_gain * planned.prediction.seconds < max_seconds || planned.refusal.is_some()
 }

@@ -131,7 +131,9 @@ fn price_holder_exchange(
     let transfer = Transfer {
         collective: None,
         total_bytes: (routed_bytes + widespread_bytes).max(busiest_bytes),
-        known_share: size.known_sent_share,
+        known_share: size
+            .known_sent_share
+            .max(observed.routed_byte_count as f64 / (routed_bytes + widespread_bytes).max(1.0)),
         latency_seconds: widespread_seconds.max(max_hop_count * network.round_seconds),
         busy_seconds: (busiest_bytes + 2.0 * widespread_bytes) / network.link_rate,
         is_duplex: false,
