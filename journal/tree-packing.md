@@ -61,3 +61,22 @@ The design estimated 2 bits a node for parent link indexes. Writing one bit for 
 member to a node outside the tree, in breadth-first order, is smaller (95 bytes for 640 nodes, or
 1.2 bits a node, header included), shrinks with the tree, and cannot describe a cycle. Decoding
 takes 24 µs.
+
+## Senders of unequal size
+
+The packing assumed equal senders, and a gather's busiest link carried up to three times its predicted bytes. These are the mean
+predicted seconds to gather 2 MB, over ten topologies whose senders have Pareto sizes of up to 30 times the smallest:
+
+| Packing | Mesh of 640 | Two meshes of 320 | Mesh of 64 |
+| --- | --- | --- | --- |
+| Repricing, on equal sizes | 2.27 | 2.89 | 3.48 |
+| On the true sizes | 2.21 | 2.85 | 3.28 |
+| On equal sizes, and also 16 shortest-path trees under multiplied lengths, of which four consecutive ones are kept | 2.07 | 2.65 | 3.46 |
+| **Both** | 1.96 | 2.65 | 3.24 |
+| Both, with 32 trees and half the multiplier | 1.93 | 2.59 | 3.22 |
+| Both, with three times the multiplier | 2.06 | 2.66 | 3.24 |
+| Both, keeping two trees | 2.00 | 2.75 | 3.26 |
+
+Wrong guess: that unequal senders explained the factor of three. They explain 1 to 6%; most of it was an underestimate of the rows.
+For 100 kB no variant gains over 3%, and the further trees take about 3 ms in a development build, so they are grown only where bytes
+take over half of the time.

@@ -133,6 +133,11 @@ impl Planner<'_> {
             root: sink,
             terminals: input.nodes.clone(),
             direction: Direction::ToRoot,
+            terminal_shares: if size.sent_bytes <= max_bytes {
+                input.profile.node_shares.clone()
+            } else {
+                Rc::default()
+            },
             terminal_bytes: get_bytes(remote_share / sender_count as f64),
             total_bytes: get_bytes(remote_share),
         };
@@ -203,6 +208,7 @@ impl Planner<'_> {
             root,
             terminals: receivers.clone(),
             direction: Direction::FromRoot,
+            terminal_shares: Rc::default(),
             terminal_bytes: sent_bytes,
             total_bytes: sent_bytes,
         };

@@ -32,11 +32,28 @@ pub struct Demand<'a> {
     /// `min(k * terminal_bytes, total_bytes)`. So this equals `terminal_bytes` for a broadcast or a
     /// complete merge, and `terminals.len() * terminal_bytes` for a concatenation.
     pub total_bytes: f64,
+    /// The relative sizes of the terminals' messages, whose mean is `terminal_bytes`. Empty if equal.
+    pub terminal_shares: &'a [(NodeId, f64)],
 }
 
 impl Demand<'_> {
     pub(crate) fn get_link_bytes(&self, terminal_count: usize) -> f64 {
         (terminal_count as f64 * self.terminal_bytes).min(self.total_bytes)
+    }
+
+    /// Returns the bytes that each node sends or receives.
+    fn list_node_bytes(&self, index_count: usize) -> Vec<f64> {
+        let is_remote = |node| node != self.root && self.terminals.contains(node);
+        let shares = self.terminal_shares.iter().filter(|entry| is_remote(entry.0));
+        let total_share: f64 = shares.clone().map(|entry| entry.1).sum();
+        if total_share <= 0.0 {
+            return vec![self.terminal_bytes; index_count];
+        }
+        let sent_bytes = self.terminal_bytes * self.count_remote_terminals() as f64;
+        let mut node_bytes = vec![1.0; index_count];
+        shares
+            .for_each(|(node, share)| node_bytes[node.index()] = sent_bytes * share / total_share);
+        node_bytes
     }
 
     pub(crate) fn count_remote_terminals(&self) -> usize {
@@ -81,6 +98,8 @@ pub(crate) struct CostModel<'a> {
     pub seconds_per_byte: Vec<f64>,
     /// The time for one frame to cross each edge.
     pub delays: Vec<f32>,
+    /// Indexed by node.
+    node_bytes: Vec<f64>,
 }
 
 impl<'a> CostModel<'a> {
@@ -93,29 +112,34 @@ impl<'a> CostModel<'a> {
         let delays = (edges.iter().zip(&seconds_per_byte))
             .map(|(edge, seconds)| (edge.latency_seconds + frame_bytes * seconds) as f32)
             .collect();
-        Self { graph, demand, seconds_per_byte, delays }
+        let node_bytes = demand.list_node_bytes(graph.get_index_count());
+        Self { graph, demand, seconds_per_byte, delays, node_bytes }
     }
 
     /// Removes the branches without terminals from a tree, given as edges in which a parent
     /// precedes its children. Returns `None` if the tree lacks a terminal.
     pub fn load_tree(&self, edge_indexes: &[usize]) -> Option<LoadedTree> {
         let (all_edges, terminals) = (self.graph.get_edges(), self.demand.terminals);
-        // For each subtree: its terminal count, its depth and its delay.
-        let mut subtrees = vec![(0u16, 0u16, 0f32); self.graph.get_index_count()];
+        // For each subtree: its terminal count, its depth, its delay and its bytes.
+        let mut subtrees = vec![(0u16, 0u16, 0f32, 0f64); self.graph.get_index_count()];
         let mut edges = Vec::new();
         for &index in edge_indexes.iter().rev() {
             let edge = &all_edges[index];
-            let (mut terminal_count, depth, delay) = subtrees[edge.target.index()];
-            terminal_count += u16::from(terminals.contains(edge.target));
+            let (mut terminal_count, depth, delay, mut bytes) = subtrees[edge.target.index()];
+            if terminals.contains(edge.target) {
+                terminal_count += 1;
+                bytes += self.node_bytes[edge.target.index()];
+            }
             if terminal_count > 0 {
-                edges.push((index, self.demand.get_link_bytes(terminal_count.into())));
+                edges.push((index, bytes.min(self.demand.total_bytes)));
                 let parent = &mut subtrees[edge.source.index()];
                 parent.0 += terminal_count;
                 parent.1 = parent.1.max(depth + u16::from(!edge.is_virtual()));
                 parent.2 = parent.2.max(delay + self.delays[index]);
+                parent.3 += bytes;
             }
         }
-        let (terminal_count, depth, delay) = subtrees[self.demand.root.index()];
+        let (terminal_count, depth, delay, _) = subtrees[self.demand.root.index()];
         (usize::from(terminal_count) == self.demand.count_remote_terminals()).then(|| LoadedTree {
             edges,
             delay_seconds: delay.into(),

@@ -18,6 +18,7 @@ const MAX_PATH_COUNT: usize = 8;
 const MAX_TREE_COUNT: usize = 4;
 /// How often every tree of a set is removed and grown again.
 const REPRICING_PASS_COUNT: usize = 2;
+const BALANCING_PASS_COUNT: usize = 4;
 const SHARE_ITERATION_COUNT: usize = 3;
 
 /// A busy link also delays concurrent queries, so its time counts again with this weight.
@@ -41,6 +42,11 @@ impl Graph {
             improve_by_flows(&model, terminal, &mut best);
         } else if is_worth_packing(&model, &best.cost) {
             improve_by_repricing(&model, seed, &mut best)?;
+            if demand.total_bytes > demand.terminal_bytes
+                && 2.0 * best.cost.busiest_link_seconds > best.cost.seconds
+            {
+                improve_by_balancing(&model, seed, &mut best)?;
+            }
         }
         Some((model.build_route(&best.trees, &best.shares), best.cost))
     }
@@ -198,7 +204,7 @@ fn grow_priced_tree(
     other_trees: &[LoadedTree],
     history: &[f32],
 ) -> Option<LoadedTree> {
-    let CostModel { graph, demand, seconds_per_byte, delays } = model;
+    let CostModel { graph, demand, seconds_per_byte, delays, .. } = model;
     let share = 1.0 / (other_trees.len() + 1) as f64;
     let busy_seconds = model.compute_busy_seconds(other_trees, &vec![share; other_trees.len()]);
     let terminal_count = demand.count_remote_terminals();
@@ -213,4 +219,35 @@ fn grow_priced_tree(
     };
     let search = grow_tree(graph, demand.root, demand.terminals, get_length_and_price);
     model.load_tree(&search.edge_indexes)
+}
+
+/// Spreads data that grows toward the root. Each tree has the shortest paths under lengths that every
+/// earlier tree has multiplied on its busy links (Garg and Koenemann), so consecutive trees complement
+/// each other.
+fn improve_by_balancing(model: &CostModel, seed: u64, best: &mut Packing) -> Option<()> {
+    let CostModel { graph, demand, seconds_per_byte, delays, .. } = model;
+    let add_jitter =
+        |(index, delay): (usize, &f32)| delay * (1.0 + 0.01 * compute_jitter(seed, index));
+    let mut lengths: Vec<_> = delays.iter().enumerate().map(add_jitter).collect();
+    let mut trees = Vec::new();
+    for _ in 0..BALANCING_PASS_COUNT * MAX_TREE_COUNT {
+        if !is_worth_packing(model, &best.cost) {
+            break;
+        }
+        let search = grow_tree(graph, demand.root, demand.terminals, |index| (lengths[index], 0.0));
+        let tree = model.load_tree(&search.edge_indexes)?;
+        let loads =
+            tree.edges.iter().map(|&(index, bytes)| (index, bytes * seconds_per_byte[index]));
+        let max_seconds = loads.clone().map(|load| load.1).fold(f64::MIN_POSITIVE, f64::max);
+        loads.for_each(|(index, seconds)| lengths[index] *= (1.0 + seconds / max_seconds) as f32);
+        trees.push(tree);
+        if let Some(start) = trees.len().checked_sub(MAX_TREE_COUNT) {
+            best.keep_better(Packing::new(
+                model,
+                trees[start..].to_vec(),
+                vec![1.0; MAX_TREE_COUNT],
+            ));
+        }
+    }
+    Some(())
 }

@@ -21,6 +21,7 @@ impl Graph {
             direction: Direction::ToRoot,
             terminal_bytes: SMALL_MESSAGE_BYTES,
             total_bytes: SMALL_MESSAGE_BYTES,
+            terminal_shares: &[],
         };
         let model = CostModel::new(self, &demand);
         Some(model.build_tree(&grow_shallow_tree(&model, seed)?))
@@ -30,7 +31,7 @@ impl Graph {
 /// Returns a pruned shortest-path tree. Among tied parents, a node takes the one whose link of the
 /// root has the least traffic so far, and `seed` breaks the remaining ties.
 pub(crate) fn grow_shallow_tree(model: &CostModel, seed: u64) -> Option<LoadedTree> {
-    let CostModel { graph, demand, delays, seconds_per_byte } = model;
+    let CostModel { graph, demand, delays, seconds_per_byte, .. } = model;
     let edges = graph.get_edges();
     let mut search = grow_tree(graph, demand.root, demand.terminals, |index| (delays[index], 0.0));
     // For each attached node, the edge of the root that leads to it.

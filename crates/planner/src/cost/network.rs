@@ -58,6 +58,8 @@ pub struct Collective {
     pub direction: Direction,
     /// The mean over the terminals.
     pub terminal_bytes: f64,
+    /// Empty if the terminals' messages are equally large.
+    pub terminal_shares: Rc<[(NodeId, f64)]>,
     pub total_bytes: f64,
 }
 
@@ -69,6 +71,7 @@ impl Collective {
             direction: self.direction,
             terminal_bytes: self.terminal_bytes,
             total_bytes: self.total_bytes,
+            terminal_shares: &self.terminal_shares,
         }
     }
 }

@@ -91,7 +91,7 @@ pub fn route_plan(planner: &Planner, root: &Candidate, homes: &NodeSet) -> Resul
 /// Returns the cut that limits `exchange`, and the bytes that cross it.
 pub fn find_bottleneck(planner: &Planner, exchange: &RoutedExchange) -> (Cut, f64) {
     let graph = planner.context.graph;
-    let Some(Collective { root, terminals, direction, terminal_bytes, total_bytes }) =
+    let Some(Collective { root, terminals, direction, terminal_bytes, total_bytes, .. }) =
         &exchange.transfer.collective
     else {
         // Routed messages have no root, so this reports the endpoint with the fewest links.

@@ -148,6 +148,7 @@ fn create_lookup(
         root: home,
         terminals: requester.nodes.clone(),
         direction: Direction::FromRoot,
+        terminal_shares: Rc::default(),
         terminal_bytes: VERSION_BYTES,
         total_bytes: VERSION_BYTES,
     };

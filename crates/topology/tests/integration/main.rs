@@ -22,6 +22,7 @@ fn generate_graph(kind: TopologyKind, node_count: usize, seed: u64) -> Graph {
 /// Returns a demand whose messages merge completely on the way to `root`.
 fn create_merge(root: NodeId, terminals: &NodeSet, bytes: f64) -> Demand<'_> {
     Demand {
+        terminal_shares: &[],
         root,
         terminals,
         direction: Direction::ToRoot,

@@ -109,3 +109,18 @@ fn every_packed_tree_spans_the_terminals_and_respects_the_cut() {
         );
     }
 }
+
+#[test]
+fn a_large_sender_gets_both_halves_of_a_ring() {
+    let graph = generate_graph(TopologyKind::Ring, 12, 1);
+    let terminals = create_set(1..12);
+    let shares =
+        Vec::from_iter(terminals.iter().map(|node| (node, if node.0 == 2 { 100.0 } else { 1.0 })));
+    let demand = Demand {
+        total_bytes: 2.2e6,
+        terminal_shares: &shares,
+        ..create_merge(NodeId(0), &terminals, 2e5)
+    };
+    let (_, cost) = graph.pack_trees(&demand, 1).unwrap();
+    assert!((1.1e6..1.15e6).contains(&cost.busiest_link_bytes.round()), "{cost:?}");
+}
