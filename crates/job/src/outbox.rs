@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use cutwise_collective::{Message, Outbox};
 use cutwise_runtime::encode_message;
 use cutwise_topology::Topology;
-use cutwise_transport::{Class, Mesh, Service};
+use cutwise_transport::{Class, MIN_DETOUR_BACKLOG_BYTES, Mesh, Service};
 use cutwise_types::{NodeId, SqlState};
 use parking_lot::Mutex;
 
@@ -55,7 +55,7 @@ impl MeshOutbox {
 
     pub fn send_start(&self, child: NodeId, logical_time: u32) {
         let logical_time =
-            self.compute_arrival_time(child, logical_time, self.header.control_tree.len());
+            self.compute_arrival_time(child, logical_time, self.header.control_tree.len(), false);
         self.send_body(
             child,
             Class::Control,
@@ -120,8 +120,15 @@ impl MeshOutbox {
     }
 
     /// Adds the path's latency, the transmission time, and the wait behind this rank's earlier
-    /// messages. A routed path is taken to consist of links like this node's first.
-    fn compute_arrival_time(&self, destination: NodeId, send_time: u32, byte_count: usize) -> u32 {
+    /// messages. A routed path is taken to consist of links like this node's first, and
+    /// a backlog that may take detours to leave on all its links.
+    fn compute_arrival_time(
+        &self,
+        destination: NodeId,
+        send_time: u32,
+        byte_count: usize,
+        is_multipath: bool,
+    ) -> u32 {
         let (source, host) = (self.node.id, self.header.get_host(destination));
         let direct_link = self.topology.find_link(source, host);
         let find_first_link =
@@ -142,7 +149,14 @@ impl MeshOutbox {
         if !(*start..=*end).contains(&send_seconds) {
             (*start, *end) = (send_seconds, send_seconds);
         }
-        *end += transmission_seconds;
+        let path_count = match is_multipath || direct_link.is_none() {
+            true => self.topology.get_neighbours(source).len() as f64,
+            false => 1.0,
+        };
+        let detour_start =
+            send_seconds + MIN_DETOUR_BACKLOG_BYTES as f64 / link.get_bytes_per_second();
+        let direct_seconds = (detour_start - *end).clamp(0.0, transmission_seconds);
+        *end += direct_seconds + (transmission_seconds - direct_seconds) / path_count;
         ((*end + link.latency.as_secs_f64() * f64::from(hop_count)) / TICK_SECONDS).round() as u32
     }
 }
@@ -159,8 +173,12 @@ impl Outbox for MeshOutbox {
         if let Body::Data(message) | Body::CacheableData(message) | Body::UnchangedData(message) =
             &mut body
         {
-            message.logical_time =
-                self.compute_arrival_time(destination, message.logical_time, message.payload.len());
+            message.logical_time = self.compute_arrival_time(
+                destination,
+                message.logical_time,
+                message.payload.len(),
+                message.is_multipath,
+            );
         }
         self.send_body(destination, class, body);
     }

@@ -48,6 +48,7 @@ pub use mesh::{Mesh, MeshConfig};
 pub use message::{
     Class, FIRST_BACKGROUND_FLOW, MAX_MESSAGE_BYTES, Message, ReplyAddress, Service,
 };
+pub use router::MIN_DETOUR_BACKLOG_BYTES;
 pub use scheduler::MAX_QUEUED_BYTES;
 pub use socket::bind_listener;
 pub use tcp::TcpConnector;

@@ -14,7 +14,7 @@ use crate::frame::{Frame, MAX_FRAME_PAYLOAD_BYTES, RouteHeader};
 use crate::source_route::{Detour, SourceRoute, list_detours};
 
 /// No detour is searched for a shorter backlog.
-const MIN_BACKLOG_BYTES: usize = 4 * MAX_FRAME_PAYLOAD_BYTES;
+pub const MIN_DETOUR_BACKLOG_BYTES: usize = 4 * MAX_FRAME_PAYLOAD_BYTES;
 /// The extra hops of a detour delay its frame, and also the other frames on their links.
 const EXTRA_TIME_WEIGHT: f64 = 2.0;
 
@@ -74,7 +74,7 @@ impl Router {
         let Class::Query { flow } = class else { return None };
         let usual_link = &self.links[&usual_hop];
         let backlog_bytes = usual_link.scheduler.get_flow_backlog(flow);
-        if backlog_bytes < MIN_BACKLOG_BYTES {
+        if backlog_bytes < MIN_DETOUR_BACKLOG_BYTES {
             return None;
         }
         let state = self.database.get_state();

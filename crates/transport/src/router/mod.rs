@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use self::cancellation::CancelledFlow;
 use self::detours::DetourCache;
+pub use self::detours::MIN_DETOUR_BACKLOG_BYTES;
 use crate::delivery::Delivery;
 use crate::failure_detector::{FailureDetector, has_long_run_queue};
 use crate::flooding::LinkStateDatabase;
