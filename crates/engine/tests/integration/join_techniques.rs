@@ -101,6 +101,11 @@ async fn prefix_join_stops_early_or_is_repeated() {
         &format!("SELECT EXISTS (SELECT {join} AND score > class)"),
     )
     .await;
+    let query = format!("SELECT EXISTS (SELECT {join})");
+    let (expected, without) = run_query(&cluster, "early_stopping = off", &query).await;
+    let (actual, with) = run_query(&cluster, "early_stopping = on", &query).await;
+    assert_eq!(actual, expected);
+    assert!(with.rounds.round() <= without.rounds.round());
 
     // The planner cannot know that this condition rejects the greatest scores.
     let query = top_rows("score < 100 * class");

@@ -216,19 +216,28 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let customer = ("customer", 1_000_000, 1.0);
     fixture.model_table("bills", Some(1), 1_000_000, &[customer, ("status", 2, 1.0)]);
     fixture.model_table("visits", Some(2), 100_000, &[customer]);
-    let [majority_bytes, rare_bytes] = [(0, 995_000.0), (1, 5_000.0)].map(|(status, row_count)| {
-        let plan = fixture.bind_query(&format!(
-            "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
-        ));
-        let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
-        fixture.measured_scans = vec![(
-            list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
-                .remove(0),
-            size,
-        )];
-        fixture.plan_query(&plan, PlannerOptions::default()).unwrap().prediction.busiest_link_bytes
-    });
-    assert!(4.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
+    let [majority_tables, rare_tables] =
+        [(0, 990_000.0), (1, 10_000.0)].map(|(status, row_count)| {
+            let plan = fixture.bind_query(&format!(
+                "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
+            ));
+            let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
+            fixture.measured_scans = vec![(
+                list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
+                    .remove(0),
+                size,
+            )];
+            let root = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
+            let mut moved_tables = Vec::new();
+            root.visit_operators(&mut |operator| {
+                if let (Plan::Exchange(_), [scan]) = (operator, &operator.list_scans()[..]) {
+                    moved_tables.push(["bills", "visits"][scan.table.0 as usize]);
+                }
+            });
+            moved_tables
+        });
+    assert_eq!(rare_tables, ["bills"]);
+    assert!(majority_tables.contains(&"visits"), "{majority_tables:?}");
 }
 
 #[test]
