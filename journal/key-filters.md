@@ -82,3 +82,17 @@ The star misses its target of 1 s in one run. It waits 0.3 s for a dimension of 
 | A frequent key stays frequent | After grouping by the key, a join of 24,000 and 67,000 rows was estimated at 12 million. | Aggregation bounds the skew. |
 | Keys from different tables are independent | In TPC-H query 9, the part and supplier keys travelled as columns of their own tables, so the join with `partsupp` was estimated 250 times too small. It took four attempts. | Keys are correlated if any one table has columns equal to both. |
 | One lookup in four misses | After a key filter, every new literal misses. `load_of_postcode` took 54 rounds instead of 43 on 64 nodes. | Misses grow with the selectivity of the keys. |
+
+## Addressed replies: built, and not kept
+
+A key filter's matches are broadcast, so every node receives the matches of all. In an *addressed reply*, each node sent its distinct keys
+with its own index, and the other input returned each match to that node alone, as one more candidate of the search (160 lines).
+These are first runs on 640 nodes of ten machines, one run each:
+
+| Seed | Geometric mean of latency over reference time | Median where the reference is under 1 s | Of those, above 1.5 s |
+| --- | --- | --- | --- |
+| 805377, 41 queries | 1.65 before, 1.61 after | 0.37 s, 0.37 s | 1, 2 |
+| 342550, 45 queries | 1.55, 1.57 | 0.41 s, 0.44 s | 3, 4 |
+
+The guess was that broadcasts dominate those joins. In a test with a pinned table, the plan with a key directory already moved as little:
+150,884 bytes against 152,689.
