@@ -119,8 +119,8 @@ fn apply_changes(
     for row_id in changes.columns[4].iter().filter_map(|id| Some(id.as_integer()? as u64)) {
         let index = snapshot.parts.partition_point(|part| part.next_row_id() <= row_id);
         let part = &mut snapshot.parts[index];
-        Arc::make_mut(part.deleted.get_or_insert_default())
-            .insert((row_id - part.first_row_id) as u32);
+        let row = part.count_rows_before(row_id) as u32;
+        Arc::make_mut(part.deleted.get_or_insert_default()).insert(row);
     }
     let is_kept =
         Vec::from_iter(changes.columns[5].iter().map(|flag| flag == Value::Boolean(true)));

@@ -73,3 +73,25 @@ async fn view_changes_rows_of_a_fragment_that_has_sections() {
         0@viewer: SELECT probability FROM marginals('visible', ARRAY['storm']) ORDER BY state => [0.75, 0.25]";
     check_script(&start_with_model().await, script).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn view_changes_the_right_rows_after_compaction_has_removed_others() {
+    // The larger model has sections.
+    for variable_count in [3000, 12_000] {
+        let cluster = start_with_model().await;
+        let row_count = 3 * variable_count;
+        let script = format!(
+            "3: INSERT INTO model SELECT NULL, id / 3, ARRAY['v' || id / 3], ARRAY[id % 3], 1 + id % 3 FROM generate_series(0, {row_count} - 1) AS id => INSERT 0 {row_count}
+            3: DELETE FROM model WHERE states[1] = 1 AND cutwise_node = current_node() => DELETE {variable_count}
+            0: CREATE VIEW filtered AS SELECT * FROM model WHERE factor_id <> 7 OR states[1] = 0 => CREATE VIEW
+            0: CREATE VIEW weighted AS SELECT factor_id, variables, states, CASE factor_id WHEN 7 THEN 1 ELSE weight END AS weight FROM model => CREATE VIEW"
+        );
+        check_script(&cluster, &script).await;
+        tokio::time::sleep(std::time::Duration::from_secs(40)).await;
+        let script = "0: SELECT variable, probability FROM marginals('model', NULL) WHERE state = 0 AND probability <> 0.25 AND variable LIKE 'v%' => []
+            0: SELECT variable, probability FROM marginals('filtered', NULL) WHERE state = 0 AND probability <> 0.25 AND variable LIKE 'v%' => [v7|1]
+            0: SELECT variable FROM most_probable_states('filtered', NULL) WHERE state = 0 AND variable LIKE 'v%' => [v7]
+            0: SELECT variable, probability FROM marginals('weighted', NULL) WHERE state = 0 AND probability <> 0.25 AND variable LIKE 'v%' => [v7|0.5]";
+        check_script(&cluster, script).await;
+    }
+}
