@@ -4,11 +4,12 @@
 //! query decodes only the blocks that changed since the last one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use cutwise_holders::{KeyCode, compute_text_code};
 use cutwise_runtime::{MemoryBudget, Reservation};
-use cutwise_segment::{BLOCK_ROW_COUNT, SnapshotVersion, TableSnapshot};
+use cutwise_segment::{BLOCK_ROW_COUNT, Part, PartRows, SnapshotVersion, TableSnapshot};
 use cutwise_types::Result;
 use roaring::RoaringBitmap;
 
@@ -41,11 +42,8 @@ impl SectionFile {
         let (known, mut blocks) = (self.added_blocks.lock().clone(), Vec::new());
         for part in &fragment.snapshot.parts {
             for start in (0..part.row_count()).step_by(BLOCK_ROW_COUNT) {
-                let mut offsets = RoaringBitmap::new();
-                offsets.insert_range(
-                    start as u32..part.row_count().min(start + BLOCK_ROW_COUNT) as u32,
-                );
-                let Some(block) = part.select_live_rows(&offsets) else { continue };
+                let rows = start..part.row_count().min(start + BLOCK_ROW_COUNT);
+                let Some(block) = select_block(part, rows) else { continue };
                 let (version, snapshot) =
                     (block.compute_version(), &TableSnapshot { parts: vec![block] });
                 let rows = match known.get(&version) {
@@ -91,5 +89,23 @@ impl SectionFile {
             runs.iter().map(|(_, bytes)| RUN_OVERHEAD_BYTES + bytes.capacity()).sum();
         let reservation = memory.reserve(run_bytes + size_of_val(&variable_sections[..]))?;
         Ok(AddedRows { runs, variable_sections, reservation })
+    }
+}
+
+/// Returns `None` if none of `rows` is live. A batch is sliced, because its version covers all its rows.
+fn select_block(part: &Part, rows: Range<usize>) -> Option<Part> {
+    let PartRows::Memory(batch) = &part.rows else {
+        let mut indexes = RoaringBitmap::new();
+        indexes.insert_range(rows.start as u32..rows.end as u32);
+        return part.select_live_rows(&indexes);
+    };
+    let block = Part {
+        first_row_id: part.get_row_id(rows.start),
+        rows: PartRows::Memory(batch.slice(rows.clone())),
+        deleted: None,
+    };
+    match part.find_live_rows(rows) {
+        Some(live_rows) => block.select_live_rows(&live_rows.into_iter().collect()),
+        None => Some(block),
     }
 }
