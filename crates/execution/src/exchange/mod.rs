@@ -25,7 +25,6 @@ use cutwise_types::{Batch, NodeSet, Result};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::chunks::estimate_sorted_bytes;
-use self::chunks::{estimate_encoded_bytes, measure_sorted_bytes};
 pub(crate) use self::lookup::StartedLookup;
 use self::sizes::SizeMeter;
 pub(crate) use self::sizes::{ObservedSizes, RankSizes, SizeLog, SizeSummary, sum_delays};
@@ -124,32 +123,6 @@ impl Interpreter<'_> {
         let rows = rows?;
         drop(input.rows);
         Ok(StageOutput { deferred: input.deferred, ..self.hold_rows(stage.root, rows)? })
-    }
-
-    /// Above `max_estimated_bytes`, checks the size and sketches the first `key_count` columns.
-    async fn measure_input(
-        &self,
-        input: &StageOutput,
-        key_count: usize,
-        max_estimated_bytes: u64,
-    ) -> Result<OutputSize> {
-        if let Some(size) = &input.discarded {
-            return Ok(size.clone());
-        }
-        let rows = input.rows.batch.clone();
-        let mut byte_count = estimate_encoded_bytes(&rows);
-        if byte_count > max_estimated_bytes {
-            byte_count = estimate_sorted_bytes(&rows);
-        }
-        if byte_count <= max_estimated_bytes {
-            return Ok(OutputSize { row_count: rows.row_count as u64, byte_count, keys: None });
-        }
-        self.compute_rows(rows.row_count, move |_| {
-            let mut size = OutputSize::default();
-            size.add_rows(&rows, key_count);
-            Ok(OutputSize { byte_count: size.byte_count.min(measure_sorted_bytes(&rows)), ..size })
-        })
-        .await
     }
 
     async fn move_rows(

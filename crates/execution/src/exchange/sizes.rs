@@ -11,15 +11,16 @@ use cutwise_collective::Communicator;
 use cutwise_job::{Failure, JobResult};
 use cutwise_planner::ObservedSize;
 use cutwise_segment::DistinctSketch;
-use cutwise_types::{NodeId, mix_bits};
+use cutwise_types::{NodeId, Result, mix_bits};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::chunks::{estimate_encoded_bytes, estimate_sorted_bytes, measure_sorted_bytes};
 use crate::interpreter::Interpreter;
 use crate::query::SizeCheck;
-use crate::stage::{OutputSize, StageId};
+use crate::stage::{OutputSize, StageId, StageOutput};
 
 const ATTEMPT_CAPACITY: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// The unreported excess of an exchange is about its tolerated bytes divided by this.
@@ -99,6 +100,32 @@ pub(crate) struct SizeMeter {
 }
 
 impl Interpreter<'_> {
+    /// Above `max_estimated_bytes`, checks the size and sketches the first `key_count` columns.
+    pub(super) async fn measure_input(
+        &self,
+        input: &StageOutput,
+        key_count: usize,
+        max_estimated_bytes: u64,
+    ) -> Result<OutputSize> {
+        if let Some(size) = &input.discarded {
+            return Ok(size.clone());
+        }
+        let rows = input.rows.batch.clone();
+        let mut byte_count = estimate_encoded_bytes(&rows);
+        if byte_count > max_estimated_bytes {
+            byte_count = estimate_sorted_bytes(&rows);
+        }
+        if byte_count <= max_estimated_bytes {
+            return Ok(OutputSize { row_count: rows.row_count as u64, byte_count, keys: None });
+        }
+        self.compute_rows(rows.row_count, move |_| {
+            let mut size = OutputSize::default();
+            size.add_rows(&rows, key_count);
+            Ok(OutputSize { byte_count: size.byte_count.min(measure_sorted_bytes(&rows)), ..size })
+        })
+        .await
+    }
+
     pub fn create_meter(&self, stage: StageId, limit: SizeLimit, sender_count: usize) -> SizeMeter {
         let limit = match self.program.size_check {
             SizeCheck::Off => {

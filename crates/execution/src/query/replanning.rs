@@ -19,7 +19,7 @@ const REGRET_SHARE: f64 = 0.25;
 
 impl QueryRun<'_> {
     /// Returns only if a plan on measured sizes is faster than the rest of the job of `attempt`, or
-    /// is refused.
+    /// if neither is affordable.
     pub(super) async fn find_faster_plan(
         &self,
         attempt: &PlannedAttempt,
@@ -31,9 +31,9 @@ impl QueryRun<'_> {
         let (start_time, rank_sizes) =
             (Instant::now(), self.size_log.open_sizes(started.id, self.node.id));
         let source = self.known_sizes.lock().as_ref().map(|sizes| sizes.source);
-        // A plan that stops early is fast only if its filters keep enough rows.
+        // A prefix join is fast only if its filters keep enough rows.
         let needs_sizing = self.scan_sizing.lock().is_some()
-            || planned.max_join_time.is_none()
+            || planned.has_prefix_join()
             || self.compute_cost_ratio(planned, &view.graph) > MAX_UNCHECKED_COST_RATIO;
         let is_first_plan = matches!(source, Some(SizeSource::Statistics | SizeSource::ThisQuery))
             && !self.retrier.get_feedback().has_misestimate();
@@ -56,7 +56,7 @@ impl QueryRun<'_> {
             let ratio = *delay_ratios.borrow();
             let seconds =
                 seconds.max(planned.prediction.seconds + ratio * planned.tolerated_seconds);
-            if is_replacement(&other, (seconds - start_time.elapsed().as_secs_f64()) / min_gain) {
+            if self.is_replacement(&other, seconds, start_time, min_gain) {
                 return other;
             }
             // Sizes that describe only some plans can mislead the search for a later query.
@@ -87,16 +87,30 @@ impl QueryRun<'_> {
         );
         let other = self.search_plan(input, sizes).await.ok()?;
         let change = (planned.prediction.seconds - other.prediction.seconds).abs();
-        let seconds = seconds.max(other.prediction.seconds + REGRET_SHARE * change);
+        let seconds = match other.refusal {
+            Some(_) => seconds,
+            None => seconds.max(other.prediction.seconds + REGRET_SHARE * change),
+        };
         // The same plan is faster only by the error of `seconds`.
         let is_same = compute_shape(&other.plan.root) == compute_shape(&planned.plan.root);
-        let max_seconds = if is_same { 0.0 } else { seconds - start_time.elapsed().as_secs_f64() };
-        is_replacement(&other, max_seconds).then_some(other)
+        let min_gain = if is_same { f64::INFINITY } else { 1.0 };
+        self.is_replacement(&other, seconds, start_time, min_gain).then_some(other)
     }
-}
 
-fn is_replacement(planned: &PlannedQuery, max_seconds: f64) -> bool {
-    // A plan that stops early may fail, and then costs a further attempt.
-    let min_gain = if planned.max_join_time.is_none() { MIN_REPEATED_GAIN } else { 1.0 };
-    min_gain * planned.prediction.seconds < max_seconds || planned.refusal.is_some()
+    /// Whether `other` should replace a job that began at `start_time` and takes `seconds` in all.
+    fn is_replacement(
+        &self,
+        other: &PlannedQuery,
+        seconds: f64,
+        start_time: Instant,
+        min_gain: f64,
+    ) -> bool {
+        if other.refusal.is_some() {
+            return seconds > self.request.options.max_query_time.as_secs_f64();
+        }
+        // A prefix join may fail, and then costs a further attempt.
+        let min_gain =
+            if other.has_prefix_join() { min_gain.max(MIN_REPEATED_GAIN) } else { min_gain };
+        min_gain * other.prediction.seconds < seconds - start_time.elapsed().as_secs_f64()
+    }
 }

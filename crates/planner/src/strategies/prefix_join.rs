@@ -13,6 +13,7 @@ use cutwise_expression::{Expr, Function};
 use cutwise_types::{DataType, Result};
 use itertools::Itertools;
 
+use crate::PlannedQuery;
 use crate::candidate::Candidate;
 use crate::estimation::profile::Profile;
 use crate::joins::block::is_join_tree;
@@ -198,6 +199,17 @@ fn restrict_input(planner: &Planner, input: Plan, keys: Vec<SortKey>, row_count:
     Plan::Window(Box::new(window))
         .filter(Expr::predicate(Function::Greater, vec![rank.to_expr(), Expr::bigint(1)]))
         .select_fields(fields)
+}
+
+impl PlannedQuery {
+    pub fn has_prefix_join(&self) -> bool {
+        self.plan.root.contains_operator(&|plan| {
+            matches!(
+                plan,
+                Plan::Filter { predicate: Expr::Call { function: Function::CheckPrefix, .. }, .. }
+            )
+        })
+    }
 }
 
 /// Returns `rows`, which fail if there are fewer than `row_count`.

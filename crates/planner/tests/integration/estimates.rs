@@ -210,3 +210,24 @@ fn periods_bands_and_skewed_composite_keys_have_their_sizes() {
         assert!((actual / expected - 1.0).abs() < 0.1, "{source}: {text}");
     }
 }
+
+#[test]
+fn key_filter_through_a_subquery_is_credited_once() {
+    let mut fixture = Fixture::new(TopologyKind::Line, 3, 1);
+    let columns = [("meter", 1_000_000, 1.0), ("day", 1000, 1.0), ("amount", 1 << 60, 1.0)];
+    fixture.model_table("bills", Some(1), 1_000_000, &columns);
+    fixture.model_table("visits", Some(2), 1_000_000, &columns);
+    let plan = fixture.bind_query(
+        "SELECT max(b.amount / total) FROM bills b LEFT JOIN
+         (SELECT meter, sum(amount) AS total FROM visits WHERE day < 100 GROUP BY 1) v USING (meter)
+         WHERE b.day < 300",
+    );
+    let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+    let text = planned.explanation.unwrap().lines.join("\n");
+    let exchanges = text.lines().filter(|line| line.contains(" bytes=")).skip(1);
+    let row_counts = exchanges.map(|line| {
+        line.split_once("rows=").unwrap().1.split(' ').next().unwrap().parse::<u32>().unwrap()
+    });
+    // 30,000 meters are on both sides.
+    assert!(row_counts.min().unwrap() > 25_000, "{text}");
+}
