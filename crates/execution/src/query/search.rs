@@ -70,9 +70,12 @@ impl QueryRun<'_> {
         if source == SizeSource::ThisQuery {
             return Ok(None);
         }
-        // Only a slow plan gets a long search, so the sizing pass does not wait for its end.
+        // Only a slow plan gets a long search, so the sizing pass does not wait for its end. Under
+        // load every search is long, and further jobs would add to the load.
+        let delay_seconds = self.estimate_sizing_seconds(&input.graph) / 4.0
+            * (1 + self.node.count_running_ranks()) as f64;
         let refute_guesses = async {
-            sleep(Duration::from_secs_f64(SIZING_SECONDS / 2.0)).await;
+            sleep(Duration::from_secs_f64(delay_seconds)).await;
             self.measure_scans(input).await.is_ok_and(|sizes| !sizes.confirms_assumptions())
         };
         let planned = tokio::select! {
@@ -112,12 +115,16 @@ impl QueryRun<'_> {
 
     /// Returns the network time of `planned` over that of a sizing pass.
     pub(super) fn compute_cost_ratio(&self, planned: &PlannedQuery, graph: &Graph) -> f64 {
-        let latencies = graph.get_latencies(self.node.id);
-        let latency_seconds =
-            self.homes.iter().map(|home| latencies[home.index()]).fold(0.0, f32::max);
         let seconds = planned.prediction.rounds * graph.get_round_seconds()
             + planned.prediction.setup_seconds;
-        seconds / (2.0 * f64::from(latency_seconds) + SIZING_SECONDS)
+        seconds / self.estimate_sizing_seconds(graph)
+    }
+
+    fn estimate_sizing_seconds(&self, graph: &Graph) -> f64 {
+        let latencies = graph.get_latencies(self.node.id);
+        let latencies = self.homes.iter().map(|home| latencies[home.index()]);
+        let latency_seconds = latencies.filter(|latency| latency.is_finite()).fold(0.0, f32::max);
+        2.0 * f64::from(latency_seconds) + SIZING_SECONDS
     }
 
     pub(super) fn load_known_sizes(&self, scans: &[FilteredScan]) -> KnownSizes {

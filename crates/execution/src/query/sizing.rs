@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{Plan, ScanSize};
 use cutwise_collective::Communicator;
-use cutwise_job::{Failure, Job, JobResult, Program, ProgramKind, Rank};
+use cutwise_job::{CostClass, Failure, Job, JobResult, Program, ProgramKind, Rank};
 use cutwise_operators::{ScanSummary, measure_scan};
 use cutwise_planner::{FilteredScan, PlannedQuery};
 use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
@@ -160,7 +160,8 @@ impl QueryRun<'_> {
                 is_fenced: false,
                 is_new_query: false,
                 caches_messages: false,
-                cost: Default::default(),
+                // The query's own job counts toward admission, so this one must not.
+                cost: CostClass::from_seconds(f64::INFINITY),
                 program: Program { kind: ProgramKind::Sizing, bytes: encode_message(&program) },
                 shape,
                 overlay,
