@@ -71,8 +71,8 @@ pub fn raise_file_limit() {
     }
 }
 
-/// Asks Linux to run this thread ahead of computations, which every hop would otherwise wait for.
-/// Threads that it starts keep the default. See journal/peak-latency.md.
+/// On one core, asks Linux to run this thread ahead of computations, which every hop would otherwise
+/// wait for. Threads that it starts keep the default. See journal/peak-latency.md.
 #[cfg(target_os = "linux")]
 pub fn prioritize_thread() {
     const NICE_VALUE: i32 = -10;
@@ -97,8 +97,9 @@ pub fn prioritize_thread() {
         libc::sched_getscheduler(0) == libc::SCHED_OTHER
             && libc::getpriority(libc::PRIO_PROCESS, 0) == 0
     };
+    let has_one_core = std::thread::available_parallelism().is_ok_and(|count| count.get() == 1);
     // A negative value needs `RLIMIT_NICE` or `CAP_SYS_NICE`.
-    if has_default_priority && !set_nice_value(NICE_VALUE) {
+    if has_one_core && has_default_priority && !set_nice_value(NICE_VALUE) {
         set_nice_value(0);
     }
 }
