@@ -38,6 +38,7 @@ KEY_KINDS = {
     "sequential": ("BIGINT", "n"),
     "random": ("BIGINT", RANDOM_KEY),
     "text": ("TEXT", "'fault-' || n"),
+    "random_text": ("TEXT", "left(md5(n::text), 16)"),
 }
 
 

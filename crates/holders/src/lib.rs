@@ -41,7 +41,7 @@ pub use holder_map::HolderMap;
 pub use holders::Holders;
 pub use key_digest::{EqualBuckets, KeyDigest};
 pub use key_set::KeySet;
-pub use keys::{KeyCode, NULL_CODE, compute_codes, compute_text_code, compute_value_code};
+pub use keys::{KeyCode, NULL_CODE, compute_codes, compute_text_code};
 pub use known_keys::{KeyLayer, KnownKeys};
 pub use memory::IndexMemory;
 pub use nearby::search_nearby;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cutwise_algebra::{KeySource, Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
-use cutwise_holders::{KeyCode, compute_codes, compute_value_code};
+use cutwise_holders::{KeyCode, NULL_CODE, compute_codes, compute_text_code};
 use cutwise_operators::{LocalContext, stream_local};
 use cutwise_segment::{SEGMENT_ROW_COUNT, TableSnapshot};
 use cutwise_types::{Column, ColumnData, NodeSet, Result, Value};
@@ -87,7 +87,11 @@ fn append_element_codes(arrays: &Column, codes: &mut Vec<KeyCode>) {
             && !std::ptr::eq(elements, previous)
         {
             previous = elements;
-            codes.extend(elements.iter().map(compute_value_code));
+            codes.extend(
+                elements
+                    .iter()
+                    .map(|element| element.as_text().map_or(NULL_CODE, compute_text_code)),
+            );
         }
     }
 }
