@@ -37,13 +37,20 @@ impl MapBuilder {
         })
     }
 
-    fn push_key(&mut self, code: KeyCode, list_index: u32) {
-        self.map.codes.push(code);
-        self.map.list_indexes.push(list_index);
-        self.map.lists[list_index as usize].1 += u64::from(code != NULL_CODE);
+    #[inline]
+    fn push_keys(&mut self, codes: &[KeyCode], list_index: u32) {
+        match codes {
+            [code] => self.map.codes.push(*code),
+            _ => self.map.codes.extend_from_slice(codes),
+        }
+        self.map.list_indexes.resize(self.map.codes.len(), list_index);
+        self.map.lists[list_index as usize].1 += codes.len() as u64;
     }
 
     fn finish_map(mut self) -> HolderMap {
+        if let Ok(position) = self.map.codes.binary_search(&NULL_CODE) {
+            self.map.lists[self.map.list_indexes[position] as usize].1 -= 1;
+        }
         self.map.codes.shrink_to_fit();
         self.map.list_indexes.shrink_to_fit();
         self.map
@@ -185,20 +192,23 @@ impl HolderMap {
         combine: impl Fn(Option<&Holders>, Option<&Holders>) -> Option<Holders>,
     ) -> Self {
         let (mut own_position, mut other_position) = (0, 0);
-        let pairs = std::iter::from_fn(|| {
+        let runs = std::iter::from_fn(|| {
             let (own_code, other_code) =
                 (self.codes.get(own_position), other.codes.get(other_position));
-            let code = own_code
-                .zip(other_code)
-                .map_or(own_code.or(other_code), |pair| Some(pair.0.min(pair.1)))?;
+            let code = own_code.into_iter().chain(other_code).min()?;
             let own_index = (own_code == Some(code)).then(|| self.list_indexes[own_position]);
             let other_index =
                 (other_code == Some(code)).then(|| other.list_indexes[other_position]);
-            own_position += usize::from(own_index.is_some());
-            other_position += usize::from(other_index.is_some());
-            Some((*code, (own_index, other_index)))
+            let codes = match (own_index, other_index) {
+                (Some(_), None) => self.find_run(own_position, other_code),
+                (None, Some(_)) => other.find_run(other_position, own_code),
+                _ => std::slice::from_ref(code),
+            };
+            own_position += own_index.map_or(0, |_| codes.len());
+            other_position += other_index.map_or(0, |_| codes.len());
+            Some((codes, (own_index, other_index)))
         });
-        Self::from_classes(pairs, |(own_index, other_index)| {
+        Self::from_runs(runs, |(own_index, other_index)| {
             combine(
                 own_index.map(|index| self.get_list(index)),
                 other_index.map(|index| other.get_list(index)),
@@ -211,9 +221,16 @@ impl HolderMap {
         keys: impl Iterator<Item = (KeyCode, Class)>,
         create_list: impl Fn(Class) -> Option<Holders>,
     ) -> Self {
+        Self::from_runs(keys.map(|(code, class)| ([code], class)), create_list)
+    }
+
+    fn from_runs<Class: Copy + Eq + std::hash::Hash>(
+        runs: impl Iterator<Item = (impl AsRef<[KeyCode]>, Class)>,
+        create_list: impl Fn(Class) -> Option<Holders>,
+    ) -> Self {
         let (mut builder, mut indexes, mut previous) =
             (MapBuilder::default(), HashMap::default(), None);
-        for (code, class) in keys {
+        for (codes, class) in runs {
             let index = match previous {
                 Some((previous_class, index)) if previous_class == class => index,
                 _ => *indexes
@@ -222,10 +239,19 @@ impl HolderMap {
             };
             previous = Some((class, index));
             if let Some(index) = index {
-                builder.push_key(code, index);
+                builder.push_keys(codes.as_ref(), index);
             }
         }
         builder.finish_map()
+    }
+
+    /// Returns the codes from the position `start` that have the same list, and are below `end_code`.
+    fn find_run(&self, start: usize, end_code: Option<&KeyCode>) -> &[KeyCode] {
+        let (codes, indexes) = (&self.codes[start..], &self.list_indexes[start..]);
+        let is_in_run = |&(code, index): &(&KeyCode, &u32)| {
+            *index == indexes[0] && end_code.is_none_or(|end| code < end)
+        };
+        &codes[..codes.iter().zip(indexes).take_while(is_in_run).count()]
     }
 
     pub(crate) fn iterate_indexes(&self) -> impl Iterator<Item = (KeyCode, u32)> {
@@ -245,7 +271,7 @@ impl FromIterator<(KeyCode, Holders)> for HolderMap {
         for (code, entries) in &entries.chunk_by(|entry| entry.0) {
             let holders = entries.fold(Holders::default(), |total, entry| total.merge(&entry.1));
             let index = builder.intern_list(holders);
-            builder.push_key(code, index);
+            builder.push_keys(&[code], index);
         }
         builder.finish_map()
     }
