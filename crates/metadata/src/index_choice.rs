@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use cutwise_algebra::{ExchangeKind, KeySource, Plan};
 use cutwise_holders::{IndexSummary, Sides, WidespreadKeys};
+use cutwise_topology::Tree;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Content, Entry, IndexDefinition, Metadata, Subject, Version};
 
 /// For this long after a pending key proved shared, ranks search one hop for holders, and after that
-/// missed one, two hops.
+/// missed too often, two hops.
 const SEARCH_PERIOD: Duration = Duration::from_secs(30);
+/// The weight of the latest search in the share of misses.
+const MISS_WEIGHT: f32 = 1.0 / 16.0;
 
 /// One index of a query, and the epoch that the query names.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,8 +41,16 @@ impl NamedIndex {
 }
 
 impl Entry {
+    /// A miss costs about a round trip over `tree`, and a second hop one over a link.
+    pub(crate) fn record_search(&mut self, has_missed: bool, tree: &Tree) {
+        self.miss_share += MISS_WEIGHT * (f32::from(has_missed) - self.miss_share);
+        if has_missed && self.miss_share * tree.compute_height() as f32 > 1.0 {
+            self.last_widening_time = Some(Instant::now());
+        }
+    }
+
     fn choose_search_hop_count(&self) -> usize {
-        let times = [self.last_sharing_time, self.last_miss_time].into_iter();
+        let times = [self.last_sharing_time, self.last_widening_time].into_iter();
         times.take_while(|time| time.is_some_and(|time| time.elapsed() < SEARCH_PERIOD)).count()
     }
 

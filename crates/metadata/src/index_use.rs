@@ -101,7 +101,7 @@ impl IndexUse<'_> {
         let needs_refresh = view.is_patched || has_many_keys;
         view.logical_time = channel.get_logical_time();
         send_first_view(&view);
-        self.metadata.record_use(subject, self.index, view.is_patched);
+        self.metadata.record_use(subject, self.index, tree, view.is_patched);
         if needs_refresh && self.rank.id() == self.rank.control_tree.root {
             suggest_refresh(self.metadata, subject);
         }

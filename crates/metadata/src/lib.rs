@@ -33,6 +33,7 @@ use cutwise_algebra::TableStatistics;
 use cutwise_holders::{IndexSummary, Sides};
 use cutwise_job::JobNode;
 use cutwise_runtime::encode_message;
+use cutwise_topology::Tree;
 use cutwise_types::{NodeId, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -119,8 +120,10 @@ struct Entry {
     patch_counts: BTreeMap<Sides, u32>,
     /// When a query or a refresh last found a pending key with several holders.
     last_sharing_time: Option<Instant>,
-    /// When a query last searched nearby, and missed a holder.
-    last_miss_time: Option<Instant>,
+    /// A moving average of whether a search of one hop missed a holder.
+    miss_share: f32,
+    /// When those misses last cost more rounds than a second hop.
+    last_widening_time: Option<Instant>,
     /// When this node last received a version or suggested a refresh.
     last_refresh_time: Instant,
 }
@@ -140,7 +143,8 @@ impl Entry {
             was_used: false,
             patch_counts: BTreeMap::new(),
             last_sharing_time: None,
-            last_miss_time: None,
+            miss_share: 0.0,
+            last_widening_time: None,
             last_refresh_time: Instant::now(),
         }
     }
@@ -217,12 +221,12 @@ impl Metadata {
     }
 
     /// Keeps `subject` from being evicted.
-    fn record_use(&self, subject: SubjectId, index: &NamedIndex, is_patched: bool) {
+    fn record_use(&self, subject: SubjectId, index: &NamedIndex, tree: &Tree, is_patched: bool) {
         let sides = index.sides;
         if let Some(entry) = self.entries.lock().get_mut(&subject) {
             (entry.last_use_time, entry.was_used) = (Instant::now(), true);
-            if is_patched && index.search_hop_count > 0 {
-                entry.last_miss_time = Some(Instant::now());
+            if index.search_hop_count == 1 {
+                entry.record_search(is_patched, tree);
             }
             let count = entry.patch_counts.remove(&sides).unwrap_or(0);
             entry.patch_counts.extend(is_patched.then_some((sides, count.saturating_add(1))));
@@ -246,7 +250,8 @@ impl Metadata {
         if let Some(previous) = entries.get(&id) {
             (entry.last_use_time, entry.was_used) = (previous.last_use_time, previous.was_used);
             entry.last_sharing_time = previous.last_sharing_time;
-            entry.last_miss_time = previous.last_miss_time;
+            entry.miss_share = previous.miss_share;
+            entry.last_widening_time = previous.last_widening_time;
             entry.patch_counts.clone_from(&previous.patch_counts);
         }
         entries.insert(id, entry);
