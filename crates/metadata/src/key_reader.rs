@@ -8,7 +8,7 @@ use cutwise_algebra::{KeySource, Plan, Scan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_holders::{KeyCode, NULL_CODE, compute_codes, compute_text_code};
 use cutwise_operators::{LocalContext, stream_local};
-use cutwise_segment::{SEGMENT_ROW_COUNT, TableSnapshot};
+use cutwise_segment::{PartRows, SEGMENT_ROW_COUNT, TableSnapshot};
 use cutwise_types::{Column, ColumnData, NodeSet, Result, Value};
 
 /// Above the index of every stored column.
@@ -23,6 +23,14 @@ pub(crate) fn read_codes(
     snapshot: &TableSnapshot,
     max_count: usize,
 ) -> Result<Vec<KeyCode>> {
+    if !has_element_keys && let Some(indexes) = find_memory_columns(source, snapshot) {
+        let mut codes = Vec::new();
+        for part in &snapshot.parts {
+            codes.extend(compute_codes(&part.read_live(&indexes, 0..part.row_count())?));
+        }
+        deduplicate_codes(&mut codes);
+        return Ok(codes);
+    }
     let keys = (FIRST_DERIVED_COLUMN..).map(ColumnId).zip(source.keys.clone()).collect();
     let scan = build_scan(context, source);
     let plan = if has_element_keys { scan.project(keys) } else { scan.aggregate(keys, Vec::new()) };
@@ -53,6 +61,16 @@ pub(crate) fn read_codes(
     }
     deduplicate_codes(&mut codes);
     Ok(codes)
+}
+
+/// Returns the indexes of the keys, if they are plain columns of rows in memory. Each write reads
+/// such keys, for which running a plan would take longer than reading them.
+fn find_memory_columns(source: &KeySource, snapshot: &TableSnapshot) -> Option<Vec<usize>> {
+    let is_in_memory = |&index: &usize| {
+        let mut parts = snapshot.parts.iter();
+        parts.all(|part| matches!(&part.rows, PartRows::Memory(rows) if index < rows.columns.len()))
+    };
+    source.keys.iter().map(|key| Some(key.as_column()?.0 as usize).filter(is_in_memory)).collect()
 }
 
 /// Returns the new length.
