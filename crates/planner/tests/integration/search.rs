@@ -216,8 +216,8 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let customer = ("customer", 1_000_000, 1.0);
     fixture.model_table("bills", Some(1), 1_000_000, &[customer, ("status", 2, 1.0)]);
     fixture.model_table("visits", Some(2), 100_000, &[customer]);
-    let [majority_tables, rare_tables] =
-        [(0, 990_000.0), (1, 10_000.0)].map(|(status, row_count)| {
+    let [(majority_bytes, majority_moves_visits), (rare_bytes, rare_moves_visits)] =
+        [(0, 995_000.0), (1, 5_000.0)].map(|(status, row_count)| {
             let plan = fixture.bind_query(&format!(
                 "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
             ));
@@ -227,17 +227,17 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
                     .remove(0),
                 size,
             )];
-            let root = fixture.plan_query(&plan, PlannerOptions::default()).unwrap().plan.root;
-            let mut moved_tables = Vec::new();
-            root.visit_operators(&mut |operator| {
-                if let (Plan::Exchange(_), [scan]) = (operator, &operator.list_scans()[..]) {
-                    moved_tables.push(["bills", "visits"][scan.table.0 as usize]);
-                }
+            let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+            // An exchange of visits that no key of bills has filtered.
+            let moves_visits = planned.plan.root.contains_operator(&|operator| {
+                matches!(operator, Plan::Exchange(_))
+                    && matches!(operator.list_scans()[..], [scan] if scan.table.0 == 1)
+                    && !operator.contains_operator(&|input| matches!(input, Plan::Reference { .. }))
             });
-            moved_tables
+            (planned.prediction.busiest_link_bytes, moves_visits)
         });
-    assert_eq!(rare_tables, ["bills"]);
-    assert!(majority_tables.contains(&"visits"), "{majority_tables:?}");
+    assert_eq!((majority_moves_visits, rare_moves_visits), (true, false));
+    assert!(4.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
 }
 
 #[test]
