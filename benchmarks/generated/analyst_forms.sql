@@ -209,3 +209,84 @@ SELECT DISTINCT plan FROM accounts LEFT JOIN samples USING (sensor) LEFT JOIN ra
 SELECT count(*) FROM alarms a JOIN samples s ON s.sensor = a.sensor AND sampled_at < raised_at WHERE raised_at::date = '2025-02-10';
 SELECT sum(n) FROM (SELECT raised_at, (SELECT count(*) FROM samples s WHERE s.sensor = a.sensor AND sampled_at < raised_at) AS n
   FROM alarms a) v WHERE raised_at::date = '2025-02-10';
+
+-- changes_on_the_last_day
+SELECT sum(abs(a.energy - b.energy)) FROM samples a JOIN samples b ON b.sensor = a.sensor
+  AND b.sampled_at = a.sampled_at - INTERVAL '1 hour' WHERE a.sampled_at > '2025-03-01 23:00';
+WITH p (start_time) AS (VALUES (TIMESTAMP '2025-03-01 23:00'))
+SELECT sum(abs(a.energy - b.energy)) FROM p, samples a JOIN samples b ON b.sensor = a.sensor
+  AND b.sampled_at = a.sampled_at - INTERVAL '1 hour' WHERE a.sampled_at > start_time;
+WITH p AS (SELECT TIMESTAMP '2025-03-01 23:00' AS start_time)
+SELECT sum(abs(a.energy - b.energy)) FROM samples a JOIN samples b ON b.sensor = a.sensor
+  AND b.sampled_at = a.sampled_at - INTERVAL '1 hour' WHERE a.sampled_at > (SELECT start_time FROM p);
+SELECT sum(abs(a.energy - b.energy)) FROM samples a JOIN samples b ON b.sensor = a.sensor
+  AND b.sampled_at = a.sampled_at - INTERVAL '1 hour' WHERE a.sampled_at > (SELECT max(sampled_at) FROM samples) - INTERVAL '1 day';
+
+-- any_repeated_value
+SELECT EXISTS (SELECT 1 FROM samples JOIN old_samples USING (sensor, energy));
+SELECT count(*) > 0 FROM samples JOIN old_samples USING (sensor, energy);
+
+-- largest_samples_with_accounts
+SELECT account, energy FROM samples JOIN accounts USING (sensor) ORDER BY energy DESC, sensor, sampled_at LIMIT 10;
+SELECT account, energy FROM (SELECT *, row_number() OVER (ORDER BY energy DESC, sensor, sampled_at) AS position
+  FROM samples JOIN accounts USING (sensor)) s WHERE position <= 10;
+
+-- peaks_of_each_station
+SELECT count(*) FROM samples JOIN sensors USING (sensor) JOIN (
+  SELECT station, max(energy) AS energy FROM samples JOIN sensors USING (sensor) GROUP BY 1) p USING (station, energy);
+SELECT count(*) FROM (SELECT rank() OVER (PARTITION BY station ORDER BY energy DESC) AS position
+  FROM samples JOIN sensors USING (sensor)) s WHERE position = 1;
+SELECT count(*) FROM (SELECT energy, max(energy) OVER (PARTITION BY station) AS peak
+  FROM samples JOIN sensors USING (sensor)) s WHERE energy = peak;
+SELECT count(*) FROM samples JOIN sensors n USING (sensor)
+  WHERE energy >= ALL (SELECT energy FROM samples JOIN sensors USING (sensor) WHERE station = n.station);
+
+-- sample_before_each_alarm
+SELECT sum(energy) FROM alarms a JOIN samples s ON s.sensor = a.sensor AND sampled_at = (SELECT max(sampled_at) FROM samples
+  WHERE sensor = a.sensor AND sampled_at <= raised_at) WHERE kind = 1;
+SELECT sum(energy) FROM (SELECT DISTINCT ON (sensor, raised_at) energy FROM alarms JOIN samples USING (sensor)
+  WHERE sampled_at <= raised_at AND kind = 1 ORDER BY sensor, raised_at, sampled_at DESC) s;
+
+-- samples_of_each_station
+SELECT station, count(*) FROM samples JOIN sensors USING (sensor) GROUP BY 1;
+SELECT station, count(*) FROM stations LEFT JOIN sensors USING (station) LEFT JOIN samples USING (sensor) GROUP BY 1;
+SELECT station, count(*) FROM stations FULL JOIN (sensors JOIN samples USING (sensor)) USING (station) GROUP BY 1;
+SELECT DISTINCT station, count(*) OVER (PARTITION BY station) FROM samples JOIN sensors USING (sensor);
+SELECT station, (SELECT count(*) FROM samples WHERE sensor IN (SELECT sensor FROM sensors WHERE station = t.station)) FROM stations t;
+
+-- accounts_with_a_peak_or_an_alarm
+SELECT count(*) FROM accounts WHERE sensor IN (
+  SELECT sensor FROM samples WHERE energy = 4999 UNION SELECT sensor FROM alarms WHERE kind = 1);
+SELECT count(*) FROM accounts a WHERE EXISTS (SELECT FROM samples WHERE sensor = a.sensor AND energy = 4999)
+  OR sensor IN (SELECT sensor FROM alarms WHERE kind = 1);
+SELECT count(DISTINCT account) FROM accounts LEFT JOIN samples USING (sensor) LEFT JOIN alarms USING (sensor)
+  WHERE energy = 4999 OR kind = 1;
+SELECT count(*) FROM accounts a WHERE EXISTS (SELECT FROM samples WHERE sensor = a.sensor AND energy = 4999
+  UNION ALL SELECT FROM alarms WHERE sensor = a.sensor AND kind = 1);
+
+-- accounts_with_samples_after_closing
+SELECT count(*) FROM accounts a WHERE EXISTS (SELECT 1 FROM samples WHERE sensor = a.sensor AND sampled_at > closed_at);
+SELECT count(*) FROM accounts a, LATERAL (SELECT FROM samples WHERE sensor = a.sensor AND sampled_at > closed_at LIMIT 1) s;
+SELECT count((SELECT min(sampled_at) FROM samples WHERE sensor = a.sensor AND sampled_at > closed_at)) FROM accounts a;
+
+-- change_from_first_to_last_sample
+SELECT sum(l.energy - f.energy) FROM (SELECT DISTINCT ON (sensor) sensor, energy FROM old_samples ORDER BY 1, sampled_at) f
+  JOIN (SELECT DISTINCT ON (sensor) sensor, energy FROM old_samples ORDER BY 1, sampled_at DESC) l USING (sensor);
+SELECT sum(change) FROM (SELECT DISTINCT sensor, last_value(energy) OVER w - first_value(energy) OVER w AS change FROM old_samples
+  WINDOW w AS (PARTITION BY sensor ORDER BY sampled_at ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)) s;
+
+-- running_total_by_hour
+SELECT sampled_at, sum(sum(energy)) OVER (ORDER BY sampled_at) FROM old_samples GROUP BY 1;
+SELECT DISTINCT sampled_at, sum(energy) OVER (ORDER BY sampled_at) FROM old_samples;
+SELECT sampled_at, (SELECT sum(energy) FROM old_samples o WHERE o.sampled_at <= h.sampled_at)
+  FROM (SELECT DISTINCT sampled_at FROM old_samples) h;
+
+-- samples_in_the_top_percent
+SELECT sum(n) FROM (SELECT count(*) AS n, sum(count(*)) OVER (ORDER BY energy) / sum(count(*)) OVER () AS share
+  FROM old_samples GROUP BY energy) h WHERE share > 0.99;
+SELECT count(*) FROM (SELECT cume_dist() OVER (ORDER BY energy) AS share FROM old_samples) s WHERE share > 0.99;
+
+-- alarms_of_a_sensor_or_an_account
+SELECT count(*) FROM (SELECT account, l.sensor, raised_at FROM alarms l JOIN accounts USING (sensor)
+  UNION ALL SELECT account, l.sensor, raised_at FROM alarms l JOIN accounts a ON account = kind AND l.sensor IS DISTINCT FROM a.sensor) u;
+SELECT count(*) FROM alarms l JOIN accounts a ON l.sensor = a.sensor OR account = kind;
