@@ -60,6 +60,7 @@ const IDIOMS: &[&str] = &[
      WHERE r.b IS NULL OR {filter r} GROUP BY 1",
     "SELECT m.c, percentile_cont(0.5) WITHIN GROUP (ORDER BY r.{time}{direction}), count(*), sum(l.b * r.id) \
      FROM {rows l} JOIN {rows m} ON {link l m} LEFT JOIN {rows r} ON l.{key} = r.a GROUP BY 1",
+    "SELECT l.id, {window l}, {window l} FROM {rows l}",
     "SELECT l.id, (SELECT {aggregate r} FROM {rows r} WHERE {link l r}) FROM {rows l}",
     "SELECT l.id, r.id FROM {rows l} JOIN {rows r} ON l.{key} = r.a AND r.{time} <= l.b \
      WHERE NOT EXISTS (SELECT FROM {rows s} WHERE s.a = r.a AND s.{time} > r.{time} \

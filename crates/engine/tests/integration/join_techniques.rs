@@ -212,6 +212,10 @@ async fn equivalent_forms_leave_fragmented_rows_in_place() {
             format!("SELECT count(*) FROM (SELECT DISTINCT amount FROM {even} a JOIN {odd} b USING (amount)) r"),
         ),
         (
+            "SELECT DISTINCT sum(amount) OVER (ORDER BY slot % 5) FROM readings ORDER BY 1".into(),
+            "SELECT sum(sum(amount)) OVER (ORDER BY slot % 5) FROM readings GROUP BY slot % 5 ORDER BY 1".into(),
+        ),
+        (
             format!("WITH sums AS ({sums}) {outliers}"),
             format!("WITH sums AS MATERIALIZED ({sums}) {outliers}"),
         ),

@@ -1,10 +1,12 @@
 //! Derives the [`Profile`] of an operator with one input.
 
-use cutwise_algebra::{Plan, WindowFunction, convert_to_float};
+use cutwise_algebra::{Plan, Window, WindowFunction, convert_to_float};
 use cutwise_expression::{ArrayFunction, Expr, Function, ZonedFunction};
 use cutwise_types::Value;
 
+use crate::candidate::compute_hash;
 use crate::estimation::profile::{ColumnEstimate, ColumnProfile, Profile};
+use crate::estimation::tuple_count::Determinant;
 
 pub fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
     let mut profile = match operator {
@@ -57,9 +59,24 @@ pub fn derive_profile(operator: &Plan, input: &Profile) -> Profile {
                 };
             }
         }
+        relate_to_peer_groups(&mut profile, window);
     }
     profile.limit_distinct_counts();
     profile
+}
+
+/// Records that the keys of `window` determine each result that all peers share.
+fn relate_to_peer_groups(profile: &mut Profile, window: &Window) {
+    let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr));
+    let results = (window.calls.iter().filter(|(_, call)| call.reads_peers()))
+        .map(|(id, call)| Expr::column(*id, call.data_type.clone()));
+    let Some(first) = results.clone().next() else { return };
+    let (id, count) = (compute_hash(first), profile.count_keys(keys.clone()));
+    for expr in results.chain(keys.cloned()) {
+        if let Some(column) = profile.find_column_mut(&expr) {
+            column.determinants.key = Some(Determinant { id, count });
+        }
+    }
 }
 
 /// Returns the length of `array`, and the range of its elements if it is a series of literals.

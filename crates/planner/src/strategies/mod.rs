@@ -18,3 +18,4 @@ pub mod sort;
 pub mod top_groups;
 pub mod union;
 pub mod window;
+mod window_totals;

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use cutwise_algebra::{FrameBound, JoinKey, JoinKind, Plan, Window, WindowCall, WindowFunction};
+use cutwise_algebra::{Plan, Window, WindowFunction};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
 use crate::candidate::{Candidate, Candidates};
 use crate::planner::Planner;
 use crate::strategies::duplicates::plan_limited_copies;
-use crate::strategies::join_placement::create_join;
+use crate::strategies::window_totals::join_with_totals;
 
 /// Plans `window` followed by a filter on `predicate`.
 pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Result<Candidates> {
@@ -38,67 +38,7 @@ pub fn plan_window(planner: &Planner, window: &Window, predicate: &Expr) -> Resu
         .collect())
 }
 
-/// Computes calls that have one value for each partition without moving `input`: each node sends a
-/// summary of its rows, and each partition's totals return to its rows.
-fn join_with_totals(planner: &Planner, input: &Rc<Candidate>, window: &Window) -> Candidates {
-    let calls = window.list_partition_aggregates();
-    if !planner.options.eager_aggregation
-        || input.is_partitioned_by(&window.partition_by)
-        || calls.is_none() && !window.calls.iter().all(|(_, call)| reads_first_row(call))
-    {
-        return Vec::new();
-    }
-    let rows = &planner.share_rows(input);
-    let (mut group_by, mut keys) = (Vec::new(), Vec::new());
-    for key in &window.partition_by {
-        let field = planner.allocate_field(key.get_type().clone());
-        group_by.push((field.id, key.clone()));
-        keys.push(JoinKey { left: key.clone(), right: field.to_expr(), nulls_equal: true });
-    }
-    let join = create_join(JoinKind::Inner, keys, None);
-    let result = planner.derive_candidate(Plan::Window(Box::new(window.clone())), rows);
-    let totals = match calls {
-        Some(calls) => planner.aggregate_partially(rows, group_by, calls),
-        None => {
-            let values = window.calls.iter().map(|(id, call)| (*id, call.arguments[0].clone()));
-            group_by.extend(values);
-            planner.apply_project(&gather_first_rows(planner, rows, window), group_by)
-        }
-    };
-    // Rows from several nodes meet, and merge, on one node before they are broadcast.
-    let totals = planner.broadcast_rows(&totals, &rows.nodes);
-    let join_totals = |totals| {
-        let joined = planner.apply_join(&join, rows, totals);
-        let output =
-            Rc::unwrap_or_clone(planner.select_fields(&joined, result.profile.list_fields()));
-        let (profile, lineage) = (result.profile.clone(), result.lineage);
-        planner.estimator.apply_feedback(Candidate { profile, lineage, ..output })
-    };
-    totals.iter().map(join_totals).collect()
-}
-
-/// Whether `call` returns its argument's value in the first row of the partition.
-fn reads_first_row(call: &WindowCall) -> bool {
-    call.function == WindowFunction::FirstValue
-        && call.frame.start == FrameBound::Unbounded
-        && matches!(call.frame.end, FrameBound::CurrentRow | FrameBound::Unbounded)
-}
-
-/// Returns the first row of each partition of `window`, on the coordinator.
-fn gather_first_rows(planner: &Planner, rows: &Rc<Candidate>, window: &Window) -> Rc<Candidate> {
-    let call = WindowCall::rank_rows(WindowFunction::RowNumber);
-    let ranking = Window {
-        partition_by: window.partition_by.clone(),
-        order_by: [&window.order_by[..], &window.tie_breakers].concat(),
-        calls: vec![(planner.allocate_field(call.data_type.clone()).id, call)],
-        ..Window::default()
-    };
-    let local_rows = keep_first_rows(planner, rows, &ranking, 0, 1);
-    let gathered = planner.gather_rows(&local_rows, planner.context.coordinator);
-    keep_first_rows(planner, &gathered, &ranking, 0, 1)
-}
-
-fn keep_first_rows(
+pub fn keep_first_rows(
     planner: &Planner,
     input: &Rc<Candidate>,
     window: &Window,

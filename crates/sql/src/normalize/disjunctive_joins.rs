@@ -1,6 +1,7 @@
 //! Gives a join on `x = a OR x = b` a key, so that it does not compare all pairs of rows.
 //!
 //! The input with `a` and `b` becomes a union that has each row once for each distinct alternative.
+//! An inner join on `x = a OR y = b` becomes a union of one join for each alternative.
 
 use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
 use cutwise_expression::{Expr, Function};
@@ -8,7 +9,9 @@ use cutwise_types::Result;
 use itertools::Itertools;
 
 use crate::plan_factory::PlanFactory;
-use crate::predicate::{ColumnSet, apply_filters, build_conjunction, build_not, match_join_key};
+use crate::predicate::{
+    ColumnSet, apply_filters, build_conjunction, build_is_true, build_not, match_join_key,
+};
 use crate::properties::{depends_on_row_order, get_column_set};
 
 const MAX_ALTERNATIVE_COUNT: usize = 8;
@@ -27,9 +30,46 @@ pub fn expand_disjunctive_joins(factory: &mut PlanFactory, plan: Plan) -> Result
             && let Some(key) = expand_input(factory, left, &get_column_set(right), residual)?
         {
             keys.push(JoinKey { left: key.right, right: key.left, ..key });
+        } else if let Some(joins) = split_join(join) {
+            let inputs = joins.iter().map(|join| factory.copy_plan(join)).try_collect()?;
+            return Ok(Plan::UnionAll { inputs, fields });
         }
     }
     Ok(plan.select_fields(fields))
+}
+
+/// Copies of a join would repeat its exchanges, and grow exponentially in a chain of such joins.
+fn can_copy(input: &Plan) -> bool {
+    !depends_on_row_order(input)
+        && !input.contains_operator(&|operator| matches!(operator, Plan::Join(_)))
+}
+
+/// Returns joins with a key that output each row of `join` once: by the first alternative that holds.
+fn split_join(join: &Join) -> Option<Vec<Plan>> {
+    if join.kind != JoinKind::Inner || !can_copy(&join.left) || !can_copy(&join.right) {
+        return None;
+    }
+    let columns = get_column_set(&join.left);
+    let has_key = |alternative: &Expr| {
+        alternative
+            .clone()
+            .split_conjuncts()
+            .iter()
+            .any(|term| match_join_key(term, &columns).is_some())
+    };
+    let mut conjuncts = join.residual.clone()?.split_conjuncts();
+    let index = conjuncts.iter().position(|conjunct| {
+        matches!(conjunct.as_call(), Some((Function::Or, alternatives))
+            if alternatives.len() <= MAX_ALTERNATIVE_COUNT && alternatives.iter().all(has_key))
+            && !conjunct.can_fail()
+    })?;
+    let alternatives = conjuncts.remove(index).split_disjuncts();
+    let build_join = |alternative: Expr| {
+        let residual = build_conjunction([vec![alternative.clone()], conjuncts.clone()].concat());
+        conjuncts.push(build_not(build_is_true(alternative)));
+        Plan::Join(Box::new(Join { residual, ..join.clone() }))
+    };
+    Some(alternatives.into_iter().map(build_join).collect())
 }
 
 /// Removes a disjunction from `residual`, and returns its replacement, whose right side is a new
@@ -46,10 +86,7 @@ fn expand_input(
     let Some((index, keys)) = matches.find_map(|(index, keys)| Some((index, keys?))) else {
         return Ok(None);
     };
-    // Copies of a join would repeat its exchanges, and grow exponentially in a chain of such joins.
-    if depends_on_row_order(input)
-        || input.contains_operator(&|operator| matches!(operator, Plan::Join(_)))
-    {
+    if !can_copy(input) {
         return Ok(None);
     }
     conjuncts.remove(index);
