@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use cutwise_algebra::{Combine, Marginals, Plan, RelationId};
 use cutwise_expression::{Expr, Field};
-use cutwise_types::{Error, Result};
+use cutwise_types::{Error, NodeId, Result};
 use itertools::Itertools;
 
 use crate::candidate::{Candidate, Candidates, compute_hash};
@@ -109,19 +109,36 @@ impl Planner<'_> {
     fn plan_let(&self, id: RelationId, value: &Plan, body: &Plan) -> Result<Candidates> {
         let candidates = self.distribute_plan(value)?;
         let (cheapest, gathered) = (candidates[0].clone(), self.gather_cheapest(&candidates)?);
-        let values = if cheapest.nodes == gathered.nodes {
+        let may_branch = self.names.count_relations() < MAX_BRANCHING_LET_DEPTH;
+        let mut values = if cheapest.nodes == gathered.nodes {
             vec![gathered]
-        } else if self.names.count_relations() < MAX_BRANCHING_LET_DEPTH {
+        } else if may_branch {
             vec![cheapest, gathered]
         } else {
             vec![cheapest]
         };
+        if let Some(home) =
+            self.find_largest_home(body).filter(|_| may_branch && self.has_search_budget())
+            && values.iter().all(|value| value.get_only_node() != Some(home))
+        {
+            values.push(self.gather_rows(&candidates[0], home));
+        }
         let mut results = Vec::new();
         for value in values {
             let bodies = self.distribute_with_relation(body, id, &value)?;
             results.extend(bodies.iter().map(|body| self.create_let(id, &value, body)));
         }
         Ok(results)
+    }
+
+    /// Returns the home of the largest pinned table of `plan`, where its joins probably run.
+    fn find_largest_home(&self, plan: &Plan) -> Option<NodeId> {
+        let statistics = self.context.statistics;
+        let scans = plan.list_scans().into_iter().filter(|scan| scan.homes.len() == 1);
+        scans
+            .max_by_key(|scan| statistics.get_table(scan.table).map(|table| table.row_count))?
+            .homes
+            .first()
     }
 
     pub fn distribute_with_relation(
