@@ -73,3 +73,7 @@ reported such a difference against 15.18, and the same scenario had none against
 A fresh seed found that `ROLLUP (upper(c), c)` gave a subquery the key `upper(c)`. PostgreSQL matches only columns inside a
 subquery, so it computes `upper(NULL)` in the subtotal. That is fixed. Another found that PostgreSQL does not match `x % 3` to the key
 `mod(x, 3)`. We match keys after binding, where the two are one expression, and documented the difference.
+
+Of about 260,000 queries in these runs, none was refused with `54000`, and one with `53200`. It read single elements of
+`array_agg(x) OVER ()`. All rows share one array, but the memory budget counts it for each row, so 20,000 rows are refused.
+Evaluating the subscripts below the final sort did not help. That is not fixed.
