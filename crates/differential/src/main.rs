@@ -46,6 +46,9 @@ struct RunOptions {
     /// Makes operators spill in every scenario, instead of in every fourth.
     #[arg(long)]
     force_spilling: bool,
+    /// Changes the plan of every query between its stages, instead of three in ten.
+    #[arg(long)]
+    force_replanning: bool,
     /// Receives a sqllogictest file for each difference so far.
     #[arg(long, default_value = "target/differential")]
     output_directory: PathBuf,
@@ -115,6 +118,11 @@ fn run_worker(dsn: &str, run: &Run) -> anyhow::Result<()> {
         let seed = run.next_seed.fetch_add(1, Ordering::Relaxed);
         let mut scenario = Scenario::generate(seed);
         scenario.shape.forces_spilling |= run.options.force_spilling;
+        if run.options.force_replanning {
+            for query in scenario.steps.iter_mut().flat_map(|step| &mut step.query) {
+                query.settings += "; SET cutwise.force_replanning = on";
+            }
+        }
         let (tally, differences) = run_scenario(&scenario, &mut oracle);
         let is_unsupported =
             |difference: &Difference| difference.get_error_state() == Some(SqlState::UNSUPPORTED);
