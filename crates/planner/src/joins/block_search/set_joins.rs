@@ -1,0 +1,147 @@
+//! Joins the sub-plans of two sets of atoms.
+
+use std::rc::Rc;
+
+use cutwise_algebra::{Join, JoinKey, JoinKind};
+use cutwise_expression::{Expr, Field, Function};
+use itertools::{Itertools, izip};
+
+use super::{BlockSearch, SubPlan, SubPlans};
+use crate::candidate::Candidates;
+use crate::hypergraph::AtomSet;
+use crate::joins::measure::{Product, coalesce_count};
+use crate::output::explain::JoinTrace;
+use crate::sharing::join_input_costs;
+use crate::strategies::join_placement::{create_join, join_at_left, join_elsewhere, swap_sides};
+
+impl BlockSearch<'_> {
+    /// With `needs_join`, returns a join even if it cannot improve the best plan.
+    pub(super) fn join_sets(
+        &self,
+        left_atoms: AtomSet,
+        right_atoms: AtomSet,
+        needs_join: bool,
+        sub_plans: &SubPlans,
+    ) -> Vec<SubPlan> {
+        let planner = self.planner;
+        let conditions =
+            self.list_new_conditions(left_atoms.union(right_atoms), &[left_atoms, right_atoms]);
+        let (join, predicate) = match self.block.get_dependency(right_atoms) {
+            Some(dependency) => (dependency.join.clone(), Expr::join_conjuncts(conditions)),
+            None => {
+                (self.build_inner_join(left_atoms, right_atoms, conditions), Expr::boolean(true))
+            }
+        };
+        let swapped_join = (join.kind == JoinKind::Inner).then(|| swap_sides(&join));
+        let mut joins = Vec::new();
+        for (left, right) in
+            sub_plans[&left_atoms].iter().cartesian_product(&sub_plans[&right_atoms])
+        {
+            let (cost, _) = join_input_costs(&[left.candidate.clone(), right.candidate.clone()]);
+            if !(planner.may_improve(&cost, &[&left.candidate, &right.candidate])
+                || needs_join && joins.is_empty())
+            {
+                continue;
+            }
+            let products =
+                Rc::new(self.multiply_products((left, left_atoms), (right, right_atoms)));
+            let mut add_joins = |candidates: Candidates, parent: &SubPlan, child: &SubPlan| {
+                joins.extend(candidates.iter().map(|candidate| SubPlan {
+                    candidate: planner.apply_filter(candidate, predicate.clone()),
+                    products: products.clone(),
+                    trace: Rc::new(JoinTrace::Join(
+                        parent.trace.clone(),
+                        child.trace.clone(),
+                        candidate.nodes.clone(),
+                    )),
+                }));
+            };
+            add_joins(join_at_left(planner, &join, &left.candidate, &right.candidate), left, right);
+            if let Some(swapped_join) = &swapped_join {
+                add_joins(
+                    join_at_left(planner, swapped_join, &right.candidate, &left.candidate),
+                    right,
+                    left,
+                );
+            }
+            add_joins(
+                join_elsewhere(planner, &join, &left.candidate, &right.candidate),
+                left,
+                right,
+            );
+        }
+        joins
+    }
+
+    fn build_inner_join(
+        &self,
+        left_atoms: AtomSet,
+        right_atoms: AtomSet,
+        conditions: Vec<Expr>,
+    ) -> Join {
+        let build_key = |fields: &Vec<Field>| {
+            let [left, right] =
+                [left_atoms, right_atoms].map(|atoms| self.find_first_column(fields, atoms));
+            Some(JoinKey { left: left?.to_expr(), right: right?.to_expr(), nulls_equal: false })
+        };
+        let convert_to_key = |condition: &Expr| {
+            let (function @ (Function::Equal | Function::IsNotDistinctFrom), [first, second]) =
+                condition.as_call()?
+            else {
+                return None;
+            };
+            let (left, right) =
+                [(first, second), (second, first)].into_iter().find(|(left, right)| {
+                    self.block.find_atoms(left).is_subset(left_atoms)
+                        && self.block.find_atoms(right).is_subset(right_atoms)
+                })?;
+            let nulls_equal = function == Function::IsNotDistinctFrom;
+            self.block.is_speculation_safe(condition).then(|| JoinKey {
+                left: left.clone(),
+                right: right.clone(),
+                nulls_equal,
+            })
+        };
+        let (more_keys, residual): (Vec<_>, Vec<_>) = conditions
+            .into_iter()
+            .map(|condition| convert_to_key(&condition).ok_or(condition))
+            .partition_result();
+        let keys = self.block.variables.iter().filter_map(build_key).chain(more_keys).collect();
+        create_join(
+            JoinKind::Inner,
+            keys,
+            (!residual.is_empty()).then(|| Expr::join_conjuncts(residual)),
+        )
+    }
+
+    fn multiply_products(
+        &self,
+        (left, left_atoms): (&SubPlan, AtomSet),
+        (right, right_atoms): (&SubPlan, AtomSet),
+    ) -> Vec<Product> {
+        let is_outer = self.block.get_dependency(right_atoms).is_some();
+        let mut products = left.products.to_vec();
+        for (measure, product, right_product) in
+            izip!(&self.measures, &mut products, right.products.iter())
+        {
+            let mut right_product = right_product.clone();
+            if is_outer
+                && !measure.factors.iter().any(|factor| self.covers_factor(right_atoms, factor))
+            {
+                // The value is a row count, and an unmatched row counts once.
+                right_product.values = right_product
+                    .values
+                    .into_iter()
+                    .map(|count| coalesce_count(count, 1))
+                    .collect();
+            }
+            measure.multiply(product, &right_product);
+        }
+        self.multiply_new_factors(
+            &mut products,
+            left_atoms.union(right_atoms),
+            &[left_atoms, right_atoms],
+        );
+        products
+    }
+}
