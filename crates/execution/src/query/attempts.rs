@@ -275,15 +275,17 @@ impl<'a> QueryRun<'a> {
             planned: attempt.planned.clone(),
             corrections: corrections.unwrap_or_default(),
         };
+        let setup_policy = self.choose_setup_policy(mode);
         let mut result = tokio::select! {
-                    biased;
-                    result = self.retrier.run_job(job) => result,
-                    planned = self.find_faster_plan(&attempt, &started, self.choose_setup_policy(mode)) => {
-                        // Only `call_planner` decides that a refusal is final.
-        *self.next_plan.lock() = planned.refusal.is_none().then(|| (planned, attempt.view.clone()));
-                        Err(Failure::Superseded)
-                    }
-                };
+            biased;
+            result = self.retrier.run_job(job) => result,
+            planned = self.find_faster_plan(&attempt, &started, setup_policy) => {
+                // Only `call_planner` decides that a refusal is final.
+                *self.next_plan.lock() =
+                    planned.refusal.is_none().then(|| (planned, attempt.view.clone()));
+                Err(Failure::Superseded)
+            }
+        };
         if let Err(Failure::Error(error)) = &mut result
             && error.state == SqlState::TOO_MANY_PAIRS
         {
