@@ -5,10 +5,12 @@ Exits with 1 on a violation, and otherwise with 3 if a check is undecided.
 """
 
 import argparse
+import gc
 import sys
 from collections import Counter
 from pathlib import Path
 
+from analytics_safety import AnalyticsChecker
 from availability import AvailabilityChecker, format_summary
 from blackout import BlackoutChecker, extend_outages
 from catalog_safety import CatalogChecker, check_default_privileges
@@ -35,6 +37,8 @@ def main() -> None:
     parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
     graph, faults = read_graph(arguments.topology), read_faults(arguments.faults)
+    # Each collection would traverse the millions of rows of the history.
+    gc.disable()
     history = read_history(arguments.history, list(graph))
     print(f"Faults ({len(faults)}):", dict(Counter(fault.kind for fault in faults)))
     print("Writes:", dict(Counter(write.status for write in history.writes)))
@@ -80,7 +84,12 @@ def main() -> None:
     elif arguments.scenario == "partition":
         violations += check_diagnostics(history, faults)
         timing_violations += check_handovers(history, faults)
-    if not arguments.safety_only:
+    elif arguments.scenario == "analytics":
+        analytics = AnalyticsChecker(history)
+        violations += [*analytics.check_copies(), *analytics.check_coverage()]
+        print(*analytics.format_summaries(), sep="\n")
+    # The faults of `analytics` affect several copies of a fragment at once.
+    if not arguments.safety_only and arguments.scenario != "analytics":
         violations += timing_violations
     counts: Counter[str] = Counter()
     for violation in violations:

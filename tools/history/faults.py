@@ -6,7 +6,7 @@ from pathlib import Path
 
 Graph = dict[str, set[str]]
 
-SCENARIOS = ["churn", "lifecycle", "blackout", "partition"]
+SCENARIOS = ["churn", "lifecycle", "blackout", "partition", "analytics"]
 
 PROCESS_KINDS = ["kill", "pause", "empty_disk", "older_disk"]
 MACHINE_KINDS = ["full_disk", "clock_skew"]
@@ -67,6 +67,28 @@ def find_reachable_nodes(graph: Graph, source: str, excluded: set[str]) -> list[
         reachable.extend(sorted(graph[node] - visited))
         visited |= graph[node]
     return reachable
+
+
+def compute_eccentricity(graph: Graph, node: str) -> int:
+    """Returns the number of hops from `node` to the farthest node."""
+    reached, hop_count = {node}, 0
+    while len(reached) < len(graph):
+        reached = reached.union(*(graph[other] for other in reached))
+        hop_count += 1
+    return hop_count
+
+
+def find_centre(graph: Graph) -> str:
+    """Returns the node that leads the holder indexes while it is reachable."""
+    return min(
+        graph, key=lambda node: (compute_eccentricity(graph, node), -len(graph[node]))
+    )
+
+
+def find_least_connected_node(graph: Graph) -> str:
+    return min(
+        sorted(graph.keys() - {find_centre(graph)}), key=lambda node: len(graph[node])
+    )
 
 
 def find_lost_nodes(faults: list[Fault]) -> set[str]:

@@ -87,6 +87,7 @@ class Query(Operation):
     homes: list[str]
     variables: list[int] = field(default_factory=list)
     evidence: list[tuple[int, int]] = field(default_factory=list)
+    literals: list[int] = field(default_factory=list)
     # The homes of each pinned table. Other tables have a fragment on each of `homes`.
     pinned_homes: dict[str, list[str]] = field(default_factory=dict)
     is_burst: bool = False

@@ -66,18 +66,6 @@ class LifecycleRecorder(Recorder):
             "orders": sorted([by_distance[1], by_distance[-1]]),
         }
 
-    def generate_query(self, random: Random, kind: str) -> Query:
-        query = super().generate_query(random, kind)
-        query.pinned_homes = self.pinned_homes
-        query.homes = sorted(
-            {
-                home
-                for table in query.tables
-                for home in self.pinned_homes.get(table, query.homes)
-            }
-        )
-        return query
-
     def plan_writes(
         self,
         random: Random,
@@ -287,15 +275,7 @@ class LifecycleRecorder(Recorder):
 
     def run_load(self, duration: int, seed: int) -> None:
         random = Random(seed)
-        # DDL waits only for the nodes that are connected.
-        run_concurrently(
-            [partial(self.retry_statement, node, "SELECT 1") for node in self.nodes]
-        )
-        result = self.retry_statement(
-            self.nodes[0], "; ".join(format_schema(self.pinned_homes))
-        )
-        if result.status != SUCCESS:
-            raise RuntimeError(f"cannot create the tables: {result.message}")
+        self.create_tables(format_schema(self.pinned_homes))
         generators = {
             node: LifecycleWriteGenerator(self.nodes, index, seed, self.pinned_homes)
             for index, node in enumerate(self.nodes)

@@ -4,7 +4,9 @@ from collections import Counter, defaultdict
 from math import prod
 from typing import Any
 
-from history import Change, Query
+from analytics_oracle import evaluate_relation_query
+from analytics_workload import RELATIONS
+from history import Change, Query, Row
 from workload import CHAIN_BATCH, CHAIN_WEIGHTS, GROUP_COUNT, JOINS, ROUTED_TABLE
 
 
@@ -42,6 +44,9 @@ class Oracle:
     def __init__(self, node_count: int) -> None:
         self.variable_count = node_count + 1
         self.factor_weights: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        self.rows: dict[str, Counter[Row]] = {
+            tables[-1]: Counter() for tables, _ in RELATIONS.values()
+        }
         self.joins = {kind: JoinAggregate(*tables) for kind, tables in JOINS.items()}
 
     def apply_change(self, change: Change, sign: int) -> None:
@@ -54,6 +59,8 @@ class Oracle:
     def add_row(self, table: str, key: int, amount: int, multiplicity: int) -> None:
         if table == "factors":
             self.factor_weights[key][amount] += multiplicity
+        elif table in self.rows:
+            self.rows[table][key, amount] += multiplicity
         for join in self.joins.values():
             join.add_row(table, key, amount, multiplicity)
 
@@ -65,8 +72,16 @@ class Oracle:
                 for group, count in enumerate(join.group_counts)
                 if count
             ]
+        readings = self.joins["join"]
+        if query.kind in RELATIONS:
+            return evaluate_relation_query(
+                query,
+                list(self.rows[query.tables[-1]].elements()),
+                readings.key_counts,
+                readings.key_sums,
+            )
         if query.kind == "distinct":
-            return [["answer", "", len(self.joins["join"].key_counts), 0, 0]]
+            return [["answer", "", len(readings.key_counts), 0, 0]]
         return self.compute_marginals(query) if query.kind == "marginals" else []
 
     def compute_marginals(self, query: Query) -> list[list[Any]]:

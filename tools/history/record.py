@@ -5,12 +5,18 @@ import argparse
 import gzip
 from pathlib import Path
 
+from analytics_recorder import AnalyticsRecorder
 from blackout_recorder import BlackoutRecorder
 from endpoints import Endpoints
 from faults import SCENARIOS, read_faults, read_graph
 from lifecycle_recorder import LifecycleRecorder
 from partition_recorder import PartitionRecorder
 from recorder import Recorder
+
+SQL_RECORDERS: dict[str, type[PartitionRecorder | AnalyticsRecorder]] = {
+    "partition": PartitionRecorder,
+    "analytics": AnalyticsRecorder,
+}
 
 
 def main() -> None:
@@ -63,8 +69,8 @@ def main() -> None:
                 read_faults(arguments.faults),
                 arguments.binary,
             )
-        elif arguments.scenario == "partition":
-            recorder = PartitionRecorder(
+        elif recorder_class := SQL_RECORDERS.get(arguments.scenario):
+            recorder = recorder_class(
                 endpoints.dsns,
                 arguments.start_time,
                 output,

@@ -45,6 +45,7 @@ class Recorder:
         self.dsns = dsns
         self.nodes = list(dsns)
         self.origin = time.monotonic() + start_time - time.time()
+        self.pinned_homes: dict[str, list[str]] = {}
         self.output = output
         self.output_lock = threading.Lock()
 
@@ -84,16 +85,27 @@ class Recorder:
                     return operation
                 time.sleep(0.5)
 
+    def create_tables(self, statements: list[str]) -> None:
+        # DDL waits only for the nodes that are connected.
+        run_concurrently(
+            [partial(self.retry_statement, node, "SELECT 1") for node in self.nodes]
+        )
+        result = self.retry_statement(self.nodes[0], "; ".join(statements))
+        if result.status != SUCCESS:
+            raise RuntimeError(f"cannot create the tables: {result.message}")
+
+    def record_initial_write(self, write: Operation) -> None:
+        self.record_query(write, self.get_time())
+        if write.status != SUCCESS:
+            raise RuntimeError(f"initial {write} failed: {write.message}")
+
     def load_initial_rows(self, generator: WriteGenerator) -> None:
         node = self.nodes[generator.index]
         self.retry_statement(
             node, "SELECT count(*) FROM meters WHERE cutwise_node = current_node()"
         )
-        with self.open_client(node) as client:
-            for write in generator.generate_initial_writes():
-                self.record_operation(client, write, self.get_time())
-                if write.status != SUCCESS:
-                    raise RuntimeError(f"initial {write} failed: {write.message}")
+        for write in generator.generate_initial_writes():
+            self.record_initial_write(write)
 
     def run_writer(self, generator: WriteGenerator, duration: int) -> None:
         random = Random(generator.random.random())
@@ -145,7 +157,18 @@ class Recorder:
         ]
 
     def generate_query(self, random: Random, kind: str) -> Query:
-        return generate_query(random, self.nodes, kind)
+        return self.assign_homes(generate_query(random, self.nodes, kind))
+
+    def assign_homes(self, query: Query) -> Query:
+        query.pinned_homes = self.pinned_homes
+        query.homes = sorted(
+            {
+                home
+                for table in query.tables
+                for home in self.pinned_homes.get(table, query.homes)
+            }
+        )
+        return query
 
     def generate_random_query(self, random: Random) -> Query:
         weights = self.query_weights

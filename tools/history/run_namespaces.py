@@ -19,7 +19,13 @@ from threading import Thread
 from faults import SCENARIOS, Fault, Graph, find_lost_nodes, read_faults, read_graph
 
 TOOLS = Path(__file__).parent
-DURATIONS = {"churn": 340, "lifecycle": 280, "blackout": 126, "partition": 160}
+DURATIONS = {
+    "churn": 340,
+    "lifecycle": 280,
+    "blackout": 126,
+    "partition": 160,
+    "analytics": 240,
+}
 OVERLAPPING_FAULTS_DURATION = 150
 SETUP_SECONDS = 25
 ROUTER_ADDRESS = "192.168.0.1"
@@ -86,7 +92,7 @@ def apply_partition(graph: Graph, fault: Fault, start_time: float) -> None:
     rules = [
         f"from {get_address(source)} to {get_address(target)} blackhole"
         for source in graph
-        for target in graph[source]
+        for target in graph
         if (source in fault.nodes) != (target in fault.nodes)
     ]
     for action, seconds in (("add", fault.start), ("delete", fault.end)):
@@ -137,7 +143,7 @@ def main() -> None:
     directory.mkdir(parents=True)
     graph = create_configuration(binary, topology_path, arguments.kind, arguments.nodes)
     create_network(graph)
-    if scenario != "lifecycle":
+    if scenario not in ("lifecycle", "analytics"):
         shutil.copy(TOOLS / "schema.sql", directory)
 
     duration, schedule_option, check_options = (

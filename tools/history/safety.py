@@ -16,7 +16,7 @@ from history import (
 from oracle import Oracle
 from sensitivity import SensitivityCounter
 from snapshots import Checksum, Fragment, Snapshot
-from workload import PINNED_TABLES, TABLES
+from workload import EXPIRING_TABLE, PINNED_TABLES, TABLES
 
 COMMON_STATUSES = {
     SUCCESS,
@@ -124,7 +124,7 @@ class SafetyChecker:
             writes = [write for write in history.writes if write.node == home]
             self.fragments |= {
                 (table, home): Fragment(table, home, writes)
-                for table in TABLES + PINNED_TABLES
+                for table in [*TABLES, *PINNED_TABLES, EXPIRING_TABLE]
             }
         self.undecided_fragments: set[Fragment] = set()
         """Without an audit, the fragments that have a write of unknown outcome."""

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a seeded fault schedule as JSON Lines.
 
-Without --overlapping-faults, concurrent outages are at least three hops apart, so that no two affect
+Except in `analytics` and with --overlapping-faults, concurrent outages are at least three hops apart, so that no two affect
 copies of the same fragment. They leave the other nodes connected, so that the queries of those must succeed.
 """
 
@@ -22,6 +22,8 @@ from faults import (
     SCENARIOS,
     Fault,
     Graph,
+    find_centre,
+    find_least_connected_node,
     find_reachable_nodes,
     read_graph,
 )
@@ -175,6 +177,46 @@ class Schedule:
         for start, divisor in zip(range(10, duration - 70, 75), cycle([2, 4])):
             self.add_partition(len(self.graph) // divisor, start, start + 60)
 
+    def add_directed_faults(self, crash: str, duration: int) -> None:
+        """Adds episodes of faults that each aim at one step of a protocol. `crash` is a kind of fault."""
+        graph, random = self.graph, self.random
+        leader, home = find_centre(graph), find_least_connected_node(graph)
+        successor, replica = min(graph[leader]), min(graph[home])
+        node = random.choice(list(graph))
+        neighbour = random.choice(sorted(graph[node]))
+        leader_side = find_reachable_nodes(graph, leader, set())[: len(graph) // 3]
+        seal_time = random.uniform(3.4, 4.6)
+        episodes: list[list[tuple[str, list[str], float, float]]] = [
+            # The leader forgets registered keys, before and after another node replaces it.
+            [("kill", [leader], 0, 0.1), (crash, [leader], 4, 10)],
+            # Two leaders register keys, and the first continues with its old directory.
+            [("pause", [leader], 0, 4), ("pause", [leader], 6, 7)],
+            [("partition", leader_side, 0, 7)],
+            [("kill", [leader], 0, 6), ("kill", [successor], 3, 4)],
+            [("older_disk", [leader], 0, 1)],
+            # The replica that serves lookups is stale, and then replaces their home.
+            [("pause", [replica], 0, 0.8), ("kill", [home], 1, 6)],
+            [("empty_disk", [replica], 0, 0.25)],
+            [("partition", [home, replica], 0, 5)],
+            [("older_disk", [home], 0, 1)],
+            # A candidate fails between the two catalog changes of a seal.
+            [("kill", [node], 0, 9), ("kill", [neighbour], seal_time, 6)],
+            [("pause", [home], 0, 8), ("kill", [replica], seal_time, 5)],
+            # The home returns while it is being sealed.
+            [("pause", [node], 0, seal_time), ("pause", [home], 4, 4 + seal_time)],
+        ]
+        random.shuffle(episodes)
+        for second, episode in zip(range(15, duration - 45, 15), cycle(episodes)):
+            self.faults += [
+                Fault(kind, nodes, second + start, second + end)
+                for kind, nodes, start, end in episode
+            ]
+        if crash == "power_loss":
+            # Lasts longer than the minute between two expiries.
+            others = graph.keys() - {leader, successor, home, replica, node, neighbour}
+            self.faults.append(Fault("clock_skew", [min(others)], 20, 150, 3600))
+        self.faults.append(Fault(crash, list(graph), duration - 35, duration - 29))
+
     def draw_lost_nodes(self) -> set[str]:
         """Returns random nodes without which the others are connected."""
         while True:
@@ -211,7 +253,7 @@ def main() -> None:
     parser.add_argument(
         "--overlapping-faults",
         action="store_true",
-        help="for churn: only kills, pauses and partitions, also of neighbours at once",
+        help="for churn and analytics: only kills, pauses and partitions, also of neighbours at once",
     )
     parser.add_argument("--scenario", choices=SCENARIOS, default="churn")
     arguments = parser.parse_args()
@@ -223,12 +265,14 @@ def main() -> None:
         ("lifecycle", True): schedule.add_machine_lifecycle_faults,
         ("blackout", False): partial(schedule.add_blackout_faults, "kill"),
         ("blackout", True): partial(schedule.add_blackout_faults, "power_loss"),
+        ("analytics", False): partial(schedule.add_directed_faults, "kill"),
+        ("analytics", True): partial(schedule.add_directed_faults, "power_loss"),
         ("partition", True): schedule.add_long_partitions,
     }
     if arguments.overlapping_faults:
-        if arguments.scenario != "churn":
-            parser.error("--overlapping-faults requires --scenario churn")
-        generators["churn", arguments.dedicated_machines] = (
+        if arguments.scenario not in ("churn", "analytics"):
+            parser.error("--overlapping-faults requires --scenario churn or analytics")
+        generators[arguments.scenario, arguments.dedicated_machines] = (
             schedule.add_overlapping_faults
         )
     if (arguments.scenario, arguments.dedicated_machines) not in generators:

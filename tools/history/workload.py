@@ -16,6 +16,8 @@ LOCAL_TABLES = ["readings", "meters", "factors"]
 ROUTED_TABLE = "commands"
 TABLES = [*LOCAL_TABLES, ROUTED_TABLE]
 PINNED_TABLES = ["tariffs", "orders"]
+# A view of the unexpired rows of a table with a retention.
+EXPIRING_TABLE = "samples"
 # For each kind of join, the table whose amounts it sums and the table by whose amounts it groups.
 JOINS = {
     "join": ("readings", "meters"),
