@@ -21,6 +21,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An account of at most the limit divided by this leaves no headroom, and gets none.
 const SMALL_ACCOUNT_DIVISOR: usize = 1024;
+/// A computation above the limit divided by this leaves as many bytes free. If it then waits in vain,
+/// small queries and messages still get memory.
+const RESERVE_DIVISOR: usize = 32;
 /// A computation leaves this many times its own size for each larger one.
 const HEADROOM_FACTOR: usize = 4;
 
@@ -123,6 +126,9 @@ impl Reservation {
         if !can_block_thread() {
             return self.grow_leaving(byte_count, spare_bytes);
         }
+        let reserve_bytes = self.budget.get_limit_bytes() / RESERVE_DIVISOR;
+        let is_large = self.budget.get_used_bytes().saturating_add(byte_count) > reserve_bytes;
+        let spare_bytes = if is_large { spare_bytes.max(reserve_bytes) } else { spare_bytes };
         let headroom_bytes = self.budget.compute_headroom(byte_count);
         let mut result = self.grow_leaving(byte_count, headroom_bytes.max(spare_bytes));
         if result.is_ok() || headroom_bytes <= spare_bytes && timeout.is_zero() {
@@ -139,7 +145,8 @@ impl Reservation {
             } else if headroom_bytes > spare_bytes {
                 start_time = Instant::now();
             } else if start_time.elapsed() >= timeout
-                || blocked_bytes.saturating_add(byte_count) > pool.limit_bytes
+                || blocked_bytes.saturating_add(byte_count)
+                    > pool.limit_bytes.saturating_sub(spare_bytes)
             {
                 return Ok(true);
             }
@@ -170,6 +177,17 @@ mod tests {
             Ok(reservation.grow_or_wait(70, &|| panic!("waited for its own account")))
         });
         assert_eq!(result.await.unwrap().unwrap_err().state, SqlState::OUT_OF_MEMORY);
+    }
+
+    #[tokio::test]
+    async fn a_computation_without_a_bound_leaves_memory_for_small_queries() {
+        let budget = MemoryBudget::new(3200);
+        let mut reservation = budget.open_subaccount().create_reservation();
+        let fill_budget = move || {
+            while reservation.grow_or_wait(10, &|| Ok(())).is_ok() {}
+            Ok(reservation.get_byte_count())
+        };
+        assert_eq!(run_compute(fill_budget).await, Ok(3100));
     }
 
     /// None grows beyond its first step until every other one has taken that step or waits for it.
