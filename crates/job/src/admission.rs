@@ -6,7 +6,7 @@
 //! Only the queries beyond it depend on the number of ranks, and only on those that cost no more.
 //! See journal/admission-control.md.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +51,11 @@ impl CostClass {
     pub fn from_seconds(seconds: f64) -> Self {
         Self(((seconds * 1e3) as u64).max(Self::MIN_MILLISECONDS).ilog(4) as u8)
     }
+
+    /// A job that has run this long has proved to cost more than this class, whatever its own class.
+    fn get_max_age(self) -> Duration {
+        Duration::from_millis(4u64.saturating_pow(u32::from(self.0) + 2)).max(QUEUE_TIMEOUT)
+    }
 }
 
 pub struct Admission {
@@ -60,8 +65,8 @@ pub struct Admission {
     load_decrease: Notify,
 }
 
-/// Each member has a cost and a sequence number.
-type LoadSet = BTreeSet<(CostClass, u64)>;
+/// The start time of each member, by its cost and its sequence number.
+type LoadSet = BTreeMap<(CostClass, u64), Instant>;
 
 struct Load {
     token_count: f64,
@@ -145,14 +150,19 @@ impl Admission {
     async fn wait_for_capacity(self: &Arc<Self>, cost: CostClass) -> Option<LoadGuard> {
         let waiter = self.add_load(&mut self.load.lock(), cost, |load| &mut load.waiting_queries);
         // Links and cores serve short work first, so costlier queries hardly delay this one.
-        let has_capacity =
-            |set: &LoadSet| set.range(..=(cost, u64::MAX)).nth(MAX_RANK_COUNT - 1).is_none();
+        let has_capacity = |set: &LoadSet| {
+            let members = set.range(..=(cost, u64::MAX));
+            members
+                .filter(|(_, time)| time.elapsed() <= cost.get_max_age())
+                .nth(MAX_RANK_COUNT - 1)
+                .is_none()
+        };
         loop {
             let load_decrease = self.load_decrease.notified();
             let missing_token_count = {
                 let load = &mut self.load.lock();
                 self.refill_tokens(load);
-                if load.waiting_queries.first() != Some(&waiter.key) {
+                if load.waiting_queries.keys().next() != Some(&waiter.key) {
                     f64::MAX
                 } else if load.token_count >= 1.0 {
                     load.token_count -= 1.0;
@@ -185,7 +195,7 @@ impl Admission {
     ) -> LoadGuard {
         let key = (cost, load.next_sequence);
         load.next_sequence += 1;
-        select_set(load).insert(key);
+        select_set(load).insert(key, Instant::now());
         LoadGuard { admission: self.clone(), key, select_set }
     }
 }
@@ -261,6 +271,18 @@ mod tests {
             small_query.await
         });
         assert!(results.iter().any(Result::is_err));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ranks_that_outlast_their_class_no_longer_delay_it() {
+        let limits =
+            AdmissionLimits { guaranteed_queries_per_minute: 1, ..AdmissionLimits::DEFAULT };
+        let admission = Admission::new(limits);
+        let _ranks = record_ranks(&admission, MAX_RANK_COUNT, true);
+        assert!(admission.admit_query(LARGE).await.is_err());
+        sleep(Duration::from_secs(4)).await;
+        admission.admit_query(LARGE).await.unwrap();
+        assert!(admission.admit_query(CostClass::from_seconds(5.0)).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
