@@ -62,7 +62,7 @@ impl Planner<'_> {
         let node_count = candidate.nodes.len().max(candidate.inputs[0].nodes.len());
         let cost = &mut candidate.cost;
         cost.latency_seconds += transfer.latency_seconds;
-        cost.add_transfer(transfer.busy_seconds);
+        cost.transfer_seconds += transfer.busy_seconds;
         cost.overhead_seconds += node_count as f64 * NODE_OVERHEAD_SECONDS;
         cost.overhead_seconds +=
             self.policy.get_exchange_bias_seconds((salt, candidate.lineage, &candidate.nodes));

@@ -20,8 +20,6 @@ pub struct Cost {
     pub compute_seconds: f64,
     /// The greatest such sum over the operators on one path to a leaf.
     pub path_compute_seconds: f64,
-    /// The greatest sum of transfer and CPU time on one path to a leaf.
-    pub path_seconds: f64,
     /// Costs that are not this query's waiting time, such as its share of building an index.
     pub overhead_seconds: f64,
 }
@@ -33,7 +31,6 @@ impl Cost {
             Self {
                 latency_seconds: total.latency_seconds.max(cost.latency_seconds),
                 path_compute_seconds: total.path_compute_seconds.max(cost.path_compute_seconds),
-                path_seconds: total.path_seconds.max(cost.path_seconds),
                 ..total.add_repeated(cost, 1.0)
             }
         })
@@ -46,7 +43,6 @@ impl Cost {
             transfer_seconds: self.transfer_seconds + step.transfer_seconds * count,
             compute_seconds: self.compute_seconds + step.compute_seconds * count,
             path_compute_seconds: self.path_compute_seconds + step.path_compute_seconds * count,
-            path_seconds: self.path_seconds + step.path_seconds * count,
             overhead_seconds: self.overhead_seconds + step.overhead_seconds * count,
         }
     }
@@ -54,12 +50,6 @@ impl Cost {
     pub fn add_compute(&mut self, seconds: f64) {
         self.compute_seconds += seconds;
         self.path_compute_seconds += seconds;
-        self.path_seconds += seconds;
-    }
-
-    pub fn add_transfer(&mut self, seconds: f64) {
-        self.transfer_seconds += seconds;
-        self.path_seconds += seconds;
     }
 
     /// Removes the work of a sub-plan that was counted twice.
@@ -94,7 +84,8 @@ impl Cost {
     }
 
     fn get_additive_score(&self) -> f64 {
-        let concurrent_seconds = self.transfer_seconds + self.compute_seconds - self.path_seconds;
-        self.get_work_score() - concurrent_seconds.max(0.0) / 2.0 + self.overhead_seconds
+        TRANSFER_WEIGHT * self.transfer_seconds
+            + self.get_elapsed_compute_seconds()
+            + self.overhead_seconds
     }
 }
