@@ -257,7 +257,8 @@ impl<'a> QueryRun<'a> {
         if let Some(refusal) = &attempt.planned.refusal {
             return Err(refusal.clone().into());
         }
-        let cost = self.shape_costs.estimate_cost(self.shape, &attempt.planned.prediction);
+        let cost =
+            self.shape_costs.estimate_cost(self.shape, attempt.planned.prediction.work_seconds);
         if self.attempt_count == 0 {
             let name = attempt.catalog.topology.get_name(self.node.id);
             let permit =
@@ -276,6 +277,7 @@ impl<'a> QueryRun<'a> {
             corrections: corrections.unwrap_or_default(),
         };
         let setup_policy = self.choose_setup_policy(mode);
+        let running_job = self.shape_costs.start_job(self.shape);
         let mut result = tokio::select! {
             biased;
             result = self.retrier.run_job(job) => result,
@@ -304,8 +306,8 @@ impl<'a> QueryRun<'a> {
             format!("Attempt {}: {outcome}", self.attempt_count),
         );
         let output = result?;
+        running_job.record_success();
         self.save_known_sizes();
-        self.shape_costs.record_job_time(self.shape, start_time.elapsed() - planning_time);
         tracing::debug!(?planning_time, total_time = ?start_time.elapsed(), "an attempt succeeded");
         let describe_read = |&(home, time_since_contact)| {
             describe_replica_read(home, time_since_contact, &attempt.catalog.topology)

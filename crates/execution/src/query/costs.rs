@@ -1,34 +1,87 @@
 //! The cost by which admission orders queries.
 //!
 //! A prediction misses pruned segments and expensive expressions, so the time of a shape's latest job
-//! takes its place. Under overload that time grows only for the shapes that queue, which separates
-//! them from the ones that overtake. See journal/admission-control.md.
+//! takes its place. Under overload the jobs of a heavy shape may not finish for long, so a shape also
+//! costs at least the age of its oldest running job. See journal/admission-control.md.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use cutwise_job::CostClass;
-use cutwise_planner::Prediction;
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
-pub(crate) struct ShapeCosts(Mutex<LruCache<u32, CostClass>>);
+pub(crate) struct ShapeCosts {
+    latest_costs: Mutex<LruCache<u32, CostClass>>,
+    /// The shape and the start time of each, oldest first.
+    running_jobs: Mutex<Vec<(u32, Instant)>>,
+}
+
+/// Counts toward the cost of its shape until it is dropped.
+pub(crate) struct RunningJob<'a> {
+    costs: &'a ShapeCosts,
+    shape: u32,
+    start_time: Instant,
+}
 
 impl Default for ShapeCosts {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(SHAPE_CAPACITY)))
+        Self {
+            latest_costs: Mutex::new(LruCache::new(SHAPE_CAPACITY)),
+            running_jobs: Mutex::default(),
+        }
     }
 }
 
 impl ShapeCosts {
-    pub fn estimate_cost(&self, shape: u32, prediction: &Prediction) -> CostClass {
-        let measured = self.0.lock().get(&shape).copied();
-        measured.unwrap_or(CostClass::from_seconds(prediction.work_seconds))
+    pub fn estimate_cost(&self, shape: u32, predicted_seconds: f64) -> CostClass {
+        let latest_cost = self.latest_costs.lock().get(&shape).copied();
+        let jobs = self.running_jobs.lock();
+        let age =
+            jobs.iter().find(|job| job.0 == shape).map_or(Duration::ZERO, |job| job.1.elapsed());
+        latest_cost
+            .unwrap_or(CostClass::from_seconds(predicted_seconds))
+            .max(CostClass::from_seconds(age.as_secs_f64()))
     }
 
-    pub fn record_job_time(&self, shape: u32, job_time: Duration) {
-        self.0.lock().put(shape, CostClass::from_seconds(job_time.as_secs_f64()));
+    pub fn start_job(&self, shape: u32) -> RunningJob<'_> {
+        let start_time = Instant::now();
+        self.running_jobs.lock().push((shape, start_time));
+        RunningJob { costs: self, shape, start_time }
+    }
+}
+
+impl RunningJob<'_> {
+    pub fn record_success(self) {
+        let cost = CostClass::from_seconds(self.start_time.elapsed().as_secs_f64());
+        self.costs.latest_costs.lock().put(self.shape, cost);
+    }
+}
+
+impl Drop for RunningJob<'_> {
+    fn drop(&mut self) {
+        let mut jobs = self.costs.running_jobs.lock();
+        let index = jobs.iter().position(|&job| job == (self.shape, self.start_time));
+        jobs.remove(index.expect("a running job has its own entry"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_running_job_raises_the_cost_of_its_shape_only() {
+        let costs = ShapeCosts::default();
+        let [fast, slow] = [0.0, 5.0].map(CostClass::from_seconds);
+        let queued_job = costs.start_job(1);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        costs.start_job(1).record_success();
+        assert_eq!([1, 2].map(|shape| costs.estimate_cost(shape, 0.0)), [slow, fast]);
+        drop(queued_job);
+        assert_eq!(costs.estimate_cost(1, 5.0), fast);
     }
 }
