@@ -1,8 +1,8 @@
 //! The cost by which admission orders queries.
 //!
-//! A prediction misses pruned segments and expensive expressions, so the time of a shape's latest job
-//! takes its place. Under overload the jobs of a heavy shape may not finish for long, so a shape also
-//! costs at least the age of its oldest running job. See journal/admission-control.md.
+//! A prediction misses pruned segments and expensive expressions, so the faster of a shape's last two
+//! jobs takes its place. Under overload the jobs of a heavy shape may not finish for long, so a shape
+//! also costs at least the age of its oldest running job. See journal/admission-control.md.
 
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 const SHAPE_CAPACITY: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 pub(crate) struct ShapeCosts {
-    latest_costs: Mutex<LruCache<u32, CostClass>>,
+    latest_costs: Mutex<LruCache<u32, [Option<CostClass>; 2]>>,
     /// The shape and the start time of each, oldest first.
     running_jobs: Mutex<Vec<(u32, Instant)>>,
 }
@@ -38,13 +38,13 @@ impl Default for ShapeCosts {
 
 impl ShapeCosts {
     pub fn estimate_cost(&self, shape: u32, predicted_seconds: f64) -> CostClass {
-        let latest_cost = self.latest_costs.lock().get(&shape).copied();
+        let latest_costs = self.latest_costs.lock().get(&shape).copied().unwrap_or_default();
+        let [last, previous] =
+            latest_costs.map(|cost| cost.unwrap_or(CostClass::from_seconds(predicted_seconds)));
         let jobs = self.running_jobs.lock();
         let age =
             jobs.iter().find(|job| job.0 == shape).map_or(Duration::ZERO, |job| job.1.elapsed());
-        latest_cost
-            .unwrap_or(CostClass::from_seconds(predicted_seconds))
-            .max(CostClass::from_seconds(age.as_secs_f64()))
+        last.min(previous).max(CostClass::from_seconds(age.as_secs_f64()))
     }
 
     pub fn start_job(&self, shape: u32) -> RunningJob<'_> {
@@ -57,7 +57,9 @@ impl ShapeCosts {
 impl RunningJob<'_> {
     pub fn record_success(self) {
         let cost = CostClass::from_seconds(self.start_time.elapsed().as_secs_f64());
-        self.costs.latest_costs.lock().put(self.shape, cost);
+        let mut latest_costs = self.costs.latest_costs.lock();
+        let costs = latest_costs.get_or_insert_mut(self.shape, Default::default);
+        *costs = [Some(cost), costs[0]];
     }
 }
 
@@ -83,5 +85,16 @@ mod tests {
         assert_eq!([1, 2].map(|shape| costs.estimate_cost(shape, 0.0)), [slow, fast]);
         drop(queued_job);
         assert_eq!(costs.estimate_cost(1, 5.0), fast);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_second_slow_job_raises_the_cost() {
+        let costs = ShapeCosts::default();
+        for expected_seconds in [0.0, 5.0] {
+            let job = costs.start_job(1);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            job.record_success();
+            assert_eq!(costs.estimate_cost(1, 0.0), CostClass::from_seconds(expected_seconds));
+        }
     }
 }
