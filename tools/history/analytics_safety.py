@@ -35,6 +35,7 @@ COMPLETE_COPY_ROWS = [
     ]
 ]
 EXCHANGE_PATTERN = r"\b(?:Reduce|Broadcast|ToHolders|ToOwner|ToNode|Shuffle|Lookup)\b"
+OUTCOME_PATTERN = r"Attempt \d+: ([A-Za-z ]*[a-z])"
 REQUIRED_EXCHANGES = ["ToHolders", "Lookup"]
 
 
@@ -70,10 +71,14 @@ def check_copy(change: CatalogChange, reads: list[CatalogRead]) -> Iterator[Viol
 class AnalyticsChecker:
     def __init__(self, history: History) -> None:
         self.history = history
-        self.exchange_counts = Counter(
-            exchange
+        self.exchange_counts = self.count_plans(EXCHANGE_PATTERN)
+
+    def count_plans(self, pattern: str) -> Counter[str]:
+        """Returns, for each text that matches `pattern`, the number of plans that contain it."""
+        return Counter(
+            text
             for probe in self.list_probes("plan")
-            for exchange in set(re.findall(EXCHANGE_PATTERN, str(probe.rows)))
+            for text in set(re.findall(pattern, str(probe.rows)))
         )
 
     def list_probes(self, claim: str) -> list[Probe]:
@@ -125,5 +130,6 @@ class AnalyticsChecker:
             format_statuses("Queries of those tables", self.history.catalog_reads),
             format_statuses("Topology changes", self.list_probes("topology")),
             f"Plans with each exchange: {dict(self.exchange_counts)}",
+            f"Plans with each outcome of an attempt: {dict(self.count_plans(OUTCOME_PATTERN))}",
             f"Expired rows: at least {self.count_expired_rows()}",
         ]
