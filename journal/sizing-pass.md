@@ -52,7 +52,7 @@ One query joins 10 million rows to 10 on a skewed text, and keeps 420,000 where 
 | Pessimistic estimates: the most frequent key matches, and key columns are correlated (commit f6339ba) | 5 |
 | The measured error multiplies the matches of every join column below that exchange | At most 2 |
 
-An attempt reports only the exchanges that ended on the rank that aborts it. Gathering the others was not built.
+An attempt reports only the exchanges that ended on the rank that aborts it. [Later work](replanning.md) gathers the others, and replaces the limits below.
 
 ## Limits
 
