@@ -72,7 +72,7 @@ and under 1 s in the others.
 
 The baseline lacks the scan benchmark. Between these two commits, block reads began to verify checksums,
 computations were limited to one a core, and the links' charges and scheduler changed. The changes were not
-timed one by one. The commands are those of [performance-scan.md](../docs/performance-scan.md) and
+timed one by one. The commands are those of [performance-operators.md](../docs/performance-operators.md) and
 `benchmarks/packing.py`, alternating on the same kind of machine.
 
 | Figure | `9bca49f` | `002254a` |

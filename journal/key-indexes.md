@@ -4,7 +4,7 @@
 
 With only zone maps, an insert into 20 million rows with MD5 primary keys took 2.4 to 3.1 s of CPU under
 the write lock, and so did `WHERE id = ...` and a join with ten such keys. Current figures for both versions
-are in docs/performance-scan.md.
+are in docs/performance-operators.md.
 
 ## Structure
 

@@ -43,13 +43,39 @@ Huge pages through glibc's tunables changed nothing: 78 and 77 ns without, 78 an
 
 ## A dictionary for each segment, or for the fragment
 
-| Option | Cost to writes | Memory | Cost to a pass |
-| --- | --- | --- | --- |
-| Each segment, merged during a scan (chosen) | None beyond the segment's | Only while a query runs | Decoding 200,000 entries for each million rows: about 2 to 7 ns a row for two numbered texts, 10 for sparse integers, and 15 to 22 for random texts |
-| One for the fragment (not built) | A lookup for each row. A segment would no longer be complete by itself, as replication, content hashes and cached partials assume. | Every key, always | That of dense integers |
+A million rows lack about 1,000 of 200,000 random keys. So no two segments had the same dictionary, and a pass decoded and
+translated 34 of them. Three designs:
 
-What remains between the key types is therefore dictionary decoding. A cache of each segment's translation would remove
-it from later runs, but not from first runs.
+- **For each segment,** merged during a scan. Compaction still writes these.
+- **One file for the fragment.** Not built: a segment would no longer be complete by itself, as replication, content hashes
+  and cached partials assume, and every key would always be in memory.
+- **For the fragment, copied into each segment** (chosen for bulk loads). The writer keeps the keys so far, and a segment
+  stores all of them unless they add over a quarter. After about three segments the bytes are identical, so a scan reuses
+  the last translation. The pass starts at the last full segment, whose codes then are the group ids.
+
+`3e2f005`, with 200,000 keys; `separate` selects the first design. It has one run, and the third design three.
+
+| | Sparse integers | Numbered texts | Random texts |
+| --- | ---: | ---: | ---: |
+| Count on `5ea1b92`, two runs, ns a row | 11.3, 12.0 | 12.2, 18.8 | 22.5, 24.5 |
+| With inline texts alone, beside a compiler | 13.4 | 19.7 | 22.1 |
+| Count, for each segment | 12.3 | 14.6 | 22.1 |
+| Count, for the fragment | 4.9 to 9.7 | 4.5 to 7.7 | 6.4 to 8.2 |
+| Encoding, ns a row, for each segment | 123 | 175 | 212 |
+| Encoding, for the fragment | 98 to 116 | 128 to 234 | 166 to 249 |
+| Bytes a row, for each segment | 8.16 | 5.99 | 8.23 |
+| Bytes a row, for the fragment | 8.17 | 5.99 | 8.25 |
+| The writer's further memory for a column, computed | 1.6 MB | 4.8 MB | 4.8 MB |
+
+The cost to writes is within the noise, and a reader needs no more memory. The guess that inline texts would speed up
+the pass was wrong: its time was in decoding and merging dictionaries, and not in allocating their few new entries. If
+every segment has new keys, or the rows come from small inserts, the dictionaries still differ.
+
+Composite keys went through a hash join and two levels of key tables, at 8.5 and 9.2 ns. Their zone maps now number the
+tuples in a mixed radix, which takes 4.6 to 8.6 ns.
+
+The last large dictionary used to stay decoded for good, outside the memory budget. A computation now keeps up to 32 MiB of
+them under a reservation, and drops them when it ends.
 
 ## Millions of text keys
 
@@ -65,7 +91,7 @@ CPU seconds of the busiest node, for seed 88120 of the generator of `d0c88f3` wi
 | Selected texts only; no interning | 1.8 | 3.4 | 2.7 | 0.68 |
 | Sorting by reference | 1.2, 1.0 | 3.0, 2.0 | 2.3, 2.6 | 0.47, 0.67 |
 
-q21 has no clear gain. It builds a table of 565,000 texts, each in its own allocation; a contiguous text column is the next step.
+q21 has no clear gain. It builds a table of 565,000 texts, each in its own allocation. [text-keys.md](text-keys.md) continues from here.
 
 The cost model now charges such texts for scans, lookups and messages. Its predictions for q21 and q48 were 27 and 15 times
 too low, and are now 3 to 4 and about 2 times too low.

@@ -18,7 +18,7 @@ this is a decision from a survey and not from a comparison of two engines.
 | Plan on the wire | 2,312 bytes, 853 compressed | One plan type; a repeated shape is compressed against its predecessor |
 | Differences from PostgreSQL | 18 known kinds, each needing a rewrite or a refusal | Semantics are written once, and compared with a real server |
 | `NUMERIC` | Fixed precision and scale for a column | A scale for each value, unbounded |
-| Grouped sum over 60 million rows | 760 to 1,580 ms, of which Parquet decoding is 500 | See docs/performance-scan.md |
+| Grouped sum over 60 million rows | 760 to 1,580 ms, of which Parquet decoding is 500 | See docs/performance-operators.md |
 | Binary, without debug information | 152 MB | 48 MB |
 | Cold build | 63 CPU-minutes | Not measured in isolation |
 

@@ -47,6 +47,21 @@ These were not timed by themselves. Each has the share of the profile that promp
 
 Dense groups also stay in one table up to 4 million, and runtime filters pass through `UNION ALL`.
 
+## Result
+
+CPU time of the busiest node over DuckDB's, from `run.py --rows 10000000 --phases first`. The two commits ran at the same
+time on four cores each. The later one also has other plans. Seed 51724 was drawn after the last change.
+
+| Seed | Commit | Median | p90 | Worst |
+| --- | --- | --- | --- | --- |
+| 88120, three runs | `5ea1b92` | 0.65, 0.63, 0.61 | 3.5, 3.4, 4.0 | 38, 41, 39 |
+| | `3e2f005` | 0.56, 0.52, 0.59 | 2.0, 1.9, 2.1 | 3.6, 4.0, 3.5 |
+| 51724 | `5ea1b92` | 0.96 | 3.2 | 13.1 |
+| | `3e2f005` | 0.94 | 2.0 | 4.6 |
+
+The tail shrank and the median hardly moved, so the target of 0.5 and none above 2 is missed. The worst queries of seed
+51724, a cycle with percentiles and two reconciliations, were not profiled.
+
 ## What did not help
 
 | Guess | Measurement |

@@ -1,7 +1,7 @@
 """Time filtered join-aggregates over one large fragment, on cutwise and on DuckDB, one core each.
 
 Both engines run the same SQL text alternately, and every pair of answers must agree.
-docs/performance-scan.md describes the method and has the results.
+docs/performance-operators.md describes the method and has the results.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Time scalar functions over one fragment, on cutwise and on DuckDB, one core each.
 
 Each statement runs on a table with few distinct values and on one with many. cutwise runs it once
-after each start, so no cached result helps. docs/performance.md has the results.
+after each start, so no cached result helps. docs/performance-operators.md has the results.
 """
 
 import argparse

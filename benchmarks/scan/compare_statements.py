@@ -1,7 +1,7 @@
 """Time the first run of each statement in statements.sql, on cutwise and on DuckDB, one core each.
 
 The node restarts before each statement, so no statement reuses another's work. Every answer must
-agree with DuckDB's. docs/performance-scan.md has the results.
+agree with DuckDB's. docs/performance-operators.md has the results.
 """
 
 import argparse

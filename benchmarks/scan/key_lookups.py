@@ -1,6 +1,6 @@
 """Time inserts, lookups and selective joins on random keys, and check every answer.
 
-docs/performance-scan.md has the results.
+docs/performance-operators.md has the results.
 """
 
 import argparse

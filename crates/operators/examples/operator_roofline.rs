@@ -2,7 +2,7 @@
 //! nanoseconds per row.
 //!
 //! Run `cargo run --release -p cutwise-operators --example operator_roofline [ROW_COUNT [CASE]]`.
-//! docs/performance-scan.md has the results.
+//! docs/performance-operators.md has the results.
 
 use std::hint::black_box;
 use std::ops::ControlFlow;

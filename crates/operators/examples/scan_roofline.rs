@@ -1,7 +1,7 @@
 //! Compares the scan kernels with their rooflines on one core, in nanoseconds per row.
 //!
 //! Run `cargo run --release -p cutwise-operators --example scan_roofline [ROW_COUNT [CASE]]`.
-//! docs/performance-scan.md explains the output.
+//! docs/performance-operators.md explains the output.
 
 use std::hint::black_box;
 use std::sync::Arc;
