@@ -77,5 +77,8 @@ pub fn create_grid() -> Fixture {
     grid.model_table("faults", None, 400_000, &[section, hour, ("minutes", 500, EVERYWHERE)]);
     grid.model_table("registry", Some(300), 1_000_000, &[meter, customer, ("model", 20, 1.0)]);
     grid.model_table("invoices", Some(400), 20_000_000, &[customer, ("amount", 100_000, 1.0)]);
+    let serial_number = ("serial_number", 1 << 32, 1.0);
+    grid.model_table("deliveries", Some(300), 1_000_000, &[serial_number]);
+    grid.model_table("recalls", Some(400), 1_000_000, &[serial_number]);
     grid
 }

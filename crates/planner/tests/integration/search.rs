@@ -216,27 +216,27 @@ fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let customer = ("customer", 1_000_000, 1.0);
     fixture.model_table("bills", Some(1), 1_000_000, &[customer, ("status", 2, 1.0)]);
     fixture.model_table("visits", Some(2), 100_000, &[customer]);
-    let [(majority_bytes, majority_moves_visits), (rare_bytes, rare_moves_visits)] =
-        [(0, 995_000.0), (1, 5_000.0)].map(|(status, row_count)| {
-            let plan = fixture.bind_query(&format!(
-                "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
-            ));
-            let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
-            fixture.measured_scans = vec![(
-                list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
-                    .remove(0),
-                size,
-            )];
-            let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
-            // An exchange of visits that no key of bills has filtered.
-            let moves_visits = planned.plan.root.contains_operator(&|operator| {
-                matches!(operator, Plan::Exchange(_))
-                    && matches!(operator.list_scans()[..], [scan] if scan.table.0 == 1)
-                    && !operator.contains_operator(&|input| matches!(input, Plan::Reference { .. }))
-            });
-            (planned.prediction.busiest_link_bytes, moves_visits)
+    let outcomes = [(0, 995_000.0), (1, 10_000.0), (1, 5_000.0)].map(|(status, row_count)| {
+        let plan = fixture.bind_query(&format!(
+            "SELECT count(*) FROM bills JOIN visits USING (customer) WHERE status = {status}"
+        ));
+        let size = ScanSize { row_count, max_row_weight: 1.0, ..ScanSize::default() };
+        fixture.measured_scans = vec![(
+            list_filtered_scans(&plan, &|table| fixture.statistics[table.0 as usize].clone())
+                .remove(0),
+            size,
+        )];
+        let planned = fixture.plan_query(&plan, PlannerOptions::default()).unwrap();
+        // An exchange of visits that no key of bills has filtered.
+        let moves_visits = planned.plan.root.contains_operator(&|operator| {
+            matches!(operator, Plan::Exchange(_))
+                && matches!(operator.list_scans()[..], [scan] if scan.table.0 == 1)
+                && !operator.contains_operator(&|input| matches!(input, Plan::Reference { .. }))
         });
-    assert_eq!((majority_moves_visits, rare_moves_visits), (true, false));
+        (planned.prediction.busiest_link_bytes, moves_visits)
+    });
+    assert_eq!(outcomes.map(|(_, moves_visits)| moves_visits), [true, false, false]);
+    let [(majority_bytes, _), _, (rare_bytes, _)] = outcomes;
     assert!(4.0 * rare_bytes < majority_bytes, "{rare_bytes} and {majority_bytes} bytes");
 }
 
