@@ -38,7 +38,10 @@ def list_partials(
             ]
             return [(amount, counts[key], sums[key]) for key, amount in selected]
         case "misestimated_join":
-            return [(amount, counts[key], sums[key]) for key, amount in rows]
+            return [
+                (amount, counts[key], sums[key] + counts[key] * amount)
+                for key, amount in rows
+            ]
         case "left_join":
             return [
                 (amount + remainder, counts[key], sums[key])

@@ -57,7 +57,7 @@ RELATIONS = {
     "misestimated_join": (
         ["readings", "tariffs"],
         (
-            "SELECT m.amount, r.amount FROM readings r JOIN tariffs m ON r.meter_id = m.meter_id "
+            "SELECT m.amount, r.amount + m.amount FROM readings r JOIN tariffs m ON r.meter_id = m.meter_id "
             "WHERE m.amount % {0} / {0} = 0 AND (m.amount + {1}) % {0} / {0} = 0"
         ),
     ),
