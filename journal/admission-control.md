@@ -107,7 +107,21 @@ An unmeasured shape counted as 2 ns a row, so all 100 queries of 0.8 s were admi
 would refuse bursts of scans that zone maps make cheap. Scans now report their progress, and the backlog extrapolates from it.
 In one run of `overload.py --rows 30000000 --new-shape`, 73 of 774 heavy queries were answered and no small one was refused.
 The small ones had a p99 of 55 ms, and the last query ended 2.9 s after the load. With 10 million rows and a compiler on the same
-cores, 34 of 100 small queries were refused; the cause was not examined.
+cores, 34 of 100 small queries were refused.
+
+## Heavy queries of 80 ms
+
+That was no effect of the compiler. With 10 million rows a heavy query takes 80 ms and a small one 30 ms, so their classes meet, and
+a refused shape is never measured again. Each row includes the changes above it.
+
+| `overload.py --new-shape` | Small queries refused, of 100 in each run |
+| --- | --- |
+| `5ea1b92`; the code before these changes | 20; 54 and 68 |
+| A rank stops counting when it is far older than the waiting query's cost (`65f947a`) | 23, 29 |
+| A shape costs at least the age of its oldest running job (`0bbd84e`) | 6, 17, 0, 0 |
+| The faster of a shape's last two jobs counts (`f6fdcad`) | 0, 5, 0, 0, 0, 3 |
+
+The small shape is new too, and its prediction ignores pruning, which probably explains the rest. With 30 million rows no run refused one.
 
 ## Open
 

@@ -93,4 +93,38 @@ In sequence they would take 12 to 18 s. Each row includes the changes above it.
 | At most three large computations start while memory is short | 76, 16 | 5, 1 |
 | Those that wait to start count as blocked, and hold half as much | 16, 11, 13 | 0, 6, 0 |
 
-The remaining failures are probably computations that all started before memory was short.
+The remaining failures were computations that all started before memory was short, and then grew together. A unit test of 40
+such computations fails on `5ea1b92`.
+
+| Option | Verdict |
+| --- | --- |
+| A token for each of three large computations (`5ea1b92`) | It is checked once, and anyone gets one while memory is plentiful |
+| One token, taken only when memory is short | Not built. A query of 10 MB would wait for one of 60 s |
+| Restart a failed stage alone | Not built. A query that can never fit would run twice, and stop all others |
+| **Each growth leaves four times the computation's size free for each larger one** | Chosen. The largest never waits for a turn, so the wait needs no timeout. The factor was calculated, and no other was tried |
+
+`benchmarks/generated/memory_limit.py --scenarios spilling`, one run each, beside other benchmarks. Each cell has the seconds, the
+peak of anonymous memory and the failures. Its queries differ from those above.
+
+| Limit, MiB | `5ea1b92` | `dde38b4` |
+| --- | --- | --- |
+| 256 | 16.5 s, 270 MiB, 0 | 11.2 s, 244 MiB, 0 |
+| 128 | 14.1 s, 168 MiB, 1 | 12.7 s, 153 MiB, 0 |
+| 64 | 11.1 s, 92 MiB, 0 | 12.7 s, 98 MiB, 0 |
+
+Of 150 such queries on 2 million rows at 128 MiB, admission refused 50, and the others were answered. A query whose state cannot spill
+and takes most of the budget can still fail beside many others, which keep their memory while they wait.
+
+## One computation took the last byte
+
+Two of the 11 large cases failed with 53200 on a node that only relayed them. It was warming its replica's cache for the previous query,
+collected an aggregate of 60 million rows, and then waited 10 s for more memory. `4a5779e` fixed the warming. `fd68ea2` keeps a
+32nd of the budget from large computations. With both, all 11 are exact (one run, 16 nodes on six cores):
+
+| Limit, MiB | Most anonymous memory of a node | Latest row of each key | Duplicate rows | Slowest |
+| --- | --- | --- | --- | --- |
+| 2,048 | 569 MiB | 0.41 s | 2.3 s | 3.3 s |
+| 512 | 273 MiB | 0.29 s | 2.2 s | 2.7 s |
+
+On a file system with 200 MiB free, a spilling join failed with 53100, and the next insert succeeded. A node that was killed with
+100 MiB in a spill file left no file and no used space.

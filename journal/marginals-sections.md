@@ -63,6 +63,16 @@ includes the changes above it.
 | Summaries saved outside queries | 0.30 | 1.4 |
 | Queries preempt builds | 0.26 | 0.98 |
 
-The slow queries come in one stretch, probably during a rebuild. The guesses that a new file or a sync caused them were not
-confirmed. The target of 0.5 s is missed: each query still reads all changed rows since the build and compiles all summaries,
-and repeats sections that the background is compiling at the same time.
+The slow queries came in one stretch. The guesses that a new file or a sync caused them were not confirmed. Longer runs showed
+growth: every added row opened its variables, so each update added two variables to the forest over the summaries.
+These runs have 68 to 100 queries. The changes of one row were not measured separately.
+
+| Seconds | Median | Maximum |
+| --- | ---: | ---: |
+| As above, for 136 s | 0.45 | 1.44 |
+| A variable opens only if another section has it; queries and the background share each summary at once; the background runs every 0.2 s (`4aa33f7`) | 0.14 | 0.54 |
+| Added rows are decoded once for each block; the hashes of the file's last rows stay in memory, so their compaction reads no section (`2311272`) | 0.12 | 0.48 |
+| The same, beside one other benchmark instead of 32 nodes | 0.10 | 0.26 |
+
+The slowest queries still come in stretches, probably beside a rebuild. The benchmark binds the node to one core after its start, so the
+node counts two cores and seldom preempts.

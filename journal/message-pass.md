@@ -98,6 +98,6 @@ too low, and are now 3 to 4 and about 2 times too low.
 
 ## The path of four tables
 
-`benchmarks/generated/path_join.py` took 6.4 s on `d0c88f3`, beside a compiler, and takes 4.4 s. Its three messages travel in
+`benchmarks/generated/path_join.py` took 6.4 s on `d0c88f3`, beside a compiler, and 4.4 s after these changes. Its three messages travel in
 sequence and dominate. The first table is also grouped into 1.6 million groups that its join does not need, at 60 ns a
-row. The planner still adds the transfer times of concurrent branches; no overlap was built.
+row. [stages.md](stages.md#overlap) continues.

@@ -82,6 +82,32 @@ With replanning and streaming each forced in 30% of the settings, 3,387 generate
 A first version sent the profiles of `EXPLAIN ANALYZE` in the query's flow, which added 100 to 450 bytes to
 the busiest link that it reported.
 
+## Overlap
+
+The grouped count of `benchmarks/generated/path_join.py` took 4.0 to 4.4 s. The guess was that its halves should run at once. That was
+wrong: the first table's message would have 1.6 million groups, so the best root is that table. Its aggregate did start early, but had
+74 MB, so it was discarded and ran again after the last message. A pipeline with an aggregate is now held up to an eighth of the memory.
+That alone took the query from 3.99 s to 3.29 and 3.52 s. Beyond an eighth the aggregate still runs twice, because a stage's output cannot spill.
+
+Two further designs were built. They ran the first runs of generated seeds 55101 and 55102, with 16 nodes on three cores,
+6 million rows, reference times under 6 s and no writes. Each cell is the geometric mean of one run, in seconds. The first row ran first, on
+newly loaded data, and the others found its indexes on disk.
+
+| Design | 55101 | 55102 | Queries that changed most |
+| --- | ---: | ---: | --- |
+| **Transfers add up, and only aggregates start early** | 0.279 | 0.297 | |
+| Work beside the critical path counts half (`0463bec`) | 0.262 | 0.283 | 2.6 to 1.6 s, but 0.66 to 3.0 s and 0.62 to 1.07 s |
+| It does not count, apart from the delay to other queries | 0.267 | 0.291 | The same three |
+| Local filters, joins and windows start early too | 0.279 | 0.299 | 1.7 to 2.6 s and 3.4 to 4.3 s |
+
+The critical path also changed none of six plans on the path of four tables. The planner already roots it in the middle where that pays,
+because concurrent CPU time counts half: a plain count takes 2.1 s. Its predicted time still adds all transfers, and is 3.8 s.
+An input that starts early loses the join's key filter, and its rows must be held. That design is one more pattern in `starts_early`.
+
+Starting a consumer on part of its input was not built. A message of 200,000 keys takes about a second on the links and 20 ms to encode and decode,
+and the scan that probes it needs all its keys. Credits for `Broadcast` and the routed exchanges were not built either: each receiver
+keeps all its rows, so they would only move encoded bytes from a link's queue to the sender.
+
 ## Starting a retry on suspicion
 
 | Option | Verdict |
