@@ -9,15 +9,25 @@ An inequality was tested on every pair of rows with an equal key. Joining 20 mil
 
 | Option | Outcome |
 | --- | --- |
-| Sort both sides and merge | Not built. It sorts the large side, which the hash join streams. |
+| Sort both sides and merge | Written as a window over a `UNION ALL`, it takes 2.0 s (one run), against 1.3 to 1.6 s for a period and 1.7 to 2.5 s for the as-of spellings. It holds or spills the large side, which the hash join streams. |
 | An interval tree for each key | Not built. Periods seldom overlap, so one binary search does the same work. |
 | A running maximum of the ends | Not built. One early open period makes every search linear. |
 | Sort each key's rows, and link each to the latest earlier row with a greater end | Chosen |
 
 Values are searched by integer codes that keep their order but may tie, and the whole condition is still tested on each
 candidate. So one implementation serves integers, floats, numerics and text. Each key remembers its last position,
-because readings arrive in time order. That hint was not measured alone, and shuffled rows take about as long, so it
-gains little.
+because readings arrive in time order.
+
+Two thirds of the time then went to the searches, each of which waited for its own cache misses. Now 64 advance in lockstep, and an
+entry's end, row and link share a cache line. CPU seconds for a period, in three alternating runs:
+
+| Search | In time order | Shuffled |
+| --- | --- | --- |
+| One at a time, with the last position as a hint (`5ea1b92`) | 2.0, 2.3, 2.4 | |
+| In lockstep, without the hint | 2.5, 2.2, 2.5 | 2.3, 2.1, 2.1 |
+| In lockstep, with the hint (`9b11e47`) | 1.6, 1.4, 1.5 | 1.8, 1.6, 1.4 |
+
+We had guessed that the hint gains little. It gains a third. Its gain on shuffled rows is not explained.
 
 ## As-of joins
 
@@ -43,6 +53,5 @@ compiler. docs/performance-operators.md has the current figures.
 
 ## Left
 
-A row costs about 100 ns, several times a probe of a unique key. A search with two bounds is exempt from the limit on a
-join's pairs, so a very wide band runs until the query's time limit. `EXISTS` by a minimum or maximum, and the estimate
-of a period's selectivity, were not timed alone.
+A row costs about 70 ns, several times a probe of a unique key. The as-of spellings add about 0.7 s for their periods.
+`EXISTS` by a maximum takes 0.18 s, against 2.0 s when a redundant second bound forces the search. The estimate of a period's selectivity was not timed alone.

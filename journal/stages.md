@@ -89,6 +89,10 @@ wrong: the first table's message would have 1.6 million groups, so the best root
 74 MB, so it was discarded and ran again after the last message. A pipeline with an aggregate is now held up to an eighth of the memory.
 That alone took the query from 3.99 s to 3.29 and 3.52 s. Beyond an eighth the aggregate still runs twice, because a stage's output cannot spill.
 
+`f6fdcad` misses the target of 3.5 s. It took 3.64, 3.57 and 3.61 s, alternating with 4.32, 4.29 and 4.16 s of `5ea1b92`, and 3.6 to 3.8 s on an
+otherwise idle machine. Operators take 0.7 s of the critical path, and the three transfers the rest. Which later change slowed those is not known. A quarter of
+each message took a detour of five to seven hops.
+
 Two further designs were built. They ran the first runs of generated seeds 55101 and 55102, with 16 nodes on three cores,
 6 million rows, reference times under 6 s and no writes. Each cell is the geometric mean of one run, in seconds. The first row ran first, on
 newly loaded data, and the others found its indexes on disk.
