@@ -4,6 +4,8 @@
 //! frame. No later node changes it unless a link is down. See journal/detours.md.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use cutwise_types::{NodeId, Result};
 use tokio::time::Instant;
@@ -17,12 +19,42 @@ use crate::source_route::{Detour, SourceRoute, list_detours};
 pub const MIN_DETOUR_BACKLOG_BYTES: usize = 4 * MAX_FRAME_PAYLOAD_BYTES;
 /// The extra hops of a detour delay its frame, and also the other frames on their links.
 const EXTRA_TIME_WEIGHT: f64 = 2.0;
+/// A search runs on the network thread, and takes up to a millisecond on a large mesh.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SEARCH_BURST: u32 = 16;
 
 /// The detours of one version of the link state, by usual next hop and destination.
 #[derive(Default)]
 pub(super) struct DetourCache {
     version: u64,
     detours: BTreeMap<(NodeId, NodeId), Vec<Detour>>,
+    /// Each search moves this one [`SEARCH_INTERVAL`] further into the future.
+    refill_time: Option<Instant>,
+}
+
+impl DetourCache {
+    /// Returns `None` if `key` is not cached and searches are at their rate limit.
+    fn get_or_search(
+        &mut self,
+        version: u64,
+        key: (NodeId, NodeId),
+        now: Instant,
+        search: impl FnOnce() -> Vec<Detour>,
+    ) -> Option<&[Detour]> {
+        if std::mem::replace(&mut self.version, version) != version {
+            self.detours.clear();
+        }
+        let entry = match self.detours.entry(key) {
+            Entry::Occupied(entry) => return Some(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let refill_time = self.refill_time.map_or(now, |time| time.max(now)) + SEARCH_INTERVAL;
+        if refill_time > now + MAX_SEARCH_BURST * SEARCH_INTERVAL {
+            return None;
+        }
+        self.refill_time = Some(refill_time);
+        Some(entry.insert(search()))
+    }
 }
 
 impl Router {
@@ -39,7 +71,7 @@ impl Router {
         frames.into_iter().try_for_each(|mut frame| {
             let mut next_hop = usual_hop;
             if let Some((hop, detour)) =
-                self.choose_detour(frame.class, usual_hop, route.destination)
+                self.choose_detour(frame.class, usual_hop, route.destination, now)
             {
                 (next_hop, frame.route) = (hop, Some(RouteHeader { detour, ..route }));
             }
@@ -52,6 +84,7 @@ impl Router {
         &mut self,
         class: Class,
         route: RouteHeader,
+        now: Instant,
     ) -> Option<(NodeId, SourceRoute)> {
         let neighbours = self.get_topology().get_neighbours(self.node);
         if let Some((hop, rest)) = route.detour.split_first_hop(neighbours)
@@ -60,7 +93,7 @@ impl Router {
             return Some((hop, rest));
         }
         let usual_hop = self.choose_next_hop(route.destination, class, false).ok()?;
-        let detour = self.choose_detour(class, usual_hop, route.destination);
+        let detour = self.choose_detour(class, usual_hop, route.destination, now);
         Some(detour.unwrap_or((usual_hop, SourceRoute::default())))
     }
 
@@ -70,6 +103,7 @@ impl Router {
         class: Class,
         usual_hop: NodeId,
         destination: NodeId,
+        now: Instant,
     ) -> Option<(NodeId, SourceRoute)> {
         let Class::Query { flow } = class else { return None };
         let usual_link = &self.links[&usual_hop];
@@ -79,11 +113,9 @@ impl Router {
         }
         let state = self.database.get_state();
         let state = state.get_bypass().map_or(state, |bypass| bypass);
-        if self.detour_cache.version != state.get_version() {
-            self.detour_cache = DetourCache { version: state.get_version(), ..Default::default() };
-        }
-        let detours = (self.detour_cache.detours.entry((usual_hop, destination)))
-            .or_insert_with(|| list_detours(state, [self.node, usual_hop, destination]));
+        let search = || list_detours(state, [self.node, usual_hop, destination]);
+        let key = (usual_hop, destination);
+        let detours = self.detour_cache.get_or_search(state.get_version(), key, now, search)?;
         let mut best = (backlog_bytes as f64 / usual_link.parameters.bytes_per_second, None);
         for detour in detours {
             let Some(link) = self.links.get(&detour.first_hop).filter(|link| link.is_up()) else {
@@ -97,5 +129,23 @@ impl Router {
             }
         }
         best.1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_are_rate_limited_across_destinations_and_versions() {
+        let (mut cache, start) = (DetourCache::default(), Instant::now());
+        let mut count_destinations = |version, now| {
+            let keys = (0..640).map(|index| (NodeId(0), NodeId(index)));
+            keys.filter(|&key| cache.get_or_search(version, key, now, Vec::new).is_some()).count()
+        };
+        assert_eq!(count_destinations(1, start), 16);
+        assert_eq!(count_destinations(1, start + SEARCH_INTERVAL), 17);
+        assert_eq!(count_destinations(2, start + SEARCH_INTERVAL), 0);
+        assert_eq!(count_destinations(2, start + 1000 * SEARCH_INTERVAL), 16);
     }
 }

@@ -201,7 +201,7 @@ impl Router {
 
     fn forward_frame(&mut self, route: RouteHeader, mut frame: Frame, now: Instant) {
         let (class, part) = (frame.class, frame.part);
-        let next_hop = self.continue_route(class, route);
+        let next_hop = self.continue_route(class, route, now);
         let Some(((next_hop, detour), hop_limit)) = next_hop.zip(route.hop_limit.checked_sub(1))
         else {
             return self.report_dropped_frame(route.source, class, part);
