@@ -59,6 +59,8 @@ remove it, but would copy rows to every node that nobody has asked for.
 
 ## One round trip while keys are added
 
+[new-keys.md](new-keys.md) builds and measures the designs that are only calculated here.
+
 | Option | Hops on 640 nodes, by calculation | Assessment |
 | --- | --- | --- |
 | Broadcast the pending keys, collect replies, send corrections | About 60 | The old protocol, and still the fallback. |
