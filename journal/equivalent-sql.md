@@ -172,3 +172,27 @@ rows as they arrive, so two copies can differ.
 
 The first version of the second fix shared a join, whose columns decorrelation then moved. That gave two wrong answers and an
 internal error in 73,000 generated queries, which we had run only after the change was on the main branch.
+
+## Forms that are still slow
+
+The last changes had these gains. Each is one run before and one after, on different builds.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A running total over peer groups | 5.59 s | 0.12 s |
+| A join on `x = a OR y = b` | 1.87 s | 0.15 s |
+| A group over a union of aggregates (seed 9413, query 49) | 2.37 s | 0.35 s |
+| A percentile over a join (seed 7002, query 24) | 3.1 s | 0.32 s |
+
+On `69cbe03`, five forms of `benchmarks/generated/analyst_forms.py --seed 93021` remain above 1.5 times their fastest form plus 0.2 s.
+
+| Form | Its time | Fastest form |
+| --- | --- | --- |
+| `NOT IN` of a row | 0.88 s | 0.27 s |
+| A distinct count over a `MATERIALIZED` query | 1.28 s | 0.31 s |
+| `FULL JOIN` below an aggregate | 0.76 s | 0.07 s |
+| Two `LEFT JOIN`s tested with `OR` | 1.02 s | 0.08 s |
+| `cume_dist` | 0.55 s | 0.09 s |
+
+On earlier builds, two generated queries timed out in every form: a band join of a table with itself (seed 71003, query 7), and a full
+join (seed 71017, query 48). We changed nothing for them.
