@@ -23,7 +23,9 @@ pub fn compute_tolerated_seconds(plan_cost: Cost) -> f64 {
 }
 
 /// Keeps three significant bits, so that the plans of similar queries compress each other.
+/// A `limit` of NaN gives the largest limit.
 fn round_limit(limit: f64) -> u64 {
+    let limit = if limit.is_nan() { f64::INFINITY } else { limit };
     let limit = limit.clamp(8.0, 1e18) as u64;
     limit.next_multiple_of(1 << (limit.ilog2() - 2))
 }
@@ -146,4 +148,14 @@ pub fn check_time_budget(planner: &Planner, routed: &RoutedPlan) -> Result<()> {
         cut.format_description(planner.context.topology),
     );
     Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undefined_limit_is_the_largest() {
+        assert_eq!(round_limit(f64::NAN), round_limit(f64::MAX));
+    }
 }
