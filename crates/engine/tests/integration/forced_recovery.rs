@@ -263,6 +263,20 @@ async fn empty_leaf_waits_for_the_witnesses_behind_a_neighbour_that_is_replaced_
 }
 
 #[tokio::test(start_paused = true)]
+async fn either_witness_alone_detects_that_a_leaf_and_its_neighbour_are_empty() {
+    let topology = build_grid(&[]);
+    for &witness in topology.get_neighbours(LEAF_NEIGHBOUR).iter().filter(|&&node| node != LEAF) {
+        let cluster = start_grid().await;
+        for node in [witness, LEAF, LEAF_NEIGHBOUR] {
+            cluster.crash_node(node);
+        }
+        replace_node(&cluster, LEAF_NEIGHBOUR).await;
+        replace_node(&cluster, LEAF).await;
+        check_script(&cluster, &format!("9: {INSERT} => 57P03 lost acknowledged writes")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn loss_of_the_only_complete_copy_needs_force() {
     let cluster = start_grid().await;
     let insert = "INSERT INTO events SELECT i::bigint * i % 1000000007 \

@@ -29,23 +29,35 @@ const EMPTY_LOG_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WITNESSES_PER_CANDIDATE: usize = 2;
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The first reachable witness receives each new position. Every other receives one, so that any of
+/// them can tell a home that has lost all its copies from a new home.
 pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
-    let mut last_report = None;
+    let mut reported_positions: BTreeMap<NodeId, Position> = BTreeMap::new();
     loop {
         sleep(REPORT_INTERVAL).await;
-        let find_new_report = |state: &CopyState| {
+        let find_new_reports = |state: &CopyState| {
             let position = state.fragment.position;
-            let witness = list_witnesses(context, copy.home, &state.fragment.candidates)
-                .iter()
-                .find(|&node| context.is_reachable(node))?;
+            let needs_report = |&(index, node): &(usize, NodeId)| {
+                reported_positions
+                    .get(&node)
+                    .is_none_or(|&reported| index == 0 && reported != position)
+            };
+            let witnesses = list_witnesses(context, copy.home, &state.fragment.candidates);
+            let reachable = witnesses.iter().filter(|&node| context.is_reachable(node));
+            let receivers: Vec<_> =
+                reachable.enumerate().filter(needs_report).map(|(_, node)| node).collect();
             let is_durable =
                 state.is_reconciled() && position.sequence <= state.log.synced_sequence;
-            Some((witness, position)).filter(|&report| is_durable && Some(report) != last_report)
+            (is_durable && !receivers.is_empty()).then_some((receivers, position))
         };
-        let (witness, position) = copy.wait_until(|state| find_new_report(state).into()).await;
-        let request = Request::RecordWatermark(position);
-        let reply = context.call_peer(witness, copy.home, request, Class::Write, CALL_TIMEOUT);
-        last_report = reply.await.ok().map(|()| (witness, position));
+        let (receivers, position) = copy.wait_until(|state| find_new_reports(state).into()).await;
+        let send_report = |witness| async move {
+            let request = Request::RecordWatermark(position);
+            let reply = context.call_peer(witness, copy.home, request, Class::Write, CALL_TIMEOUT);
+            reply.await.ok().map(|()| (witness, position))
+        };
+        let reports: Vec<_> = receivers.into_iter().map(send_report).collect();
+        reported_positions.extend(join_all(reports).await.into_iter().flatten());
     }
 }
 
