@@ -41,6 +41,23 @@ only its own queues, so a gather to one node still takes about twice the time of
 Messages along a tree take no detour, except on the last link of a `Reduce`. Elsewhere the receiver would only queue them
 for its own busy links. That was reasoned, not measured.
 
+## The cost of the search
+
+Wrong guess: that caching detours makes their search negligible. The simulations above had a paused clock, which hides CPU time.
+On 640 real nodes, a large `ToNode` gave a hub a backlog toward hundreds of destinations. Each took one shortest-path search for each
+of its links, on the network thread, and each change of link state emptied the cache. The hub missed heartbeats, which changed the link state again.
+In a profile of hubs, the search and its heap were 21% of the samples. We first blamed similar stalls on index builds and shared cores.
+
+A node now searches for 16 destinations at once and then for 20 a second. Other frames take the usual link.
+
+| Seeds 897366, 123610 and 239633 on ten machines, one run each | Without the limit (`46d2708`) | With it (`65c9943`) |
+| --- | --- | --- |
+| Links that failed for silence | 48, 129, 133 | 0, 0, 4 |
+| First runs: median latency over reference time | 1.61, 1.69, 1.75 | 1.58, 1.52, 1.51 |
+| Timeouts of first and later runs | 2, 2, 3 | 2, 2, 1 |
+
+The table of traffic patterns above was not measured again with the limit.
+
 ## Smaller pieces
 
 Seed 805377 on 640 nodes and ten 8-core machines, without writes; 40 queries with a reference time under 0.5 s, one run each:

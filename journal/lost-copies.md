@@ -24,3 +24,16 @@ Blocks were checked on their first read only. The fault test changed one byte of
 joins returned wrong sums without an error. A media error has the same effect once the page is evicted.
 Every read now checks the block, and a failure turns the segment's rows into missing rows, which the
 existing fetcher repairs. An hourly check covers the replicas that no query reads.
+
+## One report to every witness
+
+Only the first reachable witness received reports. In simulation seed 83009519, a leaf and its only candidate both returned empty while
+that witness was off. The leaf could not tell this from a new cluster, and queries lacked its rows without a warning.
+
+| Option | Assessment |
+| --- | --- |
+| An empty home waits for all witnesses | Not built. One node that is not yet installed would block the first start of its whole neighbourhood. |
+| Every report goes to all witnesses | Not built. It multiplies the synchronized writes every 4 s. |
+| **Each witness receives one report after a start** | Chosen. Any position proves that the fragment has existed. |
+
+The loss still goes undetected if every witness is unreachable when the home starts.
