@@ -84,6 +84,23 @@ for 20 s without background work and the newer for 40 s.
   times the reference time or more. On seed 9313 and an intermediate commit, the bytes of `ToHolders` were overestimated
   up to 200 times, and the slow plans gathered 20,000 to 80,000 rows on one node instead. We suspect that the first causes the second.
 
+## Fresh seeds on `65c9943`
+
+Each cell is `d0c88f3`, then `65c9943`, on the same ten machines. These are single runs, not alternated.
+
+| First runs | Seed 897366 | 123610 |
+| --- | --- | --- |
+| p50 where the reference time is under 1 s | 0.56, 0.50 s | 1.10, 0.55 s |
+| p90 of the same | 4.90, 1.51 s | 6.88, 1.98 s |
+| Median over the reference time | 1.80, 1.58 | 3.74, 1.52 |
+| Above 3x the reference time, of 50 | 19, 5 | 29, 9 |
+| Refused or timed out | 3, 1 | 7, 1 |
+| Most attempts | 7, 2 | 3, 2 |
+| Background work | 36, 63 s | 9, 20 s |
+
+The planner predicts both remaining timeouts, at 16 and 13 s, so a strategy is missing. In query 3 of seed 123610, an anti join with a band, it moves
+4.7 million preserved rows to their keys' main holders. The reference moves 374,000 rows of the other side to every holder.
+
 ## Mistakes in the measurement
 
 - The `rounds` scenario first ran `EXPLAIN ANALYZE` right after the same query. The repeat found its
