@@ -75,7 +75,7 @@ for 20 s without background work and the newer for 40 s.
 | Writes at peak: p99 | 263 ms | 382 ms |
 | Ten times the peak on 64 nodes of one machine: refused, p50 | 0, 0.37 s | 41, 0.77 s |
 
-- **The last two rows are regressions, and their cause is not known.** Both set-ups are short of CPU time.
+- **The last two rows are regressions.** Both set-ups are short of CPU time; [peak-latency.md](peak-latency.md) has the causes.
 - **The wrong answer** came from a union below an anti join, grouped by a nullable key. Only the `UNION ALL` form of
   the query had it, and a six-node reproduction needed 120,000 rows before the planner chose the faulty strategy.
 - **A cold lookup was overpriced twice.** `load_per_meter_model` took 12 s on two intermediate commits, by a shuffle of the

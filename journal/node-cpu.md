@@ -74,3 +74,31 @@ subtree: a quarter of all nodes on average on a line. Nodes now trim their heap 
 
 The line's 28 s for a first query is latency. At 128 nodes, one round trip (`faults_per_cause`) takes 1.5 s, and the
 first marginal or path query 5.0 s, before and after these changes. Five times the hops give 25 s.
+
+## The rise since `faf4dea`
+
+Clusters of 24 nodes ran at once on one machine, one for each build, so that they met the same noise. The cells have the CPU seconds of all
+nodes in 15 s, as means of three runs.
+
+| Build | Idle | Queries | Writes | Both |
+| --- | --- | --- | --- | --- |
+| `faf4dea` | 0.66 | 10.89 | 2.84 | 14.14 |
+| `d0c88f3` | 0.98 | 11.94 | 3.33 | 15.84 |
+| `5ea1b92` | 1.04 | 12.34 | 3.87 | 17.77 |
+| `59bd03d` with link-time optimization | 0.90 | 10.97 | 3.57 | 15.72 |
+
+The rise to `d0c88f3` is 12% here and has no single cause: 0.32 s is idle work, 0.73 s queries, 0.17 s writes, and 0.48 s appears only
+when queries meet writes. Of the further 1.93 s to `5ea1b92`, 1.05 s are of that last kind, which is the search for pending keys. With registered
+keys, one later run had 14.98 s for both, beside 14.23 s for `d0c88f3` and 15.99 s for `5ea1b92`.
+
+Link-time optimization saves about a tenth, but a build takes 14.5 minutes instead of 6.4. Only the profile `dist` has it.
+
+No other allocator was worth its memory:
+
+| Allocator | CPU time, relative | Memory, MiB |
+| --- | --- | --- |
+| glibc (kept) | 1.000 | 447 |
+| glibc with a larger thread cache | 0.992 | 973 |
+| jemalloc | 0.997 | 826 |
+| mimalloc | 1.000 | 1,239 |
+| tcmalloc | 0.969 | 1,236 |

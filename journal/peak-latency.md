@@ -5,7 +5,7 @@
 On 640 nodes, the peak had a p99 of 1.45 s against a target of 0.75 s, and its writes 382 ms against 263 ms on `d0c88f3`. One
 first run took 4 s.
 
-Unless noted, the figures are single runs on ten 8-core machines with 64 nodes each, with links of 2 Mbit/s and 5 ms and at least
+Unless noted, the figures are single runs on ten 8-core machines with eight nodes bound to each core, with links of 2 Mbit/s and 5 ms and at least
 2 million readings a node. Every answer was checked. Runs of one build differ by up to a quarter.
 
 ## Writes
@@ -21,8 +21,41 @@ A write waits for a fence, which lasts a round trip over all nodes. The machines
 | The same with a time slice of 0.3 ms | 310 ms | 0.31 s |
 | That slice and a nice value of -10 (chosen) | 247 ms | 0.31 s |
 
-The first guess, that sizing passes caused the regression, was wrong. Lowering the priority of computations would need no privilege,
+Sizing passes, the first guess, do not explain the regression alone. Lowering the priority of computations would need no privilege,
 but other processes could then starve them; it was not built.
+
+## Overload
+
+Ten times the peak rate saturates the eight cores of 64 nodes already on `d0c88f3`, so any added CPU time becomes refusals. Two
+additions mattered: the search for pending keys ([node-cpu.md](node-cpu.md#the-rise-since-faf4dea)), and a feedback loop. A
+search of over 7.5 ms started a sizing pass. Under load nearly every search took that long, and admission counted the second job too. The
+delay now grows with the node's running ranks.
+
+The priority of the network thread made it worse, because 64 such threads preempt each other and starve the computations. These are means over
+ten machines, each of which ran all rows in a rotated order. Their speeds differ by a factor of two.
+
+| Build, before the fix of the sizing pass | Refused of 1,000 | Range |
+| --- | --- | --- |
+| `d0c88f3` | 6 | 0 to 31 |
+| Default scheduling | 36 | 0 to 103 |
+| A nice value lower by 4 | 43 | 0 to 96 |
+| Lower by 10 | 51 | 0 to 120 |
+| That and the time slice of 0.3 ms | 121 | 10 to 228 |
+
+With the last row's scheduling, the fix of the sizing pass took the mean of seven machines from 145 to 48. A node now raises the
+priority only if it has one core.
+
+## The slowest scan
+
+`daily_load_per_substation` took 400 ms on the largest fragment. The planner priced a grouping by meter and day as if every meter
+had all days, and the join's loop over repeated keys took 38% of the samples although few keys repeated. With both fixed, that fragment takes 207 ms
+at first and 33 to 76 ms later, and the median on four nodes went from 0.40 to 0.12 s. The two changes were not timed apart.
+
+## Placement on machines
+
+A packet between two machines takes about 1 ms more than the emulated 5 ms. `machines.py` now partitions the mesh by Kernighan-Lin,
+which leaves 327 of 1,100 links between 80 machines instead of 958, and 156 between ten instead of 432. On ten, the p50 at peak went
+from 0.30 to 0.28 s. That is a more faithful emulation, not a faster engine.
 
 ## Lookups
 
