@@ -9,6 +9,28 @@ SEED=4173 KIND=mesh taskset -c 0-7 benchmarks/reference.sh 640 50000 \
     --scenario shapes,steady,burst,peak --duration 24 --timeout 30
 ```
 
+## Against `faf4dea`, `d0c88f3` and `bf636da`
+
+Each of ten idle 8-core machines ran the command once on each commit, with seed 48311, in a rotated order in which `bf636da` was never
+first. The cells have the median and range. No answer was wrong. One baseline run reported no peak.
+
+| Figure | Baseline | `faf4dea` | `d0c88f3` | `bf636da` |
+| --- | --- | --- | --- | --- |
+| First runs, median, s | 0.37 (0.30-0.43) | 0.31 (0.27-0.37) | 0.38 (0.33-0.40) | 0.35 (0.28-0.36) |
+| First runs, maximum, s | 3.26 (3.22-3.31) | 1.44 (1.37-1.51) | 1.58 (1.40-1.89) | 0.75 (0.65-0.94) |
+| Steady, median of 12, s | 0.52 (0.49-0.65) | 0.41 (0.34-0.50) | 0.51 (0.36-0.60) | 0.46 (0.40-0.61) |
+| Steady writes, p99, s | 0.33 (0.27-0.47) | 0.26 (0.21-0.31) | 0.30 (0.23-0.35) | **0.45** (0.31-0.61) |
+| Burst of 30, maximum, s | 22.4 (15.6-miss) | 4.5 (3.5-5.5) | 6.2 (4.6-7.1) | **10.8** (4.6-13.1) |
+| Peak, median, s | miss | 3.4 (1.7-4.8) | 7.1 (3.4-19.9) | **19.4** (4.1-miss) |
+| Peak, misses of 120 | 112 (106-118) | 0 | 0 (0-35) | **35** (0-78) |
+| CPU time of all nodes, s | 1,390 | 490 | 717 | **903** (516-1,003) |
+| Memory at the end, MiB | 15,700 | 4,343 | 5,339 | 5,300 |
+
+The slowest first run has halved, but with 80 nodes a core `bf636da` is slower than `faf4dea` in every other row, and the bold ones
+are regressions against `d0c88f3` too. Their cause was not isolated. In a profile after the burst, the network threads had 76% of the samples,
+and no function had over about 4%; the allocator had 12%. The burst's writes wait 5.6 s, which is about a fence's lease. We suspect that leases
+expire and queries run twice. [With a core for each node](peak-latency.md#with-a-core-for-each-node), the burst takes 1.3 s.
+
 ## Against `d95fa2e`
 
 The same command with seed 6029 and without the peak, on an otherwise idle machine. The commits

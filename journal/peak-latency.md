@@ -43,12 +43,13 @@ ten machines, each of which ran all rows in a rotated order. Their speeds differ
 | That and the time slice of 0.3 ms | 121 | 10 to 228 |
 
 With the last row's scheduling, the fix of the sizing pass took the mean of seven machines from 145 to 48. A node now raises the
-priority only if it has one core.
+priority only if it has one core. Then `bf636da` refused nothing on nine of the ten machines and 42 on one; alternating with it, `d0c88f3` refused
+nothing on eight, and 3 and 9. The median p50 is 0.35 s against 0.31 s. Writes remain slower there: their p99 is 0.48 s against 0.34 s.
 
 ## The slowest scan
 
-`daily_load_per_substation` took 400 ms on the largest fragment. The planner priced a grouping by meter and day as if every meter
-had all days, and the join's loop over repeated keys took 38% of the samples although few keys repeated. With both fixed, that fragment takes 207 ms
+`daily_load_per_substation` took 400 ms on the largest fragment. The planner priced sums by meter and day as one large hash
+table, and so joined every reading. The join's loop over repeated keys took 38% of the samples although few keys repeated. With both fixed, that fragment takes 207 ms
 at first and 33 to 76 ms later, and the median on four nodes went from 0.40 to 0.12 s. The two changes were not timed apart.
 
 ## Placement on machines
