@@ -72,3 +72,19 @@ table's values come back by position while keys are still leaving.
   the join in both directions. It is now an ordinary transfer, and the cache is a bonus that the planner ignores.
 - `byte-dominated-queries.md` rejected reads from a replica, because they wait 0.5 s after a write. A lookup need not wait: the home
   pins, and the replica only compares the digest of its rows with the home's.
+
+## With a core for each node
+
+[docs/performance.md](../docs/performance.md#the-reference-mix) has the run of `46d2708` on 80 machines. Its gain over `167cbc1` mixes
+code and hardware: with eight nodes a core, the last build before it had a peak p50 of 0.30 s, a p99 of 1.21 s and a write p99 of 209 ms.
+
+Two targets are missed on 640 nodes:
+
+- **The first `load_per_meter_model`, 1.61 s.** Every node fetches its slice of the meter registry from the home or a replica. More sources were not built.
+- **A crash of the most central node, 2.16 s for one of 360 queries.** On 1,000 nodes, the slowest query lost 1.0 s until its attempt failed. Its second
+  attempt took 1.4 s, beside the other repeated queries. That node should be the leader, whose directory is then missing; this was not isolated.
+
+With eight nodes a core, the same four crashes delayed queries by up to 11.4 s in one run and 3.7 s in its repetition. The first began with
+eight large scans within 1.4 s, while two machines lost 10 to 23% of their time to the host.
+
+Not timed by themselves: the TCP retransmission timeout of 50 ms, the sections of a model on its first replica, and fewer allocations in the mailbox.
