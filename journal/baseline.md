@@ -27,9 +27,9 @@ first. The cells have the median and range. No answer was wrong. One baseline ru
 | Memory at the end, MiB | 15,700 | 4,343 | 5,339 | 5,300 |
 
 The slowest first run has halved, but with 80 nodes a core `bf636da` is slower than `faf4dea` in every other row, and the bold ones
-are regressions against `d0c88f3` too. Their cause was not isolated. In a profile after the burst, the network threads had 76% of the samples,
-and no function had over about 4%; the allocator had 12%. The burst's writes wait 5.6 s, which is about a fence's lease. We suspect that leases
-expire and queries run twice. [With a core for each node](peak-latency.md#with-a-core-for-each-node), the burst takes 1.3 s.
+are regressions against `d0c88f3` too. The added CPU time was not traced to a change. In a profile after the burst, the network threads had 76% of the samples,
+and no function had over about 4%; the allocator had 12%. A threshold amplifies it: once the pins take over 5.3 s, the fences' lease expires and the query
+runs again. With `46d2708` on six cores, the burst had 21 such failures. [With a core for each node](peak-latency.md#with-a-core-for-each-node), the burst takes 1.3 s.
 
 ## Against `d95fa2e`
 
