@@ -36,7 +36,7 @@ use crate::narrowing::narrow_inputs;
 pub use crate::output::column_names::ColumnNames;
 use crate::output::explain::{explain_plan, list_decompositions};
 use crate::output::limits::{check_time_budget, choose_max_join_time, compute_tolerated_seconds};
-use crate::output::routing::route_plan;
+use crate::output::routing::{check_reachability, route_plan};
 use crate::planner::Planner;
 use crate::sharing::bind_shared_values;
 
@@ -71,6 +71,7 @@ fn plan_with_options(
 ) -> Result<PlannedQuery> {
     let mut planner = Planner::new(plan, context, options);
     let homes = plan.list_scans().iter().fold(NodeSet::new(), |all, scan| all.union(&scan.homes));
+    check_reachability(&planner, &homes)?;
     let root = planner.search_plans(&narrow_inputs(plan.clone()), &homes)?;
     let exchange_estimates = list_exchange_estimates(&root);
     let root = bind_shared_values(&root);

@@ -61,6 +61,13 @@ fn create_unreachable_error() -> Error {
     Error::new(SqlState::UNAVAILABLE, "a node that the query reads is unreachable")
 }
 
+/// Fails unless the coordinator reaches all `homes`. Otherwise costs would be infinite.
+pub fn check_reachability(planner: &Planner, homes: &NodeSet) -> Result<()> {
+    let context = planner.context;
+    let is_reachable = |home| context.graph.get_hop_count(context.coordinator, home).is_some();
+    homes.iter().all(is_reachable).then_some(()).ok_or_else(create_unreachable_error)
+}
+
 /// `root` must be on the coordinator.
 pub fn route_plan(planner: &Planner, root: &Candidate, homes: &NodeSet) -> Result<RoutedPlan> {
     let control_route = Route { trees: Vec::new() };

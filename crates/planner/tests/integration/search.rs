@@ -211,6 +211,23 @@ fn failover_does_not_make_filling_slices_look_free() {
 }
 
 #[test]
+fn home_that_became_unreachable_before_planning_is_an_error() {
+    let mut fixture = Fixture::new(TopologyKind::Ring, 6, 1);
+    for table in ["bills", "visits"] {
+        fixture.model_table(table, None, 60_000, &[("customer", 60_000, 1.0), ("status", 4, 6.0)]);
+    }
+    let plan = fixture.bind_query(
+        "SELECT b.status, count(*) FROM bills b JOIN visits USING (customer) GROUP BY 1",
+    );
+    for home in fixture.topology.list_nodes().iter().filter(|&node| node != fixture.coordinator) {
+        let outages = Outages { dead_nodes: [home].into_iter().collect(), ..Outages::default() };
+        fixture.graph = Graph::with_outages(&fixture.topology, &outages);
+        let result = fixture.plan_query(&plan, PlannerOptions::default());
+        assert_eq!(result.err().map(|error| error.state), Some(SqlState::UNAVAILABLE));
+    }
+}
+
+#[test]
 fn rare_value_moves_its_side_of_a_join_and_the_majority_value_does_not() {
     let mut fixture = Fixture::new(TopologyKind::Line, 3, 1);
     let customer = ("customer", 1_000_000, 1.0);
