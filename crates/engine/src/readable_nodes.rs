@@ -127,11 +127,11 @@ impl NodeSelection {
         Err(Error::new(SqlState::UNAVAILABLE, message))
     }
 
-    /// Returns the notice that names the unreadable nodes that the statement left out.
+    /// Returns the notice that names every unreadable node that the statement left out.
     pub fn describe_omitted_nodes(&self, topology: &Topology) -> Option<String> {
         let state = self.link_state.get()?;
         let omitted_homes = self.pruned_homes.lock().difference(&self.list_selectable_nodes(state));
-        let names = format_node_names(topology, &omitted_homes);
-        (!omitted_homes.is_empty()).then(|| format!("left out the unreadable nodes {names}"))
+        let names = Vec::from_iter(omitted_homes.iter().map(|home| topology.get_name(home)));
+        (!names.is_empty()).then(|| format!("left out the unreadable nodes {}", names.join(", ")))
     }
 }

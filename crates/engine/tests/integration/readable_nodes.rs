@@ -162,3 +162,18 @@ async fn isolated_node_with_a_write_in_doubt_refuses_only_the_written_table() {
     sleep(Duration::from_secs(5)).await;
     check_script(&cluster, "3: SELECT count(*) FROM live_readings => [12]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn notice_names_more_nodes_than_an_error_does() {
+    let pairs = Vec::from_iter((1..53).map(|index| (index / 2, index)));
+    let topology = Topology::from_pairs(53, &pairs).unwrap();
+    let cluster = TestCluster::start(topology, SCHEMA, 1).await.unwrap();
+    cluster.network.isolate_node(NodeId(0));
+    sleep(Duration::from_secs(3)).await;
+    let mut session = cluster.open_session(NodeId(0));
+    let query = "SELECT count(*) FROM readings
+        WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE is_readable)";
+    assert_eq!(run_statement(&mut session, query).await, "[0]");
+    let names = Vec::from_iter((1..53).map(|index| format!("s{index:03}"))).join(", ");
+    assert_eq!(session.take_notices(), [format!("left out the unreadable nodes {names}")]);
+}
