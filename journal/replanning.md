@@ -55,6 +55,9 @@ did not need it does not wait for it: the medians with and without it differ by 
 | A pattern keeps a third of the rows instead of a tenth | One query went from 0.87 to 1.84 s. |
 | Every prefix has a minimum length | Gains of 10 times, but losses of 1.8 |
 
+The estimate of bands fails on correlated dates. Query `q9.0` of the fresh seed 922017, on 16 nodes, keeps 399,804 rows where 1,912 are estimated.
+The measured sizes do not correct that join, so it takes up to 7 attempts. This is not fixed.
+
 ## Refusals
 
 With a `cutwise.max_query_time` of 500 ms, aed1b66 refused 27 of the 759 queries. Without that limit, the fastest of them took 0.67 s, so
