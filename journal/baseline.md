@@ -31,6 +31,14 @@ are regressions against `d0c88f3` too. The added CPU time was not traced to a ch
 and no function had over about 4%; the allocator had 12%. A threshold amplifies it: once the pins take over 5.3 s, the fences' lease expires and the query
 runs again. With `46d2708` on six cores, the burst had 21 such failures. [With a core for each node](peak-latency.md#with-a-core-for-each-node), the burst takes 1.3 s.
 
+Two faster machines then ran `d0c88f3` and `65c9943` once each, without the peak. No lease expired, but that may be due to the machines.
+
+| Figure | `d0c88f3` | `65c9943` |
+| --- | --- | --- |
+| Burst of 30, maximum, s | 4.8, 4.0 | 5.3, 4.0 |
+| CPU time of all nodes, s | 351, 302 | 346, 277 |
+| Steady writes, p99, ms | 262, 238 | **381, 379** |
+
 ## Against `d95fa2e`
 
 The same command with seed 6029 and without the peak, on an otherwise idle machine. The commits

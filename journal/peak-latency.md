@@ -21,7 +21,8 @@ A write waits for a fence, which lasts a round trip over all nodes. The machines
 | The same with a time slice of 0.3 ms | 310 ms | 0.31 s |
 | That slice and a nice value of -10 (chosen) | 247 ms | 0.31 s |
 
-Sizing passes, the first guess, do not explain the regression alone. Lowering the priority of computations would need no privilege,
+The priority compensates for the regression, but the change that caused it was not found; sizing passes were a wrong guess. It
+[remains](baseline.md) where nodes share cores without being bound to one. Lowering the priority of computations would need no privilege,
 but other processes could then starve them; it was not built.
 
 ## Overload
@@ -42,7 +43,7 @@ ten machines, each of which ran all rows in a rotated order. Their speeds differ
 | Lower by 10 | 51 | 0 to 120 |
 | That and the time slice of 0.3 ms | 121 | 10 to 228 |
 
-With the last row's scheduling, the fix of the sizing pass took the mean of seven machines from 145 to 48. A node now raises the
+With the last row's scheduling, a later build with the fix of the sizing pass took the mean of seven machines from 145 to 48. A node now raises the
 priority only if it has one core. Then `bf636da` refused nothing on nine of the ten machines and 42 on one; alternating with it, `d0c88f3` refused
 nothing on eight, and 3 and 9. The median p50 is 0.35 s against 0.31 s. Writes remain slower there: their p99 is 0.48 s against 0.34 s.
 
