@@ -306,3 +306,82 @@ In seed 1 the partition leaves s023 alone for 15 s, and exactly four such querie
 when the links fail, that write is in doubt, no node is readable, and the queries wait and are refused. The repetition shows that wait on s022, and an engine
 test shows the refusal. This is the likely cause, not a proven one. An empty answer would pass the check, but would mislead more than the refusal,
 so both the refusal and the check stay.
+
+## New keys, replica lookups, streamed copies and link changes
+
+The load had only inner joins and aggregates, no retention and no topology change. Its keys came from a range of 2,500 for each node, and
+its random faults hit the leader as rarely as any other node.
+
+| Option | Assessment |
+| --- | --- |
+| Add the new statements to `churn` | Its figures could no longer be compared with earlier commits. Not built |
+| Lower `--memory-limit-mib` to 64, so that ordinary queries spill | Tried. The initial load of two million rows was refused, and the run would not have used the defaults |
+| A scenario `analytics`, with twelve episodes drawn from the protocols | Chosen. Its oracle is tested against SQLite |
+
+The scenario had these faults of its own:
+
+- **The spilling query did not spill.** Keys of 64 kB exceed the memory limit of one batch, so it was refused, and `coverage` failed in
+  two runs. It now has 32 times as many keys of 2 kB.
+- **The misestimated join was not replaced.** Its broadcast of 15 kB stayed within the tolerated delay. It now carries a random column, and
+  the checker prints why attempts ended.
+
+With `--overlapping-faults` on a saturated machine, no spilling query fitted between two faults in one of three runs, which failed `coverage`
+(commit d1e7e1b, seed 7). That is the documented limit of restarting a query. `Shuffle` and `ToNode` appeared in only a few of the inspected plans. Nothing records whether a frame
+took a detour, a replica served a lookup or a link measured its path again; the load only creates the conditions for those.
+
+### What it found
+
+All five scenarios ran once on 64 machines on commit 46d2708, and so did 11,000 simulation seeds from 83,000,000 on one.
+[Testing](../docs/testing.md#fault-tests) has the figures. No run on real processes had a wrong answer or a lost write.
+
+| Found by | Evidence | Cause | State |
+| --- | --- | --- | --- |
+| Simulation, seed 83009519 | Answers lacked acknowledged writes, without a warning | A leaf and its only candidate both got empty disks, while the one witness that had received reports was off. That is beyond promise 1 | Every witness now gets one report. The loss stays undetected if all of them are off, which the schedule can still draw |
+| Simulation, 3 of 1,000 seeds of `new-keys` | The planner panicked | A home became unreachable between the choice of hosts and planning. Its infinite latency made a limit NaN | Fixed |
+| `churn` | 22 violations of `completeness` during the partition | The notice of the unreadable nodes stopped after 50 names. Such queries had run on at most 24 nodes before | Fixed |
+| `lifecycle` | A login succeeded 40 ms after a pause of its node, and its statement failed with "has a new password" | The handshake reads the role's verifier twice, and the node learned of the role in between. It denies and never grants | Open. The handshake should use the session's verifier |
+
+`churn` then passed on commit a586beb with the same seed and schedule, as did the four seeds. `analytics` passed there on 12 nodes of one machine; the other scenarios were not repeated.
+The directed episodes found nothing that random faults missed.
+
+**The tail under `churn` is longer than before.** The p99 of its required queries was 7.8 s and 8.0 s in the two runs, against 4.6 s on commit 86c08e1.
+The load has since gained 22,000 routed writes, and the recorder shared its machine with builds and simulations. The share of the engine was not measured.
+
+**The second `churn` passed `availability` narrowly,** with 304 of 307 queries of the readable nodes. Those three lost their connections 12 to 19 ms before a
+whole second, at which kills are scheduled, so the cause is probably an offset between the machines' clocks.
+
+**The violation of `availability` in `partition` did not recur.** A replica still needs its home or half of the voters to renew its read lease.
+
+### Tests that changed since 5ea1b92
+
+A model that wrote none of these changes reviewed them, from the diff of every test file and test module. Changes that only add cases or follow a
+new interface are left out.
+
+| Change | As strict as before? |
+| --- | --- |
+| `replica_changes.rs` no longer waits for a seal | Restored. The file equals that of d0c88f3 |
+| The simulation rejects `54000`, and runs 48 further outage seeds | Restored |
+| The simulation's excuse for a warned home needs that home's disk to be lost, and ends when the disks return | Stricter. A surviving copy is known only for the writes before the first fault, so later ones are excused until then |
+| The inference test of a restart corrupts every block | Restored. It asserts that no value of any column is readable |
+| The login limiter allows one wrong password a second | The rate is restored. **The burst is not:** it is 150, against 30 in d0c88f3 |
+| `misestimates.rs` filters on `status + 1` | Yes. The earlier queries moved to a new test, which requires one attempt |
+| A join with too many pairs is refused in one attempt; other texts for replaced attempts | Yes |
+| The test of retries no longer asserts that the largest size is kept | Looser at first. `summary_adds_the_largest_run_of_each_rank` now asserts it |
+| The test of summed sizes asserts a delay instead of a failure | Yes. It follows the documented rule, and `misestimates.rs` asserts the replacement |
+| The prefix join of `EXISTS` has an inequality | Looser at first. The plain form is run again, and must be no slower instead of faster |
+| The rare side of a join has 5,000 rows instead of 10,000 | Looser at first. The side that moves is now asserted for both, and the fourfold saving only for 5,000 |
+| The golden plan `duplex_join.txt` | Looser at first: it no longer had a duplex join. It now joins sparse keys, and has one |
+| `large_computations_take_turns_while_memory_is_short` is gone | Its mechanism is gone too. Two tests in `memory/waiting.rs` cover the new one |
+| A message pass may have 14,000 groups instead of 11,000 | Yes. The bound checks only the input, and all rows are still compared |
+| Two tests of duplicate keys resolve the restricted detail first | Yes, and one also covers routed writes |
+
+These changes between d0c88f3 and 5ea1b92 had no review:
+
+| Change | As strict as before? |
+| --- | --- |
+| `exchanges.rs` sets `eager_setup`, and measures a build under another expression | Yes. The setting keeps the plans that it tests; `first_runs.rs` tests the default |
+| A neighbour's new key may cost 0.5 round trips instead of 0.3 | The test was committed with 0.5. That is ten rounds where the manual says two to four, so it detects a second round trip but no smaller loss |
+| `dates.rs` reads `9:00 America/Martinique` instead of `13:00 America/Juneau` | Stricter for the zone, which must now be applied. Both names begin with the abbreviation of a month |
+| The planner's estimates come from a real sizing pass; its rare value from given sizes | Yes. The expected values are the same, and the first has a further case |
+| A guessed exchange has a limit of 45 to 56 MB instead of 0.75 to 1.5 MB, and may be planned seven times | **Looser** about how soon a wrong guess stops, following the new limits. Both outcomes are the same |
+| Golden plans | They are compared exactly. Whether each new plan is better was not reviewed |
