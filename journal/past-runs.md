@@ -523,7 +523,7 @@ the shapes is 0.45 s, against 0.17 s for cutwise.
 
 ## Fault tests on 64 machines
 
-These are further figures of the runs of `86c08e1` and `4d4be88` in [testing.md](../docs/testing.md#fault-tests). Power losses and partitions took effect
+These are further figures of the runs of `86c08e1` and `4d4be88` in [promise-check.md](promise-check.md#blackouts-long-partitions-and-privileges). Power losses and partitions took effect
 up to 4.5 s late.
 
 | Measure | `churn` | `lifecycle` | `blackout` | `partition` |
