@@ -171,3 +171,14 @@ def start_cluster(
             yield manifest_path
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def start_on_one_core(binary: Path, bundle: Path, base_port: int) -> Iterator[Cluster]:
+    """Starts all nodes on the first core, and moves this process to the others."""
+    # A node counts its cores when it starts.
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[:1])
+    with start_cluster(binary, bundle, bundle / "cluster", base_port) as manifest_path:
+        os.sched_setaffinity(0, cores[1:] or cores)
+        yield Cluster(manifest_path, [])

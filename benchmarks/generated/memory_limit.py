@@ -20,7 +20,7 @@ from pathlib import Path
 
 import duckdb
 import psycopg
-from cluster import Cluster, start_cluster
+from cluster import Cluster, start_on_one_core
 
 HOME = "s000"
 SCHEMA = """CREATE TABLE readings (id BIGINT, meter BIGINT, wh BIGINT, tag TEXT)
@@ -157,14 +157,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         bundle = Path(name)
         oracle = write_bundle(bundle, arguments.rows)
-        # A node counts its cores when it starts.
-        cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cores[:1])
-        with start_cluster(
-            arguments.binary, bundle, bundle / "cluster", arguments.base_port
-        ) as manifest_path:
-            os.sched_setaffinity(0, cores[1:] or cores)
-            cluster = Cluster(manifest_path, [])
+        with start_on_one_core(
+            arguments.binary, bundle, arguments.base_port
+        ) as cluster:
             if "spilling" in arguments.scenarios:
                 run_spilling_queries(cluster, oracle, arguments.queries)
             for scenario, statements, timeout in [

@@ -21,7 +21,7 @@ import numpy as np
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
-from cluster import Cluster, bind_process, start_cluster
+from cluster import Cluster, bind_process, start_on_one_core
 
 METER_COUNT = 20_000
 HOME = "s000"
@@ -156,14 +156,10 @@ def main() -> None:
         ids = np.arange(row_count)
         table = pa.table({"id": ids, "meter": ids % METER_COUNT})
         pq.write_table(table, bundle / "data" / HOME / "readings.parquet")
-        # A node counts its cores when it starts.
         cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cores[:1])
-        with start_cluster(
-            arguments.binary, bundle, bundle / "cluster", arguments.base_port
-        ) as manifest_path:
-            os.sched_setaffinity(0, cores[1:] or cores)
-            cluster = Cluster(manifest_path, [])
+        with start_on_one_core(
+            arguments.binary, bundle, arguments.base_port
+        ) as cluster:
             for index, node in enumerate(cluster.nodes.values()):
                 bind_process(node["pid"], cores[index % len(cores)])
             asyncio.run(
