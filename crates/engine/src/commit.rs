@@ -116,7 +116,7 @@ impl Session {
         }
         let retry_locks = transaction.retry_locks.as_ref();
         let table_guards =
-            self.node.table_locks.lock_for_commit(&transaction.writes, retry_locks).await;
+            self.node.table_locks.lock_for_commit(&transaction.writes, retry_locks).await?;
         let mut guard = self.node.begin_write().await?;
         guard.add_read_tables(retry_locks.into_iter().flat_map(|locks| locks.read_tables.clone()));
         staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));

@@ -7,6 +7,7 @@ use crate::{ResultSet, Session, StatementResult, TransactionStatus};
 
 const MAX_CURSOR_COUNT: usize = 64;
 
+#[derive(Clone)]
 pub struct Cursor {
     pub rows: ResultSet,
     /// The number of the current row. Zero is before the first one.

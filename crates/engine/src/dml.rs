@@ -10,9 +10,9 @@ use cutwise_types::{Batch, Column, Error, Result, SqlState, TableSchema};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::routing::{Operation, encode_rows};
 use crate::temporary_tables::FIRST_TEMPORARY_TABLE_ID;
-use crate::transaction::TransactionStatus;
 use crate::upsert::upsert_rows;
 use crate::write_set::TableWrites;
 use crate::{Session, StatementResult};
@@ -70,11 +70,15 @@ impl Session {
                 return self.forward_statement(home, operation).await;
             }
             Some(_) if is_update => {
-                let rows = self.delete_matching_rows(&modification).await?;
-                self.insert_rows(&modification.table, rows, None).await?
+                let rows = self.delete_matching_rows(&modification, true).await?;
+                // Further columns are for `RETURNING`.
+                let stored_columns = Vec::from_iter(0..modification.table.columns.len());
+                self.insert_rows(&modification.table, rows.select_columns(&stored_columns), None)
+                    .await?;
+                rows
             }
-            Some(_) => self.delete_matching_rows(&modification).await?,
-            None => Batch::empty(modification.table.columns.len()),
+            Some(_) => self.delete_matching_rows(&modification, false).await?,
+            None => Batch::empty(modification.plan.get_fields().len() - 1),
         };
         self.build_result(if is_update { "UPDATE" } else { "DELETE" }, rows, modification.returning)
             .await
@@ -86,7 +90,7 @@ impl Session {
     ) -> Result<StatementResult> {
         for delete in &deletes {
             self.select_home(&delete.table, self.node.get_id())?;
-            self.delete_matching_rows(delete).await?;
+            self.delete_matching_rows(delete, false).await?;
         }
         Ok(StatementResult::from_tag("TRUNCATE TABLE"))
     }
@@ -193,17 +197,44 @@ impl Session {
     }
 
     /// Returns the columns that follow the row id in the plan's output.
-    async fn delete_matching_rows(&mut self, modification: &Modification) -> Result<Batch> {
+    async fn delete_matching_rows(
+        &mut self,
+        modification: &Modification,
+        is_update: bool,
+    ) -> Result<Batch> {
+        let replacement_count =
+            if is_update { None } else { self.begin_replacement(modification).await? };
         let mut rows = self.evaluate_source(modification.plan.clone()).await?;
         self.check_key_is_unchanged(&modification.table)?;
         let row_ids = rows.columns.remove(0);
         self.modify_writes(&modification.table, move |writes| {
+            writes.replacement_count = replacement_count.or(writes.replacement_count);
             writes
                 .delete_rows(row_ids.iter().filter_map(|row_id| Some(row_id.as_integer()? as u64)));
             Ok(())
         })
         .await?;
         Ok(rows)
+    }
+
+    /// A transaction that deletes all rows of a fragment and then inserts others replaces it. If
+    /// `deletion` may begin one, waits until its snapshot will have every earlier write, and returns
+    /// the number of earlier replacements.
+    async fn begin_replacement(&mut self, deletion: &Modification) -> Result<Option<u64>> {
+        let (table, mut source) = (deletion.table.id, &deletion.plan);
+        while let Plan::Project { input, .. } = source {
+            source = input;
+        }
+        if self.is_whole_transaction
+            || table >= FIRST_PROVISIONAL_TABLE_ID
+            || !matches!(source, Plan::Scan(_))
+        {
+            return Ok(None);
+        }
+        let replacement_count = self.node.table_locks.count_replacements(table).await;
+        self.wait_for_own_tables(&[table]).await;
+        self.node.wait_for_pending_writes().await?;
+        Ok(Some(replacement_count))
     }
 
     /// Returns the rows that were written.
@@ -217,7 +248,7 @@ impl Session {
         check_not_null(table, &rows)?;
         // The store checks primary keys at commit. A longer transaction also checks them here, so
         // that the offending statement fails.
-        let checks_early = self.transaction.status != TransactionStatus::Idle
+        let checks_early = !self.is_whole_transaction
             || self.transaction.writes.catalog.is_some()
             || table.id >= FIRST_TEMPORARY_TABLE_ID;
         let writes = self.get_table_writes(table);

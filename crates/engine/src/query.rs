@@ -83,16 +83,15 @@ impl Session {
             let plan = self.inline_provisional_tables(plan)?;
             return Box::pin(self.forward_query(home, plan)).await;
         }
-        // A query that waits for other nodes must not block this node's writers.
-        self.transaction.retry_locks = None;
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
         let request = self.build_request(plan)?;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
+        let query = Box::pin(self.node.executor.run_query(request));
         let output = tokio::select! {
             biased;
-            output = self.node.executor.run_query(request) => output?,
+            output = self.node.run_locked_query(&mut self.transaction.retry_locks, query) => output?,
             error = outage => return Err(error),
         };
         self.add_loss_warning(&homes);

@@ -165,7 +165,10 @@ impl Session {
         self.is_whole_transaction = is_last
             && transaction.status == TransactionStatus::Idle
             && transaction.writes.is_empty();
-        let settings = transaction.settings.clone();
+        // A retry keeps what the request's earlier statements left in the transaction.
+        let (settings, transaction_time) = (transaction.settings.clone(), transaction.start_time);
+        let cursors =
+            if self.is_whole_transaction { self.cursors.clone() } else { BTreeMap::new() };
         let (mut attempt_count, start_time) = (1, Instant::now());
         loop {
             let outcome = self.run_attempt(command, parameters, is_last, attempt_count > 1).await;
@@ -175,8 +178,12 @@ impl Session {
                         && attempt_count < MAX_ATTEMPT_COUNT
                         && error.state == SqlState::SERIALIZATION_FAILURE =>
                 {
-                    self.transaction =
-                        Transaction { settings: settings.clone(), ..Transaction::default() };
+                    self.transaction = Transaction {
+                        settings: settings.clone(),
+                        start_time: transaction_time,
+                        ..Transaction::default()
+                    };
+                    self.cursors = cursors.clone();
                     attempt_count += 1;
                 }
                 outcome => {
@@ -339,7 +346,12 @@ impl Session {
             Statement::CloseCursor(name) => self.close_cursors(name.as_deref())?,
             Statement::Unlisten => StatementResult::from_tag("UNLISTEN"),
             Statement::DiscardAll => self.discard_state()?,
-            write => return self.execute_write(write, is_retry).await,
+            write => {
+                return match self.execute_write(write, is_retry).await {
+                    Err(error) => Err(self.confirm_retry_error(error).await),
+                    outcome => outcome,
+                };
+            }
         }))
     }
 

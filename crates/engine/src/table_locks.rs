@@ -1,15 +1,21 @@
 //! Locks with which a statement that is retried after a conflict excludes the writers that could
-//! conflict with it again, and no others.
+//! conflict with it again, and no others. They also order the replacements of a fragment.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use cutwise_sql::Statement;
-use cutwise_types::TableId;
+use cutwise_types::{Error, Result, SqlState, TableId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
 use crate::write_set::WriteSet;
+use crate::{Node, Session};
+
+/// How long a retry that queries other nodes may block the writers of its table.
+const MAX_LOCKED_QUERY_TIME: Duration = Duration::from_secs(3);
 
 /// Locks are taken in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,10 +24,16 @@ enum LockKey {
     Deletion(TableId),
     /// The right to add primary keys to the table.
     Insertion(TableId),
+    /// Held by a replacement of the fragment from when it is counted until it is in the log.
+    Replacement(TableId),
 }
 
 #[derive(Default)]
-pub(crate) struct TableLocks(Mutex<BTreeMap<LockKey, Weak<RwLock<()>>>>);
+pub(crate) struct TableLocks {
+    locks: Mutex<BTreeMap<LockKey, Weak<RwLock<()>>>>,
+    /// Since the start of the node, which no open transaction outlasts.
+    replacement_counts: Mutex<BTreeMap<TableId, u64>>,
+}
 
 /// Held by a single-statement transaction that is retried after a conflict.
 pub struct RetryLocks {
@@ -52,11 +64,12 @@ impl TableLocks {
     }
 
     /// Waits for the retries that `writes` could conflict with. Hold the result until the entry is appended.
+    /// Fails with 40001 if `writes` replace a fragment that another transaction has replaced since.
     pub async fn lock_for_commit(
         &self,
         writes: &WriteSet,
         held: Option<&RetryLocks>,
-    ) -> Vec<OwnedRwLockReadGuard<()>> {
+    ) -> Result<Vec<OwnedRwLockReadGuard<()>>> {
         let mut keys = BTreeSet::new();
         for (&table, writes) in &writes.tables {
             keys.extend(
@@ -66,19 +79,87 @@ impl TableLocks {
                 (!writes.schema.primary_key.is_empty()).then_some(LockKey::Insertion(table)),
             );
         }
+        let replacements = Vec::from_iter(
+            writes
+                .tables
+                .values()
+                .filter(|writes| writes.replacement_count.is_some() && writes.has_insertions),
+        );
+        keys.extend(replacements.iter().map(|writes| LockKey::Replacement(writes.schema.id)));
         keys.retain(|key| held.is_none_or(|held| !held.guards.contains_key(key)));
         let mut guards = Vec::new();
         for key in keys {
             guards.push(self.get_lock(key).read_owned().await);
         }
-        guards
+        // Two replacements of an empty fragment delete no common row, so the store accepts both.
+        let mut counts = self.replacement_counts.lock();
+        for writes in replacements {
+            let count = counts.entry(writes.schema.id).or_default();
+            if writes.replacement_count != Some(*count) {
+                let message = format!(
+                    "a concurrent transaction replaced the rows of \"{}\"",
+                    writes.schema.name
+                );
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+            *count += 1;
+        }
+        Ok(guards)
+    }
+
+    /// Each of the counted replacements of `table` is in the log or has failed.
+    pub async fn count_replacements(&self, table: TableId) -> u64 {
+        let _guard = self.get_lock(LockKey::Replacement(table)).write_owned().await;
+        self.replacement_counts.lock().get(&table).copied().unwrap_or_default()
     }
 
     fn get_lock(&self, key: LockKey) -> Arc<RwLock<()>> {
-        let mut locks = self.0.lock();
+        let mut locks = self.locks.lock();
         locks.retain(|_, lock| lock.strong_count() > 0);
         let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
         locks.insert(key, Arc::downgrade(&lock));
         lock
+    }
+}
+
+impl Node {
+    /// Waits until every entry of the own log is confirmed, and so is in all later snapshots.
+    pub(crate) async fn wait_for_pending_writes(&self) -> Result<()> {
+        let empty_write = self.begin_write().await?.append().await?;
+        empty_write.wait_for_acknowledgement().await.map_err(|_| {
+            let message =
+                format!("no replica has confirmed an earlier write to node {}", self.get_name());
+            Error::new(SqlState::UNAVAILABLE, message)
+        })
+    }
+
+    /// Awaits `query`, which reads confirmed rows of several nodes. Releases `locks` if it is slow.
+    pub(crate) async fn run_locked_query<T>(
+        &self,
+        locks: &mut Option<RetryLocks>,
+        query: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut query = pin!(query);
+        if locks.as_ref().is_some_and(|locks| !locks.guards.is_empty()) {
+            self.wait_for_pending_writes().await?;
+            if let Ok(result) = tokio::time::timeout(MAX_LOCKED_QUERY_TIME, &mut query).await {
+                return result;
+            }
+        }
+        *locks = None;
+        query.await
+    }
+}
+
+impl Session {
+    /// Releases the locks of a retry that failed with `error`. It read unconfirmed rows, so an error
+    /// that depends on rows is returned only after their confirmation.
+    pub(crate) async fn confirm_retry_error(&mut self, error: Error) -> Error {
+        let has_read =
+            self.transaction.retry_locks.take().is_some_and(|locks| !locks.read_tables.is_empty());
+        if has_read && matches!(&error.state.as_str()[..2], "21" | "22" | "23") {
+            return self.node.wait_for_pending_writes().await.err().unwrap_or(error);
+        }
+        error
     }
 }

@@ -1,10 +1,13 @@
 //! Inserts rows under a primary key, with or without `ON CONFLICT`.
 
+use std::collections::BTreeMap;
+
 use cutwise_expression::Expr;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::OnConflict;
 use cutwise_storage::create_duplicate_key_error;
-use cutwise_types::{Batch, Error, Result, SqlState, Value, compare_rows};
+use cutwise_types::{Batch, Error, Result, SqlState, Value, compare_rows, hash_rows};
+use hashbrown::HashTable;
 
 use crate::dml::{check_not_null, project_rows};
 use crate::write_set::TableWrites;
@@ -16,74 +19,105 @@ pub fn upsert_rows(
     rows: Batch,
     on_conflict: Option<&OnConflict>,
 ) -> Result<Batch> {
+    let (mut rows, replaced_rows) = match on_conflict {
+        Some(OnConflict::DoUpdate { new_row, predicate }) => {
+            update_existing_rows(writes, committed, &rows, new_row, predicate.as_slice())?
+        }
+        _ => (rows, ReplacedRows::new()),
+    };
     let existing_ids = writes.find_conflicts(committed, &rows)?;
     let keys = rows.select_columns(&writes.schema.primary_key);
-    let is_repeated = find_repeated_keys(&keys);
-    let is_new: Vec<bool> =
-        (0..rows.row_count).map(|row| existing_ids[row].is_none() && !is_repeated[row]).collect();
-    let written = match (is_new.iter().position(|is_new| !is_new), on_conflict) {
-        (None, _) => rows,
-        (Some(row), None) => {
+    let mut written_keys = KeySet::default();
+    let is_key_free = |(row, key): (usize, Key)| {
+        let is_replaced = |id| replaced_rows.get(&id).is_some_and(|&index| index <= row);
+        existing_ids[row].is_none_or(is_replaced) && written_keys.insert_key(key)
+    };
+    let is_new = Vec::from_iter(list_keys(&keys).enumerate().map(is_key_free));
+    if let Some(row) = is_new.iter().position(|is_new| !is_new) {
+        if !matches!(on_conflict, Some(OnConflict::DoNothing)) {
+            // The key may be in another transaction's new version of a row that this one deleted.
+            writes.overlay_snapshot(committed.clone())?;
             return Err(create_duplicate_key_error(&writes.schema, &keys, row));
         }
-        (Some(_), Some(OnConflict::DoNothing)) => rows.filter(&is_new),
-        (Some(_), Some(OnConflict::DoUpdate { .. })) if is_repeated.contains(&true) => {
-            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-            return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
-        }
-        (Some(_), Some(OnConflict::DoUpdate { new_row, predicate })) => update_existing_rows(
-            writes,
-            committed,
-            &rows,
-            &existing_ids,
-            new_row,
-            predicate.as_slice(),
-        )?,
-    };
-    writes.insert_rows(written.clone());
-    Ok(written)
-}
-
-/// Marks each row whose key equals that of an earlier row.
-fn find_repeated_keys(keys: &Batch) -> Vec<bool> {
-    let keys = keys.to_rows();
-    let mut order: Vec<usize> = (0..keys.len()).collect();
-    order.sort_by(|&left, &right| compare_rows(&keys[left], &keys[right]));
-    let mut is_repeated = vec![false; keys.len()];
-    for pair in order.windows(2) {
-        is_repeated[pair[1]] = compare_rows(&keys[pair[0]], &keys[pair[1]]).is_eq();
+        rows = rows.filter(&is_new);
     }
-    is_repeated
+    if !replaced_rows.is_empty() {
+        writes.delete_rows(replaced_rows.into_keys());
+    }
+    writes.insert_rows(rows.clone());
+    writes.index_inserted_keys()?;
+    Ok(rows)
 }
 
-/// Deletes the existing rows that satisfy `predicates`. Returns their new versions and the
-/// proposed rows that have no conflict.
+/// Maps the id of each updated row to the index of its new version among the written rows. As in
+/// PostgreSQL, its key is free from that index on.
+type ReplacedRows = BTreeMap<u64, usize>;
+
+/// Returns the new versions of the existing rows that satisfy `predicates`, and the proposed rows
+/// that have no conflict.
 fn update_existing_rows(
     writes: &mut TableWrites,
     committed: &TableSnapshot,
     proposed: &Batch,
-    existing_ids: &[Option<u64>],
     new_row: &[Expr],
     predicates: &[Expr],
-) -> Result<Batch> {
-    let mut written_rows = Vec::new();
-    for (row, &existing_id) in existing_ids.iter().enumerate() {
-        let Some(existing_id) = existing_id else {
+) -> Result<(Batch, ReplacedRows)> {
+    let existing_ids = writes.find_conflicts(committed, proposed)?;
+    let key_columns = &writes.schema.primary_key;
+    let (mut written_rows, mut written_keys) = (Vec::new(), KeySet::default());
+    let mut replaced_rows = ReplacedRows::new();
+    for (row, key) in list_keys(&proposed.select_columns(key_columns)).enumerate() {
+        if written_keys.contains_key(&key) {
+            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+            return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        }
+        let Some(existing_id) = existing_ids[row].filter(|id| !replaced_rows.contains_key(id))
+        else {
+            written_keys.insert_key(key);
             written_rows.push(proposed.get_row(row));
             continue;
         };
         let values = [writes.read_row(committed, existing_id)?, proposed.get_row(row)].concat();
         let input = Batch::from_rows(values.len(), &[values]);
-        if project_rows(predicates, &input)?
-            .get_row(0)
-            .iter()
-            .all(|value| *value == Value::Boolean(true))
-        {
-            written_rows.push(project_rows(new_row, &input)?.get_row(0));
-            writes.delete_rows([existing_id]);
+        let conditions = project_rows(predicates, &input)?.get_row(0);
+        if conditions.iter().all(|value| *value == Value::Boolean(true)) {
+            let updated = project_rows(new_row, &input)?;
+            for key in list_keys(&updated.select_columns(key_columns)) {
+                written_keys.insert_key(key);
+            }
+            replaced_rows.insert(existing_id, written_rows.len());
+            written_rows.push(updated.get_row(0));
         }
     }
     let written = Batch::from_rows(new_row.len(), &written_rows);
     check_not_null(&writes.schema, &written)?;
-    Ok(written)
+    Ok((written, replaced_rows))
+}
+
+struct Key {
+    hash: u64,
+    values: Vec<Value>,
+}
+
+fn list_keys(keys: &Batch) -> impl Iterator<Item = Key> {
+    let hashes = hash_rows(&keys.columns, keys.row_count).into_iter();
+    hashes.enumerate().map(|(row, hash)| Key { hash, values: keys.get_row(row) })
+}
+
+#[derive(Default)]
+struct KeySet(HashTable<Key>);
+
+impl KeySet {
+    fn contains_key(&self, key: &Key) -> bool {
+        self.0.find(key.hash, |other| compare_rows(&other.values, &key.values).is_eq()).is_some()
+    }
+
+    /// Returns whether `key` is new.
+    fn insert_key(&mut self, key: Key) -> bool {
+        let is_new = !self.contains_key(&key);
+        if is_new {
+            self.0.insert_unique(key.hash, key, |key| key.hash);
+        }
+        is_new
+    }
 }

@@ -59,6 +59,12 @@ pub struct TableWrites {
     /// Whether rows were moved to a bulk load, where they cannot be read.
     pub is_spilled: bool,
     pub inserted_bytes: usize,
+    /// Whether any row was inserted, even if it was spilled or deleted since.
+    pub has_insertions: bool,
+    /// Set by a deletion of all rows: how many replacements of the fragment preceded its snapshot.
+    pub replacement_count: Option<u64>,
+    /// No live committed row below this id has the key of an indexed row.
+    checked_row_id: u64,
     inserted: TableSnapshot,
     deleted_row_ids: Arc<RoaringTreemap>,
     /// The hash of the key and the id of each row in the first `indexed_part_count` parts. A clone
@@ -73,6 +79,9 @@ impl TableWrites {
             schema,
             is_spilled: false,
             inserted_bytes: 0,
+            has_insertions: false,
+            replacement_count: None,
+            checked_row_id: 0,
             inserted: TableSnapshot::default(),
             deleted_row_ids: Arc::default(),
             key_indexes: Vec::new(),
@@ -82,6 +91,7 @@ impl TableWrites {
 
     pub fn insert_rows(&mut self, batch: Batch) {
         if !batch.is_empty() {
+            self.has_insertions = true;
             self.inserted_bytes += batch.estimate_bytes();
             let first_row_id = self.inserted.next_row_id().max(FIRST_PROVISIONAL_ROW_ID);
             self.inserted.parts.push(Part {
@@ -109,22 +119,48 @@ impl TableWrites {
         }
         (self.inserted_bytes, self.key_indexes, self.indexed_part_count) = Default::default();
         let columns: Vec<usize> = (0..self.schema.columns.len()).collect();
-        let batches =
-            inserted.parts.iter().map(|part| part.read_live(&columns, 0..part.row_count()));
-        Ok(Batch::concatenate(columns.len(), &batches.collect::<Result<Vec<_>>>()?))
+        read_live_rows(&inserted, &columns)
     }
 
+    /// Fails with 40001 if another transaction has deleted a row that this one deleted, or has
+    /// inserted a key that this one inserted.
     pub fn overlay_snapshot(&self, mut snapshot: TableSnapshot) -> Result<TableSnapshot> {
         self.check_readable()?;
+        self.check_inserted_keys(&snapshot)?;
         snapshot.parts.extend_from_slice(&self.inserted.parts);
         if mark_deleted_rows(&mut snapshot, &self.deleted_row_ids) < self.deleted_row_ids.len() {
-            let message = format!(
-                "could not serialize access to \"{}\" due to a concurrent update",
-                self.schema.name
-            );
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            return Err(self.create_conflict_error("update"));
         }
         Ok(snapshot)
+    }
+
+    /// Compares the inserted keys with the rows that were committed since their last check, in time
+    /// that depends on the smaller of the two.
+    fn check_inserted_keys(&self, committed: &TableSnapshot) -> Result<()> {
+        if self.indexed_part_count == 0 || committed.next_row_id() <= self.checked_row_id {
+            return Ok(());
+        }
+        let key_columns = &self.schema.primary_key;
+        let mut new_rows = committed.select_rows_from(self.checked_row_id);
+        mark_deleted_rows(&mut new_rows, &self.deleted_row_ids);
+        let conflicts = if new_rows.count_live_rows() < self.count_indexed_keys() as u64 {
+            self.find_inserted_rows(&read_live_rows(&new_rows, key_columns)?)?
+        } else {
+            let mut own_rows = self.inserted.clone();
+            mark_deleted_rows(&mut own_rows, &self.deleted_row_ids);
+            find_rows_by_key(&new_rows, key_columns, &read_live_rows(&own_rows, key_columns)?)?
+        };
+        match conflicts.iter().any(Option::is_some) {
+            true => Err(self.create_conflict_error("insertion of the same primary key")),
+            false => Ok(()),
+        }
+    }
+
+    fn create_conflict_error(&self, change: &str) -> Error {
+        let name = &self.schema.name;
+        let message =
+            format!("could not serialize access to \"{name}\" due to a concurrent {change}");
+        Error::new(SqlState::SERIALIZATION_FAILURE, message)
     }
 
     /// Returns, for each of `rows`, the id of the live row with its primary key, which is either
@@ -136,22 +172,37 @@ impl TableWrites {
     ) -> Result<Vec<Option<u64>>> {
         self.check_readable()?;
         self.index_inserted_keys()?;
-        let key_columns = &self.schema.primary_key;
-        let keys = rows.select_columns(key_columns);
+        self.check_inserted_keys(committed)?;
+        self.checked_row_id = committed.next_row_id();
+        let keys = rows.select_columns(&self.schema.primary_key);
+        let committed_ids = find_rows_by_key(committed, &self.schema.primary_key, &keys)?;
         let is_live = |row_id: &u64| !self.deleted_row_ids.contains(*row_id);
-        let mut row_ids = find_rows_by_key(committed, key_columns, &keys)?;
-        let hashes = hash_rows(&keys.columns, keys.row_count);
-        for (row, (row_id, hash)) in row_ids.iter_mut().zip(hashes).enumerate() {
-            *row_id = row_id.filter(is_live);
-            let entries = self.key_indexes.iter().flat_map(|index| index.iter_hash(hash));
-            for &(_, candidate) in entries.filter(|entry| entry.0 == hash && is_live(&entry.1)) {
-                let key = read_row(&self.inserted, candidate, key_columns)?;
-                if compare_rows(&key, &keys.get_row(row)).is_eq() {
-                    *row_id = Some(candidate);
+        let row_ids = self.find_inserted_rows(&keys)?.into_iter().zip(committed_ids);
+        Ok(row_ids
+            .map(|(inserted_id, committed_id)| inserted_id.or(committed_id.filter(is_live)))
+            .collect())
+    }
+
+    /// Returns, for each of `keys`, the id of the live indexed row that has it.
+    fn find_inserted_rows(&self, keys: &Batch) -> Result<Vec<Option<u64>>> {
+        let find_row = |(row, hash)| {
+            for &(other_hash, row_id) in
+                self.key_indexes.iter().flat_map(|index| index.iter_hash(hash))
+            {
+                if other_hash == hash && !self.deleted_row_ids.contains(row_id) {
+                    let key = read_row(&self.inserted, row_id, &self.schema.primary_key)?;
+                    if compare_rows(&key, &keys.get_row(row)).is_eq() {
+                        return Ok(Some(row_id));
+                    }
                 }
             }
-        }
-        Ok(row_ids)
+            Ok(None)
+        };
+        hash_rows(&keys.columns, keys.row_count).into_iter().enumerate().map(find_row).collect()
+    }
+
+    fn count_indexed_keys(&self) -> usize {
+        self.key_indexes.iter().map(|index| index.len()).sum()
     }
 
     /// Reads a row that [`Self::find_conflicts`] returned.
@@ -164,7 +215,7 @@ impl TableWrites {
         )
     }
 
-    fn index_inserted_keys(&mut self) -> Result<()> {
+    pub fn index_inserted_keys(&mut self) -> Result<()> {
         for part in &self.inserted.parts[self.indexed_part_count..] {
             let keys = part.read(&self.schema.primary_key, 0..part.row_count())?;
             if self.key_indexes.last_mut().and_then(Arc::get_mut).is_none() {
@@ -205,7 +256,7 @@ impl TableWrites {
         self.inserted_bytes
             + COLUMN_OVERHEAD_BYTES * self.inserted.parts.len() * self.schema.columns.len()
             + size_of::<Range<u64>>() * self.deleted_row_ids.len() as usize
-            + KEY_ENTRY_BYTES * self.key_indexes.iter().map(|index| index.len()).sum::<usize>()
+            + KEY_ENTRY_BYTES * self.count_indexed_keys()
     }
 }
 
@@ -221,6 +272,11 @@ fn mark_deleted_rows(snapshot: &mut TableSnapshot, row_ids: &RoaringTreemap) -> 
         }
     }
     marked_count
+}
+
+fn read_live_rows(snapshot: &TableSnapshot, columns: &[usize]) -> Result<Batch> {
+    let batches = snapshot.parts.iter().map(|part| part.read_live(columns, 0..part.row_count()));
+    Ok(Batch::concatenate(columns.len(), &batches.collect::<Result<Vec<_>>>()?))
 }
 
 fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<Vec<Value>> {

@@ -9,7 +9,7 @@ use super::channel::Channel;
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
 use crate::commit::MAX_QUOTED_CHARACTERS;
 use crate::settings::UNAVAILABLE_TIMEOUT;
-use crate::{Session, StatementResult, TransactionStatus};
+use crate::{Session, StatementResult};
 
 /// Converting fewer bytes costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
@@ -213,7 +213,7 @@ impl Session {
                 .iter()
                 .map(|savepoint| savepoint.id)
                 .collect(),
-            is_in_block: self.transaction.status != TransactionStatus::Idle,
+            is_in_block: !is_last && !self.is_whole_transaction,
             is_last,
             operation,
         })

@@ -53,6 +53,7 @@ pub struct Step {
     pub rollback_id: Option<u64>,
     /// The savepoints that exist when `operation` starts.
     pub savepoint_ids: Vec<u64>,
+    /// Whether other statements of the transaction may read the rows of `operation`.
     pub is_in_block: bool,
     /// Whether the transaction commits after `operation`.
     pub is_last: bool,

@@ -48,6 +48,7 @@ impl Session {
             }
             Operation::Copy { table, rows } => {
                 self.reset_interruption()?;
+                self.is_whole_transaction = !step.is_in_block;
                 self.buffer_copied_rows(&get_table(table)?, decode_rows(rows).await?).await?;
                 return Ok(StepOutput::default());
             }

@@ -14,6 +14,7 @@ mod harness;
 mod healing;
 mod join_techniques;
 mod key_changes;
+mod key_checks;
 mod large_writes;
 mod live_inference;
 mod lookups;

@@ -127,17 +127,24 @@ async fn duplicate_key_error_shows_stored_values_only_to_readers() {
         0: CREATE ROLE ingest PASSWORD 'first' IN ROLE pg_write_all_data => CREATE ROLE
         0: UPDATE people SET region = 9 => 23505 (9, hidden)";
     check_script(&cluster, script).await;
-    // A local write, a routed one, and a conflict that the commit reports as 40001.
+    // A local write, a routed one, and one that follows an upsert.
     for (node, prefix, state) in [
         (0, "", "23505"),
         (2, "", "23505"),
-        (0, "INSERT INTO people VALUES (3, 'own') ON CONFLICT DO NOTHING;", "40001"),
+        (0, "INSERT INTO people VALUES (3, 'own') ON CONFLICT DO NOTHING;", "23505"),
     ] {
         let mut session = cluster.get_node(NodeId(node)).unwrap().open_session("ingest");
         let text = format!("{prefix} UPDATE people SET region = 9 WHERE cutwise_node = 's000'");
         let error = run_statement(&mut session, &text).await;
         assert!(error.starts_with(state) && error.ends_with(" \"people_pkey\""), "{text}: {error}");
     }
+    // A conflict that the commit reports as 40001.
+    let mut session = cluster.get_node(NodeId(0)).unwrap().open_session("ingest");
+    let insertion = "INSERT INTO people VALUES (3, 'own')";
+    session.run_sql(&format!("BEGIN; {insertion} ON CONFLICT DO NOTHING")).await.unwrap();
+    cluster.run_sql(NodeId(0), insertion).await.unwrap();
+    let error = run_statement(&mut session, "COMMIT").await;
+    assert!(error.starts_with("40001") && error.ends_with(" \"people_pkey\""), "{error}");
     let script = "
         2@ingest: CREATE TEMPORARY TABLE own (id INTEGER PRIMARY KEY); INSERT INTO own VALUES (4), (4) => 23505 (id)=(4)
         0: GRANT SELECT ON people TO ingest => GRANT
