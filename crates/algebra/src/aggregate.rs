@@ -47,6 +47,10 @@ impl AggregateFunction {
         matches!(self, Self::Min | Self::Max)
     }
 
+    pub fn is_order_sensitive(self) -> bool {
+        matches!(self, Self::ArrayAgg | Self::StringAgg)
+    }
+
     /// Returns the function that combines partial results of a mergeable call.
     pub fn get_merge_function(self) -> Self {
         if self == Self::Count { Self::Sum } else { self }

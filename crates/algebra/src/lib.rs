@@ -12,6 +12,7 @@ mod range_condition;
 mod representation;
 mod statistics;
 mod traversal;
+mod variation;
 mod window;
 
 pub use aggregate::{AggregateCall, AggregateFunction};
@@ -31,4 +32,5 @@ pub use statistics::{
     ColumnSize, ColumnStatistics, HolderStatistics, MAX_LISTED_HOLDERS, MAX_PRIVATE_HOLDER_COUNT,
     ScanSize, Statistics, TableStatistics,
 };
+pub use variation::{Agreement, distinguishes_equal_values, may_vary, may_vary_in_representatives};
 pub use window::{FrameBound, FrameUnit, Window, WindowCall, WindowFrame, WindowFunction};

@@ -18,6 +18,18 @@ pub struct Window {
 }
 
 impl Window {
+    /// Whether a result depends on the order of the rows that tie on `order_by`.
+    pub fn observes_peer_order(&self) -> bool {
+        use WindowFunction::{Aggregate, CumeDist, DenseRank, PercentRank, Rank};
+        self.calls.iter().any(|(_, call)| match &call.function {
+            Rank | DenseRank | PercentRank | CumeDist => false,
+            Aggregate(aggregate) => {
+                call.frame.unit == FrameUnit::Rows || aggregate.function.is_order_sensitive()
+            }
+            _ => true,
+        })
+    }
+
     /// Returns `None` unless each call is a mergeable aggregate of its whole partition.
     pub fn list_partition_aggregates(&self) -> Option<Vec<(ColumnId, AggregateCall)>> {
         let calls = self.calls.iter().map(|(id, call)| {

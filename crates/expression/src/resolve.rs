@@ -173,6 +173,7 @@ fn resolve_variadic(name: &str, types: &[Option<&DataType>]) -> Result<Option<Si
                 (Some(first), compared) if compared.is_integer() || compared.is_datetime() => {
                     first.clone()
                 }
+                (Some(first), compared) if first.strip_modifiers() == *compared => first.clone(),
                 (_, compared) => compared.clone(),
             };
             Signature { result_type, ..equality }

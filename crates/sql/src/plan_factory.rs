@@ -1,10 +1,12 @@
-//! Allocates the ids of one statement, and bounds the growth of its plans by copying.
+//! Allocates the ids of one statement, and copies its plans. It bounds their growth, and refuses to
+//! copy a plan whose evaluations may differ.
 
 use cutwise_algebra::{
-    ColumnAllocator, Plan, RelationId, SortKey, Window, WindowCall, WindowFunction,
+    Agreement, ColumnAllocator, Plan, RelationId, SortKey, Window, WindowCall, WindowFunction,
+    may_vary, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
-use cutwise_types::{DataType, Result};
+use cutwise_types::{DataType, Error, Result};
 
 use crate::parser::create_limit_error;
 use crate::predicate::apply_filters;
@@ -46,6 +48,47 @@ impl PlanFactory {
 
     /// Copies `plan` with new ids for the columns and relations that it defines.
     pub fn copy_plan(&mut self, plan: &Plan) -> Result<Plan> {
+        self.build_over_copy(plan, |_, copy| copy)
+    }
+
+    /// Returns `build(input)` with new ids. Fails if the rows of `input` may vary, in which case the
+    /// caller must first apply [`Self::share_if_varying`].
+    pub fn build_over_copy(
+        &mut self,
+        input: &Plan,
+        build: impl FnOnce(&mut Self, Plan) -> Plan,
+    ) -> Result<Plan> {
+        if may_vary(input, Agreement::EqualRows) {
+            return Err(Error::internal("cannot copy a subplan whose evaluations may differ"));
+        }
+        let plan = build(self, input.clone());
+        self.renew_ids(&plan)
+    }
+
+    /// Applies [`Self::extract_unordered_relation`] if copies of `plan` may violate `agreement`.
+    pub fn share_if_varying(
+        &mut self,
+        plan: &mut Plan,
+        agreement: Agreement,
+    ) -> Result<Option<(RelationId, Plan)>> {
+        if !may_vary(plan, agreement) {
+            return Ok(None);
+        }
+        self.extract_unordered_relation(plan).map(Some)
+    }
+
+    /// As [`Self::extract_relation`], but the reference has no order.
+    pub fn extract_unordered_relation(&mut self, plan: &mut Plan) -> Result<(RelationId, Plan)> {
+        let (id, fields) = (self.allocate_relation(), plan.get_fields());
+        let mut value = std::mem::replace(plan, Plan::Reference { id, fields: fields.clone() });
+        // Decorrelation adds columns to a join, but those of a relation correspond by position.
+        if !matches!(value, Plan::Project { .. } | Plan::Aggregate(_)) {
+            value = value.project(pass_fields(fields));
+        }
+        Ok((id, self.renew_ids(&value)?))
+    }
+
+    fn renew_ids(&mut self, plan: &Plan) -> Result<Plan> {
         self.record_copy(measure_size(plan))?;
         Ok(self.columns.copy_plan(plan).0.rewrite_bottom_up(&mut |mut operator| {
             let id = match &mut operator {
@@ -67,12 +110,11 @@ impl PlanFactory {
     /// Replaces `plan` with a reference that has its columns and its order. Returns the relation and
     /// its value, which the caller must bind with a `Let`.
     pub fn extract_relation(&mut self, plan: &mut Plan) -> Result<(RelationId, Plan)> {
-        let (id, fields) = (self.allocate_relation(), plan.get_fields());
+        let fields = plan.get_fields();
         let keys = self.expose_order(plan, OrderDemand::Partial);
-        let value = self.copy_plan(plan)?;
-        let reference = Plan::Reference { id, fields: plan.get_fields() };
-        *plan = declare_order(reference, keys).select_fields(fields);
-        Ok((id, value))
+        let relation = self.extract_unordered_relation(plan)?;
+        *plan = declare_order(std::mem::take(plan), keys).select_fields(fields);
+        Ok(relation)
     }
 
     pub fn build_union(&mut self, inputs: Vec<Plan>) -> Plan {
@@ -100,6 +142,14 @@ impl PlanFactory {
         let calls = vec![(rank.id, WindowCall::rank_rows(function))];
         let window = Window { input, partition_by, order_by, tie_breakers: Vec::new(), calls };
         apply_filters(Plan::Window(Box::new(window)), bounds.into_iter().flatten().collect())
+    }
+}
+
+/// Returns `body` in the scope of `relation`, if there is one.
+pub fn bind_relation(relation: Option<(RelationId, Plan)>, body: Plan) -> Plan {
+    match relation {
+        Some((id, value)) => Plan::Let { id, value: Box::new(value), body: Box::new(body) },
+        None => body,
     }
 }
 

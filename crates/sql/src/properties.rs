@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cutwise_algebra::{AggregateFunction, JoinKind, Plan, ScanColumn};
+use cutwise_algebra::{JoinKind, Plan, ScanColumn};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::{Result, TableId};
 
@@ -69,22 +69,6 @@ pub fn has_exactly_one_row(plan: &Plan) -> bool {
 
 pub fn has_no_rows(plan: &Plan) -> bool {
     matches!(plan, Plan::Values { rows, .. } if rows.is_empty())
-}
-
-/// Whether two evaluations may differ, because ties in a row order are broken arbitrarily.
-pub fn depends_on_row_order(plan: &Plan) -> bool {
-    plan.contains_operator(&|operator| match operator {
-        Plan::Sort { offset, limit, .. } => *offset > 0 || limit.is_some(),
-        Plan::Window(_) => true,
-        Plan::Aggregate(aggregate) => {
-            aggregate.calls.iter().any(|(_, call)| is_order_sensitive(call.function))
-        }
-        _ => false,
-    })
-}
-
-pub fn is_order_sensitive(function: AggregateFunction) -> bool {
-    matches!(function, AggregateFunction::ArrayAgg | AggregateFunction::StringAgg)
 }
 
 /// Counts operators, expression nodes and constant values.

@@ -194,7 +194,8 @@ pub enum OnConflict {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Returning {
-    /// `ColumnId(i)` is column `i` of the inserted, updated or deleted row.
+    /// `ColumnId(i)` is column `i` of the inserted, updated or deleted row, which the joined
+    /// columns of a [`Modification`] follow.
     pub exprs: Vec<Expr>,
     pub columns: Vec<OutputColumn>,
 }
@@ -206,8 +207,8 @@ pub struct Modification {
     /// `None` if the predicates exclude every fragment.
     pub home: Option<NodeId>,
     /// Outputs the row id of each affected row once, followed by every column of the new row for
-    /// an `UPDATE`, or of the old row for a `DELETE` with `returning`. Subqueries may read other
-    /// nodes' fragments.
+    /// an `UPDATE`, or of the old row for a `DELETE` with `returning`. Then come the columns of `FROM`
+    /// or `USING` that `returning` reads. Subqueries may read other nodes' fragments.
     pub plan: Plan,
     pub returning: Option<Returning>,
 }

@@ -269,8 +269,7 @@ impl<'a> QueryGenerator<'a> {
                 return Some(Column { sql: format!("({sql}::text)"), family: Family::Text });
             }
             _ if !self.choices.draw_boolean(20) => sql,
-            // No template has this divisor: PostgreSQL would not match its `%` to the key.
-            Family::Integer => format!("mod({sql}, 4)"),
+            Family::Integer => format!("mod({sql}, 3)"),
             Family::Text => format!("upper({sql})"),
             Family::Timestamp => format!("date_trunc('day', {sql})"),
             _ => format!("coalesce({sql}, {})", family.format_literal(1)),

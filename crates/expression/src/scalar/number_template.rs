@@ -46,7 +46,8 @@ pub fn format_number(value: &Value, data_type: &DataType, template: &str) -> Res
         (group_digits(integer, integer_template), fraction.to_string())
     };
     let width = if is_padded { integer_template.len() + 1 } else { 0 };
-    Ok(format!("{:>width$}{point}{fraction}{suffix}", format!("{sign}{integer}")))
+    let padding = " ".repeat(width.saturating_sub(sign.len() + integer.len()));
+    Ok(format!("{padding}{sign}{integer}{point}{fraction}{suffix}"))
 }
 
 /// A float gets no more significant digits than its type guarantees.

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use cutwise_algebra::{
-    Aggregate, AggregateCall, AggregateFunction, Combine, JoinKey, JoinKind, Plan, pass_fields,
+    Aggregate, AggregateCall, AggregateFunction, Agreement, Combine, JoinKey, JoinKind, Plan,
+    may_vary, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Result};
@@ -12,7 +13,6 @@ use itertools::Itertools;
 use crate::candidate::{Candidate, Candidates, compute_hash};
 use crate::joins::block::is_join_tree;
 use crate::joins::block_search::{PartialAggregate, plan_partial_aggregate, plan_row_set};
-use crate::joins::filter_passes::has_limit;
 use crate::joins::measure::coalesce_count;
 use crate::output::simplify::build_merge;
 use crate::planner::Planner;
@@ -89,7 +89,7 @@ fn plan_calls(planner: &Planner, aggregate: &Aggregate) -> Result<Candidates> {
     if let Ok(value) = values.iter().all_equal_value() {
         return plan_holistic_calls(planner, aggregate, value, holistic, mergeable);
     }
-    if has_limit(&aggregate.input) {
+    if may_vary(&aggregate.input, Agreement::IdenticalRows) {
         let rows = planner.distribute_plan(&aggregate.input)?.swap_remove(0);
         return planner.distribute_over_rows(&rows, |input| {
             input.aggregate(aggregate.group_by.clone(), aggregate.calls.clone())

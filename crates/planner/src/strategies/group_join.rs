@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 
 use cutwise_algebra::{
-    Aggregate, AggregateCall, AggregateFunction, Join, JoinKind, Plan, pass_fields,
+    Aggregate, AggregateCall, AggregateFunction, Agreement, Join, JoinKind, Plan,
+    may_vary_in_representatives, pass_fields,
 };
 use cutwise_expression::{ColumnId, Expr, Function};
 
@@ -19,7 +20,9 @@ use crate::strategies::aggregate::{join_groups, list_key_fields};
 /// Returns a plan that is equivalent to `aggregate`, if one of its outer joins can be inner.
 pub fn defer_unmatched_groups(planner: &Planner, aggregate: &Aggregate) -> Option<Plan> {
     let Aggregate { input, group_by, calls, .. } = aggregate;
-    if calls.is_empty() || has_limit(input) {
+    let agreement = Agreement::from_readers(group_by.iter().map(|(_, key)| key));
+    // Both copies of a window have the same columns, by which it breaks ties.
+    if calls.is_empty() || has_limit(input) || may_vary_in_representatives(input, agreement) {
         return None;
     }
     let mut splitter = Splitter { calls, has_deferred_join: false };

@@ -98,12 +98,12 @@ impl LoweredAggregate {
 
 impl Binder<'_> {
     pub(super) fn bind_aggregate(&mut self, call: &Call) -> Result<Expr> {
-        let subquery_count = self.get_level().subqueries.len();
+        let checkpoint = self.create_level_checkpoint();
         let clause = Clause::Scalar("the arguments of an aggregate function");
         let lowered = self.enter_clause(clause, |binder| binder.lower_aggregate(call))?;
         let arguments = lowered.calls.iter().flat_map(AggregateCall::list_expressions);
         let bind = |binder: &mut Self| binder.bind_aggregate(call);
-        if let Some(result) = self.bind_in_owning_level(arguments, subquery_count, bind)? {
+        if let Some(result) = self.bind_in_owning_level(arguments, checkpoint, bind)? {
             return Ok(result);
         }
         if let Clause::Scalar(name) = self.get_level().clause {

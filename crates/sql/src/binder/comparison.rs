@@ -210,7 +210,7 @@ impl Binder<'_> {
 
     fn bind_in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         if list_row_elements(value).len() == 1 {
-            return self.bind_call("in", &Vec::from_iter(std::iter::once(value).chain(list)));
+            return self.bind_scalar_in_list(value, list);
         }
         let row = self.bind_row(value)?;
         let tests = list.iter().map(|element| self.compare_with_syntax(&row, "=", element));

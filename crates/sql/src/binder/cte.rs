@@ -1,9 +1,9 @@
 //! Common table expressions.
 //!
 //! A CTE is copied to each use, so that predicates and aggregates can move into it. One that is
-//! recursive or `MATERIALIZED`, or whose copies might break ties differently, is evaluated once.
+//! recursive or `MATERIALIZED`, or whose copies might differ, is evaluated once.
 
-use cutwise_algebra::{Plan, RelationId};
+use cutwise_algebra::{Agreement, Plan, RelationId, may_vary};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::{Error, Result, SqlState};
 use itertools::Itertools;
@@ -15,7 +15,10 @@ use super::recursion::create_recursion_error;
 use super::scope::Relation;
 use crate::parser::fold_identifier;
 use crate::predicate::{ColumnSet, references_only};
-use crate::properties::{depends_on_row_order, get_column_set, is_correlated};
+use crate::properties::{get_column_set, is_correlated};
+
+/// No identifier contains this character.
+const UNNAMED_CTE: &str = "\0";
 
 #[derive(Default)]
 pub struct Cte {
@@ -78,20 +81,30 @@ impl Binder<'_> {
     pub(super) fn add_cte(&mut self, syntax: &ast::Cte, query: BoundQuery) -> Result<()> {
         let ast::Cte { alias, materialized, .. } = syntax;
         let BoundQuery { mut plan, names, .. } = query;
-        let is_expensive =
-            |operator: &Plan| matches!(operator, Plan::Recursive(_) | Plan::Marginals(_));
+        let is_expensive = |operator: &Plan| {
+            matches!(operator, Plan::Recursive(_) | Plan::Marginals(_) | Plan::Window(_))
+        };
         let mut kind = CteKind::Copied(materialized.is_none().then(Vec::new));
         if *materialized == Some(ast::CteAsMaterialized::Materialized) {
             let (id, value) = self.factory.extract_relation(&mut plan)?;
             kind = CteKind::Materialized(id, value);
-        } else if (depends_on_row_order(&plan) || plan.contains_operator(&is_expensive))
-            && !is_correlated(&plan)
+        } else if may_vary(&plan, Agreement::IdenticalRows)
+            || plan.contains_operator(&is_expensive) && !is_correlated(&plan)
         {
             let (id, value) = self.factory.extract_relation(&mut plan)?;
             kind = CteKind::Shared(id, value);
         }
         let (name, column_names) = (fold_identifier(&alias.name), rename_columns(names, alias)?);
         self.ctes.push(Cte { name, column_names, plan, kind });
+        Ok(())
+    }
+
+    /// Makes the uncorrelated subquery `plan` a reference to an unnamed CTE, if its rows may vary.
+    pub(super) fn share_subquery(&mut self, plan: &mut Plan) -> Result<()> {
+        if let Some((id, value)) = self.factory.share_if_varying(plan, Agreement::EqualRows)? {
+            let (name, kind) = (UNNAMED_CTE.into(), CteKind::Shared(id, value));
+            self.ctes.push(Cte { name, kind, ..Cte::default() });
+        }
         Ok(())
     }
 

@@ -114,7 +114,10 @@ impl Binder<'_> {
     pub(super) fn bind_operand(&mut self, syntax: &ast::Expr) -> Result<Operand> {
         match strip_parentheses(syntax) {
             ast::Expr::Value(literal) => self.bind_literal(&literal.value),
-            syntax => Ok(self.descend(|binder| binder.bind_typed(syntax))?.into()),
+            syntax => {
+                let bind = |binder: &mut Self| binder.bind_typed(syntax);
+                Ok(self.descend(|binder| binder.record_spelling(syntax, bind))?.into())
+            }
         }
     }
 
@@ -300,6 +303,7 @@ impl Binder<'_> {
         Ok(Expr::call(Function::Case, arguments, data_type))
     }
 
+    /// The result keeps the type modifier of the array.
     fn bind_subscripts(&mut self, root: &ast::Expr, mut chain: &[ast::AccessExpr]) -> Result<Expr> {
         let array = if let ast::Expr::Identifier(first) = root {
             let mut identifiers = vec![first.clone()];
@@ -321,7 +325,9 @@ impl Binder<'_> {
         match chain {
             [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] => {
                 let index = bind_index(Some(index), 0)?;
-                self.resolver.resolve_call("[]", vec![array, index])
+                let element_type = array.get_type().get_element_type().cloned();
+                let element = self.resolver.resolve_call("[]", vec![array, index])?;
+                Ok(element_type.into_iter().fold(element, Expr::cast_to))
             }
             [
                 ast::AccessExpr::Subscript(ast::Subscript::Slice {
@@ -332,7 +338,8 @@ impl Binder<'_> {
             ] => {
                 let lower = bind_index(lower_bound.as_ref(), 1)?;
                 let upper = bind_index(upper_bound.as_ref(), i32::MAX)?;
-                self.resolver.resolve_call("[:]", vec![array, lower, upper])
+                let data_type = array.get_type().clone();
+                Ok(self.resolver.resolve_call("[:]", vec![array, lower, upper])?.cast_to(data_type))
             }
             _ => Err(Error::unsupported("a field selection or a multidimensional subscript")),
         }

@@ -6,6 +6,7 @@ use cutwise_types::{DataType, Error, Result, SqlState};
 use itertools::Itertools;
 
 use super::scope::Relation;
+use super::source_home::expose_source_home;
 use super::{Binder, HOME_COLUMN_NAME};
 use crate::normalize::normalize_plan;
 use crate::parser::parse_object_name;
@@ -41,8 +42,8 @@ impl Binder<'_> {
             exprs.push(column);
         }
         exprs.push(match find_column(HOME_COLUMN_NAME) {
-            Some(home) if *home.get_type() == DataType::Text => home,
-            _ => self.expose_source_home(&mut plan, &exprs[0]),
+            Some(home) if home.get_type().is_text() => home.cast_to(DataType::Text),
+            _ => expose_source_home(&mut self.factory, &mut plan, &exprs[0])?,
         });
         let plan = plan.project(self.assign_new_ids(exprs));
         let normalized =
@@ -52,43 +53,6 @@ impl Binder<'_> {
 
     fn assign_new_ids(&mut self, exprs: Vec<Expr>) -> Vec<(ColumnId, Expr)> {
         exprs.into_iter().map(|expr| (self.factory.columns.allocate_id(), expr)).collect()
-    }
-
-    /// Makes `plan` output the home of the stored row that `value` is computed from, and returns
-    /// that column. It is empty text if there is no such row.
-    fn expose_source_home(&mut self, plan: &mut Plan, value: &Expr) -> Expr {
-        let mut homes =
-            value.get_columns().into_iter().filter_map(|id| self.expose_column_home(plan, id));
-        homes.next().unwrap_or(Expr::text(""))
-    }
-
-    fn expose_column_home(&mut self, plan: &mut Plan, id: ColumnId) -> Option<Expr> {
-        let index = plan.get_column_ids().iter().position(|&other| other == id)?;
-        let home = self.factory.columns.allocate_field(DataType::Text);
-        match plan {
-            Plan::Scan(scan) => {
-                let column = scan.columns.iter().find(|column| column.0 == ScanColumn::HomeName);
-                return column.map(|(_, field)| field.to_expr());
-            }
-            Plan::Project { input, columns } => {
-                columns.push((home.id, self.expose_source_home(input, &columns[index].1)));
-            }
-            Plan::UnionAll { inputs, fields } => {
-                for input in inputs {
-                    let mut exprs = input.get_fields().into_iter().map(Expr::Column).collect_vec();
-                    exprs.push(self.expose_source_home(input, &exprs[index]));
-                    *input = std::mem::take(input).project(self.assign_new_ids(exprs));
-                }
-                fields.push(home.clone());
-            }
-            Plan::Let { body, .. } => return self.expose_column_home(body, id),
-            Plan::Aggregate(_) | Plan::Recursive(_) | Plan::Marginals(_) => return None,
-            _ => {
-                let mut children = plan.list_children_mut().into_iter();
-                return children.find_map(|child| self.expose_column_home(child, id));
-            }
-        }
-        Some(home.to_expr())
     }
 
     /// Matches a `plan` that only selects rows of one table and changes their weights.

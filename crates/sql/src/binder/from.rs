@@ -16,6 +16,20 @@ use crate::predicate::{build_coalesce, simplify_predicate};
 use crate::properties::{get_column_set, has_exactly_one_row, plan_references};
 use crate::row_order::{OrderDemand, concatenate_keys, join_in_order};
 
+#[derive(Clone, Copy)]
+struct JoinForm {
+    kind: JoinKind,
+    /// Whether the right side has the keyword `LATERAL`, with or without an outer reference.
+    is_lateral: bool,
+}
+
+fn is_lateral(factor: &TableFactor) -> bool {
+    matches!(
+        factor,
+        TableFactor::Derived { lateral: true, .. } | TableFactor::Function { lateral: true, .. }
+    )
+}
+
 impl Binder<'_> {
     /// Returns the cross product of `first` and `items`.
     pub(super) fn bind_from(
@@ -31,10 +45,9 @@ impl Binder<'_> {
                 None => right,
                 Some(Relation { plan, mut scope }) => {
                     scope.append(right.scope)?;
-                    Relation {
-                        plan: self.join_plans(JoinKind::Inner, plan, right.plan, Vec::new())?,
-                        scope,
-                    }
+                    let form =
+                        JoinForm { kind: JoinKind::Inner, is_lateral: is_lateral(&item.relation) };
+                    Relation { plan: self.join_plans(form, plan, right.plan, Vec::new())?, scope }
                 }
             });
         }
@@ -44,13 +57,14 @@ impl Binder<'_> {
     /// A `LATERAL` join, or an inner join with one row, has the order of a nested loop.
     fn join_plans(
         &mut self,
-        kind: JoinKind,
+        JoinForm { kind, is_lateral }: JoinForm,
         mut left: Plan,
         mut right: Plan,
         conditions: Vec<Expr>,
     ) -> Result<Plan> {
         let mut keys = Vec::new();
-        if plan_references(&right, &get_column_set(&left))
+        if is_lateral
+            || plan_references(&right, &get_column_set(&left))
             || kind == JoinKind::Inner && [&left, &right].into_iter().any(has_exactly_one_row)
         {
             let right_keys = self.factory.expose_order(&mut right, OrderDemand::Partial);
@@ -81,7 +95,7 @@ impl Binder<'_> {
                 reject_recursion(&left_table, "within an outer join")?;
             }
             left_table = left_table.or(right_table);
-            left = self.bind_join(left, right, &join.join_operator)?;
+            left = self.bind_join(left, right, join)?;
         }
         Ok(left)
     }
@@ -131,9 +145,10 @@ impl Binder<'_> {
         &mut self,
         mut left: Relation,
         mut right: Relation,
-        operator: &JoinOperator,
+        join: &ast::Join,
     ) -> Result<Relation> {
         use JoinOperator::*;
+        let operator = &join.join_operator;
         let (kind, constraint) = match operator {
             Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
                 (JoinKind::Inner, constraint)
@@ -157,8 +172,10 @@ impl Binder<'_> {
         }
         let (first, second) =
             if is_swapped { (right.plan, left.plan) } else { (left.plan, right.plan) };
-        let is_lateral = is_swapped && plan_references(&first, &get_column_set(&second));
-        reject_features(&[(is_lateral, "a LATERAL reference across a RIGHT JOIN")])?;
+        let is_correlated = is_swapped && plan_references(&first, &get_column_set(&second));
+        reject_features(&[(is_correlated, "a LATERAL reference across a RIGHT JOIN")])?;
+        let is_nested_loop = !is_swapped && kind != JoinKind::Full;
+        let form = JoinForm { kind, is_lateral: is_nested_loop && is_lateral(&join.relation) };
         let names = match constraint {
             JoinConstraint::Using(names) => {
                 names.iter().map(get_unqualified_name).collect::<Result<_>>()?
@@ -181,29 +198,29 @@ impl Binder<'_> {
             JoinConstraint::On(condition) => {
                 self.enter_level(scope.clone(), Clause::Scalar("JOIN conditions"), |binder| {
                     let condition = binder.bind_boolean(condition)?;
-                    binder.join_on_condition(kind, first, second, simplify_predicate(condition))
+                    binder.join_on_condition(form, first, second, simplify_predicate(condition))
                 })?
             }
-            _ => self.join_plans(kind, first, second, equalities)?,
+            _ => self.join_plans(form, first, second, equalities)?,
         };
         Ok(Relation { plan, scope })
     }
 
     fn join_on_condition(
         &mut self,
-        kind: JoinKind,
+        form: JoinForm,
         mut left: Plan,
         mut right: Plan,
         condition: Expr,
     ) -> Result<Plan> {
-        if kind == JoinKind::Inner {
-            let product = self.join_plans(kind, left, right, Vec::new())?;
+        if form.kind == JoinKind::Inner {
+            let product = self.join_plans(form, left, right, Vec::new())?;
             return self.apply_predicate(product, condition);
         }
         let left_subqueries = self.list_independent_subqueries(get_column_set(&right));
         left = self.attach_subqueries(left, &left_subqueries)?;
         right = self.attach_subqueries(right, [&condition])?;
-        self.join_plans(kind, left, right, condition.split_conjuncts())
+        self.join_plans(form, left, right, condition.split_conjuncts())
     }
 }
 

@@ -1,8 +1,8 @@
 //! `GROUP BY` and grouping sets.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashSet};
 
-use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Plan, pass_fields};
+use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, Agreement, Plan, pass_fields};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use itertools::Itertools;
@@ -13,12 +13,14 @@ use super::expression::strip_parentheses;
 use super::literal::build_integer;
 use super::scope::{Clause, Level};
 use super::select::{OutputItem, find_output_item};
+use super::spelling::{
+    add_marker, are_equal_without_markers, is_marker, remove_markers, remove_root_markers,
+};
 use super::{Binder, reject_features};
 use crate::parser::{create_limit_error, fold_identifier};
-use crate::predicate::{
-    ColumnSet, build_coalesce, build_is_null, references_any, replace_subexpressions,
-};
-use crate::properties::{depends_on_row_order, get_column_set, operator_references};
+use crate::plan_factory::bind_relation;
+use crate::predicate::{ColumnSet, build_coalesce, build_is_null, references_any};
+use crate::properties::{get_column_set, operator_references};
 
 /// PostgreSQL's limit.
 const MAX_GROUPING_SETS: usize = 4096;
@@ -50,18 +52,14 @@ impl Grouping {
     }
 
     /// Two select items with one expression are separate keys, of which a set may have only one.
-    /// The later item becomes `coalesce(NULL, ..., key)`, which constant folding undoes.
+    /// A constant is a key only in the item that `GROUP BY` names. Markers keep such items apart.
     fn separate_equal_items(&mut self, items: &mut [OutputItem]) {
-        let mut copy_counts: HashMap<Expr, usize> = HashMap::new();
+        let mut earlier_keys = HashSet::new();
         let keys = self.keys.iter_mut().zip(&self.item_indexes);
         let keys = keys.filter_map(|(key, &index)| Some((key, index?)));
         for (key, index) in keys.sorted_by_key(|(_, index)| *index) {
-            let copy_count =
-                *copy_counts.entry(key.clone()).and_modify(|count| *count += 1).or_default();
-            if copy_count > 0 {
-                let mut arguments = vec![Expr::null(key.get_type().clone()); copy_count];
-                arguments.push(key.clone());
-                *key = Expr::call(Function::Coalesce, arguments, key.get_type().clone());
+            if key.is_constant() || !earlier_keys.insert(key.clone()) {
+                *key = add_marker(key.clone(), &index.to_string());
                 items[index].expr = key.clone();
             }
         }
@@ -71,6 +69,12 @@ impl Grouping {
         let index = self.keys.iter().position(|key| key.as_column() == Some(column));
         index.is_some_and(|index| self.sets.iter().all(|set| set.contains(&index)))
     }
+}
+
+pub fn has_grouping_sets(syntax: &ast::GroupByExpr) -> bool {
+    use ast::Expr::{Cube, GroupingSets, Rollup};
+    matches!(syntax, ast::GroupByExpr::Expressions(elements, _)
+        if elements.iter().any(|element| matches!(element, Cube(_) | GroupingSets(_) | Rollup(_))))
 }
 
 /// A query that groups by a table's primary key may select its other columns.
@@ -195,12 +199,12 @@ impl Binder<'_> {
         if arguments.len() > 31 {
             return Err(create_limit_error("GROUPING arguments", 31));
         }
-        let subquery_count = self.get_level().subqueries.len();
+        let checkpoint = self.create_level_checkpoint();
         let keys: Vec<Expr> = self.enter_clause(Clause::Scalar("GROUPING"), |binder| {
             arguments.iter().map(|argument| binder.bind_expr(argument)).collect()
         })?;
         let bind = |binder: &mut Self| binder.bind_grouping_call(arguments);
-        if let Some(result) = self.bind_in_owning_level(&keys, subquery_count, bind)? {
+        if let Some(result) = self.bind_in_owning_level(&keys, checkpoint, bind)? {
             return Ok(result);
         }
         if let Clause::Scalar(name) = self.get_level().clause {
@@ -220,6 +224,7 @@ impl Binder<'_> {
         mut outputs: Vec<&mut Expr>,
     ) -> Result<Plan> {
         let mut calls = std::mem::take(&mut self.get_level().aggregates);
+        calls.iter_mut().flat_map(|(_, call)| call.list_expressions_mut()).for_each(remove_markers);
         let key_columns: ColumnSet = grouping.keys.iter().flat_map(Expr::get_columns).collect();
         let arrays: Vec<_> =
             self.get_level().arrays.extract_if(.., |(id, _)| key_columns.contains(id)).collect();
@@ -233,16 +238,21 @@ impl Binder<'_> {
             reject_features(&[(has_aggregate, "GROUP BY over the elements of an aggregate")])?;
         }
         self.factory.order_aggregate_calls(&mut input, &mut calls);
-        let group_by = self.factory.assign_ids(grouping.keys.clone());
-        let remaining_columns = replace_keys(&group_by, &mut outputs, self.get_level());
-        let ungrouped_columns = &remaining_columns & &get_column_set(&input);
+        let mut group_by = self.factory.assign_ids(grouping.keys.clone());
+        let input_columns = get_column_set(&input);
+        let dependent_columns = self.list_dependent_fields(&grouping).map(|field| field.id);
+        let unavailable_columns = &input_columns - &dependent_columns.collect();
+        let keys = GroupKeys { keys: &group_by, unavailable_columns: &unavailable_columns };
+        let ungrouped_columns =
+            &replace_keys(keys, &mut outputs, self.get_level()) & &input_columns;
         let dependents =
             ungrouped_columns.iter().map(|&id| self.find_dependent_column(id, &grouping));
         let dependents = dependents.collect::<Result<Vec<_>>>()?;
         let mut dependents = self.factory.assign_ids(dependents);
         if !dependents.is_empty() {
-            replace_keys(&dependents, &mut outputs, self.get_level());
+            replace_keys(GroupKeys { keys: &dependents, ..keys }, &mut outputs, self.get_level());
         }
+        group_by.iter_mut().for_each(|(_, key)| remove_markers(key));
         for (_, column) in &mut dependents {
             *column = self.aggregate_dependent_column(column, &mut calls);
         }
@@ -274,11 +284,15 @@ impl Binder<'_> {
         Expr::call(Function::CheckSingleValue, arguments, column.get_type().clone())
     }
 
-    fn find_dependent_column(&mut self, id: ColumnId, grouping: &Grouping) -> Result<Expr> {
-        let mut columns = (self.key_dependencies.iter())
+    fn list_dependent_fields(&self, grouping: &Grouping) -> impl Iterator<Item = &Field> {
+        (self.key_dependencies.iter())
             .filter(|dependency| dependency.key.iter().all(|&key| grouping.is_always_grouped(key)))
-            .flat_map(|dependency| &dependency.columns);
-        columns.find(|field| field.id == id).map(Field::to_expr).ok_or_else(|| {
+            .flat_map(|dependency| &dependency.columns)
+    }
+
+    fn find_dependent_column(&mut self, id: ColumnId, grouping: &Grouping) -> Result<Expr> {
+        let field = self.list_dependent_fields(grouping).find(|field| field.id == id);
+        field.map(Field::to_expr).ok_or_else(|| {
             let message = format!(
                 "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
                 self.get_level().scope.describe_column(id)
@@ -322,16 +336,14 @@ impl Binder<'_> {
             }
             let exprs = columns.into_iter().chain(compute_masks(set)?).map(|(_, expr)| expr);
             let group_by = set.iter().map(|&index| aggregate.group_by[index].clone()).collect();
-            let groups = aggregate.input.clone().aggregate(group_by, aggregate.calls.clone());
-            let branch = groups.project(self.factory.assign_ids(exprs));
-            inputs.push(self.factory.copy_plan(&branch)?);
+            inputs.push(self.factory.build_over_copy(&aggregate.input, |factory, input| {
+                input
+                    .aggregate(group_by, aggregate.calls.clone())
+                    .project(factory.assign_ids(exprs))
+            })?);
         }
         fields.extend(grouping_calls.into_iter().map(|(field, _)| field));
-        let body = Plan::UnionAll { inputs, fields };
-        Ok(match shared {
-            Some((id, value)) => Plan::Let { id, value: Box::new(value), body: Box::new(body) },
-            None => body,
-        })
+        Ok(bind_relation(shared, Plan::UnionAll { inputs, fields }))
     }
 
     /// If its calls can be merged, makes `aggregate` merge the groups of the returned relation,
@@ -342,18 +354,12 @@ impl Binder<'_> {
         aggregate: &mut Aggregate,
     ) -> Result<Option<(cutwise_algebra::RelationId, Plan)>> {
         if !aggregate.calls.iter().all(|(_, call)| call.is_mergeable()) {
-            if !depends_on_row_order(&aggregate.input) {
-                return Ok(None);
-            }
-            // Decorrelation adds columns to a join, but those of a relation correspond by position.
-            let columns = cutwise_algebra::pass_fields(aggregate.input.get_fields());
-            aggregate.input = std::mem::take(&mut aggregate.input).project(columns);
-            return self.factory.extract_relation(&mut aggregate.input).map(Some);
+            return self.factory.share_if_varying(&mut aggregate.input, Agreement::IdenticalRows);
         }
-        let value = self.factory.copy_plan(&Plan::Aggregate(Box::new(aggregate.clone())))?;
-        let (id, fields) =
-            (self.factory.allocate_relation(), self.factory.copy_fields(&value.get_fields()));
-        let mut columns = fields.iter().map(Field::to_expr);
+        let mut groups = Plan::Aggregate(Box::new(aggregate.clone()));
+        let relation = self.factory.extract_unordered_relation(&mut groups)?;
+        aggregate.input = self.factory.copy_plan(&groups)?;
+        let mut columns = aggregate.input.get_fields().into_iter().map(Expr::Column);
         for ((_, key), column) in aggregate.group_by.iter_mut().zip(&mut columns) {
             *key = column;
         }
@@ -361,8 +367,7 @@ impl Binder<'_> {
             let function = call.function.get_merge_function();
             *call = AggregateCall::new(function, vec![column], call.data_type.clone());
         }
-        aggregate.input = Plan::Reference { id, fields };
-        Ok(Some((id, value)))
+        Ok(Some(relation))
     }
 }
 
@@ -377,7 +382,10 @@ fn check_set_count(count: usize) -> Result<()> {
 fn compute_mask(arguments: &[Expr], grouping: &Grouping, set: &GroupingSet) -> Result<Expr> {
     let mut mask = 0;
     for argument in arguments {
-        let index = grouping.keys.iter().position(|key| key == argument).ok_or_else(|| {
+        let index = grouping.keys.iter().position(|key| key == argument).or_else(|| {
+            grouping.keys.iter().position(|key| are_equal_without_markers(key, argument))
+        });
+        let index = index.ok_or_else(|| {
             Error::new(
                 SqlState::GROUPING_ERROR,
                 "arguments to GROUPING must be grouping expressions",
@@ -388,46 +396,63 @@ fn compute_mask(arguments: &[Expr], grouping: &Grouping, set: &GroupingSet) -> R
     Ok(build_integer(mask))
 }
 
-/// Replaces group keys with their columns in everything that is evaluated after grouping. Returns
-/// the columns that are referenced afterwards.
-fn replace_keys(
-    keys: &[(ColumnId, Expr)],
-    outputs: &mut [&mut Expr],
-    level: &mut Level,
-) -> ColumnSet {
-    let find_column = |expr: &Expr| {
-        let (id, _) = keys.iter().find(|(_, key)| key == expr)?;
-        Some(Expr::column(*id, expr.get_type().clone()))
-    };
-    let mut columns = ColumnSet::new();
-    let is_derivable = |expr: &Expr| {
-        expr.as_call().is_some()
-            && expr.references_only(&|id| keys.iter().any(|(_, key)| key.as_column() == Some(id)))
-    };
-    // As in PostgreSQL, a subquery computes a key from its columns, which a grouping set may lack.
-    let mut rewrite = |expr: &mut Expr, is_in_subquery: bool| {
-        replace_subexpressions(expr, &|expr| {
-            find_column(expr)
-                .filter(|_| expr.as_literal().is_none() && !(is_in_subquery && is_derivable(expr)))
-        });
-        columns.extend(expr.get_columns());
-    };
-    for output in outputs {
-        // A literal is a key only as a whole output, which GROUP BY named by position or alias.
-        match find_column(output) {
-            Some(column) => **output = column,
-            None => rewrite(output, false),
+#[derive(Clone, Copy)]
+struct GroupKeys<'a> {
+    keys: &'a [(ColumnId, Expr)],
+    /// The input columns that no expression may read after grouping.
+    unavailable_columns: &'a ColumnSet,
+}
+
+impl GroupKeys<'_> {
+    fn find_column(self, is_match: impl Fn(&Expr) -> bool) -> Option<Expr> {
+        let (id, key) = self.keys.iter().find(|(_, key)| is_match(key))?;
+        Some(Expr::column(*id, key.get_type().clone()))
+    }
+
+    /// Replaces the keys in `expr` with their columns, and removes its markers.
+    ///
+    /// As in PostgreSQL, a key in a subquery or in another spelling is computed from its operands,
+    /// which a grouping set may lack. It is the key only if those are not grouped at all.
+    fn replace_in(self, expr: &mut Expr, is_in_subquery: bool) {
+        let can_be_key = match expr {
+            Expr::Column(_) => true,
+            _ => !is_in_subquery && (is_marker(expr) || !expr.is_constant()),
+        };
+        if can_be_key && let Some(column) = self.find_column(|key| key == expr) {
+            *expr = column;
+            return;
+        }
+        let equivalent_column = self.find_column(|key| are_equal_without_markers(key, expr));
+        remove_root_markers(expr);
+        if let Expr::Call { arguments, .. } = expr {
+            arguments.iter_mut().for_each(|argument| self.replace_in(argument, is_in_subquery));
+        }
+        if let Some(column) = equivalent_column
+            && references_any(expr, self.unavailable_columns)
+        {
+            *expr = column;
         }
     }
+}
+
+/// Replaces group keys with their columns in everything that is evaluated after grouping. Returns
+/// the columns that are referenced afterwards.
+fn replace_keys(keys: GroupKeys, outputs: &mut [&mut Expr], level: &mut Level) -> ColumnSet {
+    let mut columns = ColumnSet::new();
+    let mut rewrite = |expr: &mut Expr, is_in_subquery: bool| {
+        keys.replace_in(expr, is_in_subquery);
+        columns.extend(expr.get_columns());
+    };
+    outputs.iter_mut().for_each(|output| rewrite(output, false));
     level.arrays.iter_mut().for_each(|(_, array)| rewrite(array, false));
     let mut plans = Vec::from_iter(level.windows.iter_mut().map(|window| (window, false)));
     for subquery in &mut level.subqueries {
         subquery.conditions.iter_mut().for_each(|condition| rewrite(condition, false));
-        plans.push((&mut subquery.plan, true));
+        plans.push((&mut subquery.plan, !subquery.has_test_at_root));
     }
     while let Some((plan, is_in_subquery)) = plans.pop() {
         plan.list_expressions_mut().into_iter().for_each(|expr| rewrite(expr, is_in_subquery));
-        plans.extend(plan.list_children_mut().into_iter().map(|child| (child, is_in_subquery)));
+        plans.extend(plan.list_children_mut().into_iter().map(|child| (child, true)));
     }
     columns
 }

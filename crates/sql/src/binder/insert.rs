@@ -8,7 +8,7 @@ use cutwise_types::{ColumnSchema, Error, Result, SqlState, TableSchema, TimeZone
 use itertools::Itertools;
 use sqlparser::ast;
 
-use super::naming::get_unqualified_name;
+use super::naming::{get_target_column_name, get_unqualified_name};
 use super::query::count_values_columns;
 use super::scope::{Clause, Scope};
 use super::table::{HOME_COLUMN_NAME, create_home_column, find_column_indexes};
@@ -49,7 +49,7 @@ impl Binder<'_> {
             (insert.by_name, "INSERT BY NAME"),
             (insert.output.is_some(), "OUTPUT"),
         ])?;
-        let names: Vec<String> = insert.columns.iter().map(get_unqualified_name).try_collect()?;
+        let names: Vec<String> = insert.columns.iter().map(get_target_column_name).try_collect()?;
         let has_home_column = names.iter().any(|name| name == HOME_COLUMN_NAME);
         let table = self.find_target_table(name, has_home_column)?;
         let alias = insert
@@ -63,7 +63,8 @@ impl Binder<'_> {
             }
             Some(_) => return Err(Error::unsupported("ON DUPLICATE KEY UPDATE")),
         };
-        let returning = self.bind_returning(&table, &alias, insert.returning.as_deref())?;
+        let returning =
+            self.bind_returning(&table, &alias, insert.returning.as_deref(), &mut Vec::new())?;
         let mut source = match has_home_column {
             true => self.bind_insert_source(&add_home_column(&table), &names, insert)?,
             false => self.bind_insert_source(&table, &names, insert)?,
@@ -147,17 +148,8 @@ impl Binder<'_> {
         for (position, (field, &index)) in query.plan.get_fields().iter().zip(&targets).enumerate()
         {
             let column = &table.columns[index];
-            let value = query.resolve_column(position, field, &column.data_type, &self.resolver);
+            let value = self.resolve_query_column(&query, position, field, &column.data_type);
             row[index] = self.coerce_to_column(value, column)?;
-            if let Some(select) = source
-                .body
-                .as_select()
-                .filter(|select| select.projection.len() == query.names.len())
-                && let ast::SelectItem::UnnamedExpr(expr)
-                | ast::SelectItem::ExprWithAlias { expr, .. } = &select.projection[position]
-            {
-                self.infer_parameter_type(expr, &column.data_type);
-            }
         }
         Ok(query.plan.project(self.factory.assign_ids(row)))
     }

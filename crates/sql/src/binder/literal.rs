@@ -44,11 +44,11 @@ impl Binder<'_> {
 
     /// If `syntax` is a parameter without a type, records that its context needs `data_type`.
     pub(super) fn infer_parameter_type(&mut self, syntax: &ast::Expr, data_type: &DataType) {
-        if let Parameters::Types(types) = &mut self.parameters
-            && let ast::Expr::Value(literal) = strip_parentheses(syntax)
-            && let ast::Value::Placeholder(name) = &literal.value
-            && let Some(index) = parse_parameter_index(name)
-        {
+        self.infer_type_by_index(match_parameter(syntax), data_type);
+    }
+
+    pub(super) fn infer_type_by_index(&mut self, index: Option<usize>, data_type: &DataType) {
+        if let (Parameters::Types(types), Some(index)) = (&mut self.parameters, index) {
             types[index].get_or_insert_with(|| data_type.strip_modifiers());
         }
     }
@@ -74,6 +74,13 @@ impl Binder<'_> {
             round_interval(truncate_interval(interval, field)?, syntax.leading_precision)?;
         Ok(Expr::literal(Value::Interval(interval), DataType::Interval))
     }
+}
+
+/// Returns the index of the parameter that `syntax` is.
+pub fn match_parameter(syntax: &ast::Expr) -> Option<usize> {
+    let ast::Expr::Value(literal) = strip_parentheses(syntax) else { return None };
+    let ast::Value::Placeholder(name) = &literal.value else { return None };
+    parse_parameter_index(name)
 }
 
 fn parse_parameter_index(name: &str) -> Option<usize> {

@@ -1,21 +1,20 @@
 //! `UPDATE`, `DELETE` and `TRUNCATE`, which may change only one fragment.
 
-use cutwise_algebra::{Plan, Scan, ScanColumn};
+use cutwise_algebra::{Plan, Scan, ScanColumn, rename_columns};
 use cutwise_expression::{ColumnId, Expr, fold_constants};
 use cutwise_types::{DataType, Error, NodeId, Result, SqlState, TableSchema};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::expression::strip_parentheses;
-use super::naming::get_unqualified_name;
-use super::scope::{Clause, Relation};
+use super::naming::get_target_column_name;
+use super::scope::{Clause, Relation, ScopeColumn};
 use super::table::find_column_indexes;
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::fold_identifier;
 use crate::plan_factory::Ranking;
 use crate::predicate::{ColumnSet, references_any};
 use crate::properties::plan_references;
-use crate::statement::HOME_COLUMN_ID;
 use crate::{Modification, OutputColumn, Privilege, Returning};
 
 /// The clauses that the three statements share.
@@ -116,9 +115,12 @@ impl Binder<'_> {
             scope.apply_alias(alias)?;
         }
         let name = clauses.alias.map_or(table.name.clone(), |alias| fold_identifier(&alias.name));
-        let returning = self.bind_returning(&table, &name, clauses.returning)?;
+        let target_width = scope.columns.len();
         let target = Relation { plan: Plan::Scan(scan), scope };
         let Relation { plan, scope } = self.bind_from(Some(target), clauses.other_tables)?;
+        let mut joined_columns = scope.columns[target_width..].to_vec();
+        let returning =
+            self.bind_returning(&table, &name, clauses.returning, &mut joined_columns)?;
         let plan =
             self.enter_level(scope, Clause::Scalar(clauses.command.get_name()), |binder| {
                 let mut plan = binder.bind_where(plan, clauses.selection)?;
@@ -141,6 +143,7 @@ impl Binder<'_> {
                 {
                     binder.check_privilege(&table.name, Privilege::Select)?;
                 }
+                exprs.extend(joined_columns.into_iter().map(|column| column.expr));
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
             })?;
         let has_home_predicate = plan_references(&plan, &home_column);
@@ -190,7 +193,7 @@ impl Binder<'_> {
         let old_row = &self.get_level().scope.columns[..table.columns.len()];
         let mut row: Vec<Expr> = old_row.iter().map(|column| column.expr.clone()).collect();
         let names: Vec<String> =
-            assignments.iter().flat_map(list_targets).map(get_unqualified_name).try_collect()?;
+            assignments.iter().flat_map(list_targets).map(get_target_column_name).try_collect()?;
         let mut indexes = find_column_indexes(table, &names)?.into_iter();
         for assignment in assignments {
             let targets = indexes.by_ref().take(list_targets(assignment).len()).collect_vec();
@@ -220,19 +223,33 @@ impl Binder<'_> {
         Ok(row)
     }
 
+    /// Keeps only the `joined_columns` that `list` reads. Their ids follow those of the written row.
     pub(super) fn bind_returning(
         &mut self,
         table: &TableSchema,
         name: &str,
         list: Option<&[ast::SelectItem]>,
+        joined_columns: &mut Vec<ScopeColumn>,
     ) -> Result<Option<Returning>> {
         let Some(list) = list else { return Ok(None) };
-        let scope = self.build_row_scope(table, name, 0);
+        let first_joined_id = table.columns.len() as u32;
+        let list_joined_ids = || (first_joined_id..).map(ColumnId);
+        let mut scope = self.build_row_scope(table, name, 0);
+        scope.columns.extend(joined_columns.iter().zip(list_joined_ids()).map(|(column, id)| {
+            ScopeColumn { expr: Expr::column(id, column.expr.get_type().clone()), ..column.clone() }
+        }));
+        let items =
+            self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?;
+        let read_ids: ColumnSet = items.iter().flat_map(|item| item.expr.get_columns()).collect();
+        let columns = list_joined_ids().zip(std::mem::take(joined_columns));
+        let (old_ids, columns): (Vec<_>, _) =
+            columns.filter(|(id, _)| read_ids.contains(id)).unzip();
+        *joined_columns = columns;
+        let new_ids = old_ids.into_iter().zip(list_joined_ids()).collect();
         let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
-        for item in
-            self.enter_row_level(scope, "RETURNING", |binder| binder.bind_select_list(list))?
-        {
-            if item.expr.get_columns().iter().any(|&id| id != HOME_COLUMN_ID) {
+        for mut item in items {
+            rename_columns(&mut item.expr, &new_ids);
+            if item.expr.get_columns().iter().any(|id| id.0 < first_joined_id) {
                 self.check_privilege(&table.name, Privilege::Select)?;
             }
             returning

@@ -1,6 +1,6 @@
 //! Object names, and the names that PostgreSQL gives to result columns.
 
-use cutwise_types::Result;
+use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::catalog_type::CatalogType;
@@ -19,6 +19,17 @@ pub fn split_object_name(name: &ast::ObjectName) -> Result<(Option<String>, Stri
 
 pub fn get_unqualified_name(name: &ast::ObjectName) -> Result<String> {
     Ok(split_object_name(name)?.1)
+}
+
+/// Returns the column that `INSERT` or `SET` assigns. A dot in `name` would select a field of it.
+pub fn get_target_column_name(name: &ast::ObjectName) -> Result<String> {
+    match split_object_name(name)? {
+        (None, name) => Ok(name),
+        _ => Err(Error::new(
+            SqlState::UNDEFINED_COLUMN,
+            format!("target column {name} does not exist: its name cannot have a qualifier"),
+        )),
+    }
 }
 
 pub fn derive_column_name(expr: &ast::Expr) -> String {

@@ -1,6 +1,6 @@
 //! `(start, end) OVERLAPS (start, end)`.
 
-use cutwise_expression::{Expr, Function};
+use cutwise_expression::{Coercion, Expr, Function, find_common_type};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
@@ -53,16 +53,20 @@ impl Binder<'_> {
     pub(super) fn bind_overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
         let mut elements = Vec::new();
         for side in [left, right] {
-            let [start, mut end] = <[_; 2]>::try_from(self.bind_row(side)?).map_err(|_| {
+            elements.extend(<[_; 2]>::try_from(self.bind_row(side)?).map_err(|_| {
                 create_syntax_error("each side of OVERLAPS must be a row of two values")
-            })?;
-            if end.1.get_type() == Some(&DataType::Interval) {
-                end.1 = self.resolver.resolve_call("+", vec![start.1.clone(), end.1])?.into();
-            }
-            elements.extend([start, end]);
+            })?);
         }
-        let (syntaxes, operands): (Vec<_>, Vec<_>) = elements.into_iter().unzip();
-        let (values, data_type) = self.resolver.coerce_to_common_type("OVERLAPS", operands)?;
+        let is_length: [bool; 4] = std::array::from_fn(|index| {
+            index % 2 == 1 && elements[index].1.get_type() == Some(&DataType::Interval)
+        });
+        let endpoints = elements.iter().zip(is_length).filter(|(_, is_length)| !is_length);
+        let mut data_type =
+            find_common_type("OVERLAPS", endpoints.map(|((_, operand), _)| operand.get_type()))?;
+        // PostgreSQL converts dates to the preferred type before it adds a length.
+        if data_type == DataType::Date && is_length.contains(&true) {
+            data_type = DataType::TimestampTz;
+        }
         if !matches!(
             data_type,
             DataType::Date | DataType::Time | DataType::Timestamp | DataType::TimestampTz
@@ -70,10 +74,15 @@ impl Binder<'_> {
             let message = format!("OVERLAPS is not defined for type {data_type}");
             return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
         }
-        syntaxes
-            .into_iter()
-            .flatten()
-            .for_each(|syntax| self.infer_parameter_type(syntax, &data_type));
+        let mut values: Vec<Expr> = Vec::new();
+        for (index, (syntax, operand)) in elements.into_iter().enumerate() {
+            values.push(if is_length[index] {
+                self.resolver.resolve_call("+", vec![values[index - 1].clone().into(), operand])?
+            } else {
+                syntax.into_iter().for_each(|syntax| self.infer_parameter_type(syntax, &data_type));
+                self.resolver.coerce(operand, &data_type, Coercion::Implicit)?
+            });
+        }
         self.factory
             .record_copy(OPERAND_COPY_COUNT * values.iter().map(count_nodes).sum::<usize>())?;
         let (first, second) = (Period::new(&values[..2]), Period::new(&values[2..]));

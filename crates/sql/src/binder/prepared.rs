@@ -26,8 +26,10 @@ impl Binder<'_> {
         types: &[ast::DataType],
         statement: &ParsedStatement,
     ) -> Result<Statement> {
-        let types: Vec<_> =
-            types.iter().map(|syntax| bind_data_type(syntax).map(Some)).try_collect()?;
+        let types: Vec<_> = types
+            .iter()
+            .map(|syntax| bind_data_type(syntax).map(|declared| Some(declared.strip_modifiers())))
+            .try_collect()?;
         let description = describe(statement, self.context, &types)?;
         Ok(Statement::Prepare { name: name.into(), statement: statement.clone(), description })
     }

@@ -1,7 +1,7 @@
 //! Queries: `ORDER BY`, `LIMIT` and `VALUES`.
 
 use cutwise_algebra::{Plan, SortKey, WindowFunction};
-use cutwise_expression::{Coercion, Expr, Field, Resolver, evaluate_constant};
+use cutwise_expression::{Coercion, Expr, Field, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
@@ -18,31 +18,19 @@ pub struct BoundQuery {
     /// Whether each column is a string literal or NULL, whose type a set operation or an `INSERT`
     /// still decides. Such a column has type `TEXT` in `plan`.
     pub is_untyped: Vec<bool>,
+    /// For each column that is a parameter, its index.
+    pub parameter_indexes: Vec<Option<usize>>,
 }
 
 impl BoundQuery {
     pub fn new(plan: Plan, names: Vec<String>) -> Self {
-        Self { plan, is_untyped: vec![false; names.len()], names }
+        let count = names.len();
+        Self { plan, names, is_untyped: vec![false; count], parameter_indexes: vec![None; count] }
     }
 
     pub fn get_columns(&self) -> Vec<OutputColumn> {
         let columns = self.names.iter().cloned().zip(self.plan.get_fields());
         columns.map(|(name, field)| OutputColumn { name, data_type: field.data_type }).collect()
-    }
-
-    /// Returns column `index`, parsed as `data_type` if it is untyped.
-    pub fn resolve_column(
-        &self,
-        index: usize,
-        field: &Field,
-        data_type: &DataType,
-        resolver: &Resolver,
-    ) -> Expr {
-        if self.is_untyped[index] {
-            resolver.cast_literal_text(field.to_expr(), data_type.strip_modifiers())
-        } else {
-            field.to_expr()
-        }
     }
 }
 
@@ -227,6 +215,21 @@ impl Binder<'_> {
         Ok(if inputs.len() == 1 { inputs.remove(0) } else { self.factory.build_union(inputs) })
     }
 
+    /// Returns column `index` of `query`, parsed as `data_type` if it is untyped.
+    pub(super) fn resolve_query_column(
+        &mut self,
+        query: &BoundQuery,
+        index: usize,
+        field: &Field,
+        data_type: &DataType,
+    ) -> Expr {
+        if !query.is_untyped[index] {
+            return field.to_expr();
+        }
+        self.infer_type_by_index(query.parameter_indexes[index], data_type);
+        self.resolver.cast_literal_text(field.to_expr(), data_type.strip_modifiers())
+    }
+
     /// Converts the columns of `query` implicitly to `types`.
     pub(super) fn coerce_query(&mut self, query: BoundQuery, types: &[DataType]) -> Result<Plan> {
         let fields = query.plan.get_fields();
@@ -234,14 +237,11 @@ impl Binder<'_> {
             return Ok(query.plan);
         }
         let exprs = fields.iter().zip(types).enumerate().map(|(index, (field, data_type))| {
-            self.resolver.coerce(
-                query.resolve_column(index, field, data_type, &self.resolver),
-                data_type,
-                Coercion::Implicit,
-            )
+            let column = self.resolve_query_column(&query, index, field, data_type);
+            self.resolver.coerce(column, data_type, Coercion::Implicit)
         });
-        let columns = self.factory.assign_ids(exprs.collect::<Result<Vec<_>>>()?);
-        Ok(query.plan.project(columns))
+        let exprs = exprs.collect::<Result<Vec<_>>>()?;
+        Ok(query.plan.project(self.factory.assign_ids(exprs)))
     }
 }
 

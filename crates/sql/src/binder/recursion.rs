@@ -99,7 +99,9 @@ impl Binder<'_> {
                 plan: Plan::Reference { id, fields: fields.clone() },
                 kind: CteKind::WorkingTable(None),
             });
-            let step = binder.bind_query_body(right, Ordering::default())?;
+            let step = binder.bind_with_ctes(None, |binder| {
+                binder.bind_query_body(right, Ordering::default())
+            })?;
             binder.ctes.pop();
             if count_references(&step.plan, id) == 0 {
                 return binder.combine_queries(base, &ast::SetOperator::Union, is_distinct, step);

@@ -1,5 +1,6 @@
 //! The columns that names can refer to, and the state of one query level.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -189,14 +190,29 @@ pub struct Level {
     pub arrays: Vec<(ColumnId, Expr)>,
     /// Also counts the calls that share an entry of `arrays`.
     pub set_call_count: usize,
+    /// With several grouping sets: the bound operands of the expressions that are being bound.
+    pub written_operands: Option<Vec<Expr>>,
+    /// How many names were resolved in `scope`.
+    reference_count: Cell<usize>,
 }
 
 impl Level {
-    fn defines_any(&self, columns: &ColumnSet) -> bool {
+    fn record_reference(&self) {
+        self.reference_count.update(|count| count + 1);
+    }
+
+    pub fn defines_any(&self, columns: &ColumnSet) -> bool {
         self.scope.columns.iter().any(|column| references_any(&column.expr, columns))
             || self.aggregates.iter().any(|(id, _)| columns.contains(id))
             || self.grouping_calls.iter().any(|(field, _)| columns.contains(&field.id))
+            || self.windows.iter().flat_map(Plan::get_column_ids).any(|id| columns.contains(&id))
     }
+}
+
+/// The state of the levels before the arguments of a call are bound.
+pub struct LevelCheckpoint {
+    subquery_count: usize,
+    reference_counts: Vec<usize>,
 }
 
 impl Binder<'_> {
@@ -243,20 +259,31 @@ impl Binder<'_> {
         })
     }
 
-    /// An aggregate or a `GROUPING` call belongs to the innermost query whose columns its
-    /// `arguments` read. If that is an enclosing query, binds the call there with `bind`.
+    pub(super) fn create_level_checkpoint(&mut self) -> LevelCheckpoint {
+        LevelCheckpoint {
+            subquery_count: self.get_level().subqueries.len(),
+            reference_counts: self.levels.iter().map(|level| level.reference_count.get()).collect(),
+        }
+    }
+
+    /// An aggregate or a `GROUPING` call belongs to the innermost query whose columns it has named
+    /// since `checkpoint`, even if its bound `arguments` no longer read them. If that is an enclosing
+    /// query, binds the call there with `bind`.
     pub(super) fn bind_in_owning_level<'e>(
         &mut self,
         arguments: impl IntoIterator<Item = &'e Expr>,
-        first_subquery_index: usize,
+        checkpoint: LevelCheckpoint,
         bind: impl FnOnce(&mut Self) -> Result<Expr>,
     ) -> Result<Option<Expr>> {
         let columns = self.list_input_columns(arguments);
-        let index = self.levels.iter().rposition(|level| level.defines_any(&columns));
+        let index =
+            self.levels.iter().zip(checkpoint.reference_counts).rposition(|(level, count)| {
+                level.reference_count.get() > count || level.defines_any(&columns)
+            });
         let Some(index) = index.filter(|index| index + 1 < self.levels.len()) else {
             return Ok(None);
         };
-        for subquery in self.get_level().subqueries.split_off(first_subquery_index) {
+        for subquery in self.get_level().subqueries.split_off(checkpoint.subquery_count) {
             if subquery.plan.contains_operator(&|plan| matches!(plan, Plan::Reference { .. })) {
                 return Err(Error::unsupported(
                     "a shared CTE in an aggregate of an enclosing query",
@@ -272,11 +299,13 @@ impl Binder<'_> {
 
     /// Returns the innermost scope that has `relation`.
     pub(super) fn find_relation_scope(&self, relation: &str) -> Result<&Scope> {
-        let mut scopes = self.levels.iter().map(|level| &level.scope);
-        scopes.rfind(|scope| scope.has_relation(relation)).ok_or_else(|| {
+        let level = self.levels.iter().rfind(|level| level.scope.has_relation(relation));
+        let level = level.ok_or_else(|| {
             let message = format!("missing FROM-clause entry for table \"{relation}\"");
             Error::new(SqlState::UNDEFINED_TABLE, message)
-        })
+        })?;
+        level.record_reference();
+        Ok(&level.scope)
     }
 
     pub(super) fn resolve_column(&self, identifiers: &[ast::Ident]) -> Result<Expr> {
@@ -286,7 +315,10 @@ impl Binder<'_> {
                 self.find_relation_scope(relation)?.find_column(Some(relation), name)?
             }
             _ => (self.levels.iter().rev())
-                .find_map(|level| level.scope.find_column(None, &names[0]).transpose())
+                .find_map(|level| {
+                    let column = level.scope.find_column(None, &names[0]).transpose();
+                    column.inspect(|_| level.record_reference())
+                })
                 .transpose()?,
         };
         column.cloned().ok_or_else(|| {

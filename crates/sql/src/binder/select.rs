@@ -7,6 +7,8 @@ use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast;
 
 use super::expression::strip_parentheses;
+use super::grouping::has_grouping_sets;
+use super::literal::match_parameter;
 use super::naming::{derive_column_name, get_unqualified_name};
 use super::query::{BoundQuery, Ordering, build_sort_key};
 use super::recursion::reject_recursion;
@@ -23,13 +25,20 @@ pub struct OutputItem<'a> {
     pub name: String,
     pub expr: Expr,
     is_untyped: bool,
+    parameter_index: Option<usize>,
     /// Only for an item with a subquery, which gets new columns each time that it is bound.
     syntax: Option<&'a ast::Expr>,
 }
 
 impl From<ScopeColumn> for OutputItem<'_> {
     fn from(column: ScopeColumn) -> Self {
-        Self { name: column.name.to_string(), expr: column.expr, is_untyped: false, syntax: None }
+        Self {
+            name: column.name.to_string(),
+            expr: column.expr,
+            is_untyped: false,
+            parameter_index: None,
+            syntax: None,
+        }
     }
 }
 
@@ -67,6 +76,8 @@ impl Binder<'_> {
         self.enter_level(scope, Clause::Output, |binder| {
             binder.get_level().named_windows.clone_from(&select.named_window);
             let mut plan = binder.bind_where(plan, select.selection.as_ref())?;
+            binder.get_level().written_operands =
+                has_grouping_sets(&select.group_by).then(Vec::new);
             let mut items = binder.bind_select_list(&select.projection)?;
             let grouping = binder.bind_group_by(&select.group_by, &mut items)?;
             let mut output = binder.bind_output(select, items, ordering.keys)?;
@@ -166,6 +177,7 @@ impl Binder<'_> {
             name,
             syntax: (self.get_level().subqueries.len() > subquery_count).then_some(expr),
             is_untyped: matches!(operand, Operand::Unknown(_)),
+            parameter_index: match_parameter(expr),
             expr: operand.into_expr(),
         })
     }
@@ -212,10 +224,11 @@ impl Binder<'_> {
             matches!(operator, Plan::Window(window)
                 if window.partition_by.is_empty() && window.order_by.is_empty())
         });
+        let input_keys = self.factory.expose_window_tie_breakers(&mut plan, &windows);
         for window in windows {
             plan = self.apply_operator(plan, window)?;
             if let Plan::Window(window) = &mut plan {
-                self.factory.order_window_peers(window);
+                self.factory.order_window_peers(window, &input_keys);
             }
         }
         Ok(plan)
@@ -283,16 +296,24 @@ impl Binder<'_> {
             let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
-        let input_keys = self.factory.expose_order(&mut plan, OrderDemand::TieBreakers);
+        let mut input_keys = self.factory.expose_order(&mut plan, OrderDemand::TieBreakers);
+        input_keys.retain(|key| !distinct_keys.contains(&key.expr));
         let order_by = concatenate_keys(order_by.into(), input_keys);
         let ranking = Ranking::number_rows(std::mem::take(distinct_keys), order_by);
         Ok(self.factory.limit_partitions(plan, ranking, 0, Some(1)))
     }
 
     pub(super) fn project_items(&mut self, plan: Plan, items: Vec<OutputItem>) -> BoundQuery {
-        let (names, exprs, is_untyped): (_, Vec<Expr>, _) =
-            items.into_iter().map(|item| (item.name, item.expr, item.is_untyped)).collect();
-        BoundQuery { plan: plan.project(self.factory.assign_ids(exprs)), names, is_untyped }
+        let (names, exprs, is_untyped, parameter_indexes): (_, Vec<Expr>, _, _) = items
+            .into_iter()
+            .map(|item| (item.name, item.expr, item.is_untyped, item.parameter_index))
+            .collect();
+        BoundQuery {
+            plan: plan.project(self.factory.assign_ids(exprs)),
+            names,
+            is_untyped,
+            parameter_indexes,
+        }
     }
 }
 

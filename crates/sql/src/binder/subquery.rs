@@ -1,6 +1,6 @@
 //! Subqueries in expressions. Each becomes a join that adds columns to the enclosing query's rows.
 
-use cutwise_algebra::{AggregateCall, AggregateFunction, JoinKind, Plan, SortKey};
+use cutwise_algebra::{AggregateCall, AggregateFunction, Agreement, JoinKind, Plan, may_vary};
 use cutwise_expression::{ColumnId, Expr, Field, Function};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use sqlparser::ast;
@@ -9,12 +9,11 @@ use super::comparison::Row;
 use super::recursion::reject_recursion;
 use super::{Binder, create_syntax_error};
 use crate::predicate::{
-    ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, negate_if,
+    ColumnSet, apply_filters, build_coalesce, build_is_null, build_is_true, count_nodes, negate_if,
     references_any, simplify_predicate,
 };
 use crate::properties::{
-    find_non_null_columns, get_column_set, is_correlated, is_never_null, list_outer_columns,
-    plan_references,
+    find_non_null_columns, is_correlated, is_never_null, list_outer_columns, plan_references,
 };
 use crate::row_order::{OrderDemand, join_in_order};
 
@@ -22,6 +21,8 @@ pub struct Subquery {
     pub kind: JoinKind,
     pub plan: Plan,
     pub conditions: Vec<Expr>,
+    /// Whether the root of `plan` evaluates a comparison that the enclosing query wrote.
+    pub has_test_at_root: bool,
 }
 
 impl Subquery {
@@ -35,24 +36,36 @@ impl Subquery {
     fn get_output_columns(&self) -> ColumnSet {
         self.get_output_fields().iter().map(|field| field.id).collect()
     }
+
+    fn list_read_columns(&self) -> ColumnSet {
+        let mut columns = list_outer_columns(&self.plan);
+        columns.extend(self.conditions.iter().flat_map(Expr::get_columns));
+        columns
+    }
 }
 
 impl Binder<'_> {
     /// Joins `plan` with the pending subqueries whose columns `exprs` need. Keeps its order.
     pub(super) fn attach_subqueries<'e>(
         &mut self,
-        mut plan: Plan,
+        plan: Plan,
         exprs: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<Plan> {
         if self.get_level().subqueries.is_empty() {
             return Ok(plan);
         }
-        let columns: ColumnSet = exprs.into_iter().flat_map(Expr::get_columns).collect();
+        self.attach_defining_subqueries(
+            plan,
+            exprs.into_iter().flat_map(Expr::get_columns).collect(),
+        )
+    }
+
+    fn attach_defining_subqueries(&mut self, mut plan: Plan, columns: ColumnSet) -> Result<Plan> {
         let is_needed = |subquery: &Subquery| !subquery.get_output_columns().is_disjoint(&columns);
         while let Some(index) = self.get_level().subqueries.iter().position(is_needed) {
-            let Subquery { kind, plan: right, conditions } =
-                self.get_level().subqueries.remove(index);
-            let mut left = self.attach_subqueries(plan, conditions.as_slice())?;
+            let subquery = self.get_level().subqueries.remove(index);
+            let mut left = self.attach_defining_subqueries(plan, subquery.list_read_columns())?;
+            let Subquery { kind, plan: right, conditions, .. } = subquery;
             let keys = self.factory.expose_order(&mut left, OrderDemand::Partial);
             plan = join_in_order(kind, [left, right], conditions, keys)?;
         }
@@ -67,8 +80,7 @@ impl Binder<'_> {
         let mut columns: ColumnSet = exprs.into_iter().flat_map(Expr::get_columns).collect();
         for subquery in self.get_level().subqueries.iter().rev() {
             if !subquery.get_output_columns().is_disjoint(&columns) {
-                columns.extend(list_outer_columns(&subquery.plan));
-                columns.extend(subquery.conditions.iter().flat_map(Expr::get_columns));
+                columns.extend(subquery.list_read_columns());
             }
         }
         columns
@@ -126,7 +138,12 @@ impl Binder<'_> {
 
     fn add_single_join(&mut self, plan: Plan) -> Vec<Expr> {
         let columns = plan.get_fields().into_iter().map(Expr::Column).collect();
-        let subquery = Subquery { kind: JoinKind::Single, plan, conditions: Vec::new() };
+        let subquery = Subquery {
+            kind: JoinKind::Single,
+            plan,
+            conditions: Vec::new(),
+            has_test_at_root: false,
+        };
         self.get_level().subqueries.push(subquery);
         columns
     }
@@ -135,7 +152,8 @@ impl Binder<'_> {
     fn add_mark_join(&mut self, plan: Plan, condition: Expr) -> Expr {
         let mark = self.factory.columns.allocate_field(DataType::Boolean);
         let conditions = simplify_predicate(condition).split_conjuncts();
-        let subquery = Subquery { kind: JoinKind::Mark(mark.id), plan, conditions };
+        let subquery =
+            Subquery { kind: JoinKind::Mark(mark.id), plan, conditions, has_test_at_root: false };
         self.get_level().subqueries.push(subquery);
         Expr::Column(mark)
     }
@@ -206,7 +224,7 @@ impl Binder<'_> {
         query: &ast::Query,
     ) -> Result<Expr> {
         let left = self.bind_row(left)?;
-        let plan = self.bind_subquery(query)?;
+        let mut plan = self.bind_subquery(query)?;
         if let [(_, value)] = &left[..]
             && matches!((operator, is_all), ("=", false) | ("<>", true))
             && value.get_type() == Some(&DataType::Text)
@@ -215,14 +233,16 @@ impl Binder<'_> {
             let value = self.copy_operand(value)?;
             return self.resolver.resolve_quantified(operator, is_all, value, names.into());
         }
-        let may_have_nulls = find_non_null_columns(&plan, &self.not_null) != get_column_set(&plan);
-        // Both facts must be about the same rows.
-        let plan = if may_have_nulls || left.len() > 1 { order_limits(plan) } else { plan };
-        let copy = self.factory.copy_plan(&plan)?;
         let test = self.build_row_test(&left, operator, is_all, &plan)?;
-        let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;
-        let has_true = self.find_true_test(plan, test);
-        let has_null = self.find_null_test(copy, copy_test);
+        let [has_true, has_null] = if is_correlated(&plan) && may_vary(&plan, Agreement::EqualRows)
+        {
+            self.find_tests_in_one_pass(plan, test)?
+        } else {
+            self.share_subquery(&mut plan)?;
+            let copy = self.factory.copy_plan(&plan)?;
+            let copy_test = self.build_row_test(&left, operator, is_all, &copy)?;
+            [self.find_true_test(plan, test), self.find_null_test(copy, copy_test)]
+        };
         let unknown = Expr::predicate(Function::And, vec![has_null, Expr::null(DataType::Boolean)]);
         Ok(negate_if(is_all, Expr::predicate(Function::Or, vec![has_true, unknown])))
     }
@@ -244,6 +264,18 @@ impl Binder<'_> {
             Some(negation) if is_negated => Expr::predicate(negation, test.get_arguments().into()),
             _ => negate_if(is_negated, test),
         })
+    }
+
+    /// Returns whether `test` is true for some row and whether it is NULL for some row, from one
+    /// evaluation of `plan`.
+    fn find_tests_in_one_pass(&mut self, plan: Plan, test: Expr) -> Result<[Expr; 2]> {
+        self.factory.record_copy(count_nodes(&test))?;
+        let calls = [test.clone(), build_is_null(test)]
+            .map(|test| AggregateCall::new(AggregateFunction::Max, vec![test], DataType::Boolean));
+        let columns = self.add_aggregate_join(plan, calls);
+        let subquery = self.get_level().subqueries.last_mut().expect("a join was just added");
+        subquery.has_test_at_root = true;
+        Ok(columns.map(build_is_true))
     }
 
     /// Returns whether `test` is true for some row. An inequality needs only the extreme values.
@@ -282,19 +314,6 @@ impl Binder<'_> {
         let has_null_row = is_nullable.then(|| has_more_rows(value_count));
         Expr::join_disjuncts([has_null_value].into_iter().chain(has_null_row))
     }
-}
-
-/// Orders the input of each unordered limit, whose rows would otherwise depend on their arrival.
-fn order_limits(plan: Plan) -> Plan {
-    plan.rewrite_bottom_up(&mut |mut operator| {
-        if let Plan::Sort { input, keys, offset, limit } = &mut operator
-            && keys.is_empty()
-            && (*offset > 0 || limit.is_some())
-        {
-            keys.extend(input.get_fields().iter().map(Field::to_expr).map(SortKey::ascending));
-        }
-        operator
-    })
 }
 
 /// Matches a comparison that only tells whether a count is positive. Returns the count's column, and

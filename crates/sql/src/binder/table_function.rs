@@ -39,7 +39,9 @@ impl Binder<'_> {
             let message = format!("function {name}({}) does not exist", array.get_type());
             return Err(Error::new(SqlState::UNDEFINED_FUNCTION, message));
         }
-        Ok(Some(array))
+        // The result of a function has no type modifier.
+        let data_type = array.get_type().strip_modifiers();
+        Ok(Some(array.cast_to(data_type)))
     }
 
     /// Binds a scalar function in `FROM`, which has one row.

@@ -3,7 +3,7 @@
 use cutwise_algebra::{
     FrameBound, FrameUnit, Plan, SortKey, Window, WindowCall, WindowFrame, WindowFunction,
 };
-use cutwise_expression::{Coercion, Expr, Operand, evaluate_constant};
+use cutwise_expression::{Coercion, Expr, Function, Operand, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState, Value};
 use itertools::Itertools;
 use sqlparser::ast::{self, WindowFrameBound};
@@ -188,14 +188,15 @@ impl Binder<'_> {
             }
             ast::WindowFrameUnits::Groups => FrameUnit::Groups,
         };
-        let start = self.bind_frame_bound(&frame.start_bound, unit, &mut order_by)?;
-        let end = self.bind_frame_bound(&end_bound, unit, &mut order_by)?;
+        let start = self.bind_frame_bound(&frame.start_bound, true, unit, &mut order_by)?;
+        let end = self.bind_frame_bound(&end_bound, false, unit, &mut order_by)?;
         Ok(BoundWindow { partition_by, order_by, frame: WindowFrame { unit, start, end } })
     }
 
     fn bind_frame_bound(
         &mut self,
         bound: &WindowFrameBound,
+        is_start: bool,
         unit: FrameUnit,
         order_by: &mut [SortKey],
     ) -> Result<FrameBound> {
@@ -227,24 +228,40 @@ impl Binder<'_> {
                 return Err(Error::unsupported(format_args!("a RANGE offset for type {key_type}")));
             }
         };
-        let operands = vec![key.expr.clone(), self.bind_frame_offset(offset, offset_type)?];
-        let operator = if is_preceding == key.is_descending { "+" } else { "-" };
-        Ok(FrameBound::KeyValue(self.resolver.resolve_call(operator, operands)?))
+        let offset = self.bind_frame_offset(offset, offset_type)?;
+        let is_infinite = offset.as_literal() == Some(&Value::Float(f64::INFINITY));
+        let is_added = is_preceding == key.is_descending;
+        let operator = if is_added { "+" } else { "-" };
+        let value = self.resolver.resolve_call(operator, vec![key.expr.clone(), offset])?;
+        if !is_infinite {
+            return Ok(FrameBound::KeyValue(value));
+        }
+        // As in PostgreSQL, the bound excludes no number where the two infinities would give NaN.
+        let operands = vec![key.expr.clone(), build_infinity(is_added)];
+        let is_undefined = self.resolver.resolve_call("=", operands)?;
+        let branches = vec![is_undefined, build_infinity(is_start != key.is_descending), value];
+        Ok(FrameBound::KeyValue(Expr::call(Function::Case, branches, DataType::Double)))
     }
 
     fn bind_frame_offset(&mut self, syntax: &ast::Expr, data_type: DataType) -> Result<Expr> {
         let value = self.bind_constant(syntax, &data_type, "a frame offset")?;
+        let is_nan = value.as_float().is_some_and(f64::is_nan);
         let offset = Expr::literal(value, data_type);
         let zero = Operand::Unknown(Some("0".into()));
         let is_valid = evaluate_constant(
             &self.resolver.resolve_call(">=", vec![offset.clone().into(), zero])?,
         )?;
-        if is_valid != Value::Boolean(true) && !self.is_describing() {
-            let message = format!("frame offset {syntax} must not be negative or null");
+        if (is_nan || is_valid != Value::Boolean(true)) && !self.is_describing() {
+            let message = format!("frame offset {syntax} must not be negative, NaN or null");
             return Err(Error::new(SqlState::INVALID_FRAME_OFFSET, message));
         }
         Ok(offset)
     }
+}
+
+fn build_infinity(is_negative: bool) -> Expr {
+    let value = if is_negative { f64::NEG_INFINITY } else { f64::INFINITY };
+    Expr::literal(Value::Float(value), DataType::Double)
 }
 
 fn check_bound_order(start: &WindowFrameBound, end: &WindowFrameBound) -> Result<()> {

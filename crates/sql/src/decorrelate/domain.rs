@@ -8,22 +8,19 @@
 //! the domain also has the representation key of each column with such values.
 
 use cutwise_algebra::{
-    Aggregate, Join, JoinKey, JoinKind, Plan, RelationId, build_representation_key, pass_fields,
-    rename_columns,
+    Aggregate, Agreement, Join, JoinKey, JoinKind, Plan, RelationId, build_representation_key,
+    pass_fields, rename_columns,
 };
-use cutwise_expression::{Expr, Field};
+use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{Error, Result};
 
 use super::replace_counts;
-use crate::plan_factory::{PlanFactory, Ranking};
+use crate::plan_factory::{PlanFactory, Ranking, bind_relation};
 use crate::predicate::{
     ColumnSet, apply_filters, build_coalesce, build_conjunction, build_null_safe_keys,
     references_only,
 };
-use crate::properties::{
-    depends_on_row_order, get_column_set, is_correlated, list_referenced_columns,
-    operator_references,
-};
+use crate::properties::{get_column_set, list_referenced_columns, operator_references};
 
 pub fn join_rows(
     factory: &mut PlanFactory,
@@ -67,35 +64,27 @@ fn join_on_domain(
     let mut group_by = pass_fields(outer_fields);
     let representation_keys =
         factory.assign_ids(group_by.iter().filter_map(|(_, key)| build_representation_key(key)));
-    // A second evaluation of the source must not miss a value of the first.
-    let may_vary = depends_on_row_order(source)
-        || !representation_keys.is_empty() && source.contains_operator(&chooses_representatives);
-    group_by.extend(representation_keys);
-    let mut shared_source = None;
-    if may_vary && !is_correlated(source) {
-        let id = factory.allocate_relation();
-        shared_source = Some((id, Box::new(factory.copy_plan(source)?)));
-        *source = Plan::Reference { id, fields: source.get_fields() };
-    }
     let source_columns = get_column_set(source);
     let filters = filters.iter().filter(|filter| references_only(filter, &source_columns));
-    let plan = apply_filters(source.clone(), filters.cloned().collect())
-        .aggregate(group_by.clone(), Vec::new());
-    let mut domain = Domain { factory, plan, outer_columns, extended_relations: Vec::new() };
+    let filters: Vec<Expr> = filters.cloned().collect();
+    // A second evaluation of the source must not miss a value of the first.
+    let readers = representation_keys.iter().map(|(_, key)| key).chain(&filters);
+    let shared_source = factory.share_if_varying(source, Agreement::from_readers(readers))?;
+    group_by.extend(representation_keys);
+    let mut domain = Domain {
+        factory,
+        source: source.clone(),
+        filters,
+        group_by: group_by.clone(),
+        outer_columns,
+        extended_relations: Vec::new(),
+    };
     let (right, domain_fields) = push(&mut domain, right)?;
     let keys = group_by.into_iter().zip(&domain_fields);
     let keys =
         keys.map(|((_, left), field)| JoinKey { left, right: field.to_expr(), nulls_equal: true });
     let join = left.join(kind, right, keys.collect(), build_conjunction(conditions));
-    Ok(match shared_source {
-        Some((id, value)) => Plan::Let { id, value, body: Box::new(join) },
-        None => join,
-    })
-}
-
-/// Whether `operator` outputs any one of several equal values.
-fn chooses_representatives(operator: &Plan) -> bool {
-    matches!(operator, Plan::Aggregate(_) | Plan::Recursive(_))
+    Ok(bind_relation(shared_source, join))
 }
 
 /// Skips joins that add no values to `columns`, such as those of earlier subqueries.
@@ -115,8 +104,11 @@ type Pushed = (Plan, Vec<Field>);
 
 struct Domain<'a> {
     factory: &'a mut PlanFactory,
-    /// Outputs `outer_columns` and their representation keys.
-    plan: Plan,
+    /// The outer rows, of which only those that pass `filters` contribute values.
+    source: Plan,
+    filters: Vec<Expr>,
+    /// `outer_columns` and their representation keys.
+    group_by: Vec<(ColumnId, Expr)>,
     outer_columns: ColumnSet,
     /// The `Let` and `Recursive` relations whose rows end with the domain columns.
     extended_relations: Vec<RelationId>,
@@ -131,7 +123,15 @@ impl Domain<'_> {
     }
 
     fn allocate_fields(&mut self) -> Vec<Field> {
-        self.factory.copy_fields(&self.plan.get_fields())
+        let types = self.group_by.iter().map(|(_, key)| key.get_type().clone());
+        types.map(|data_type| self.factory.columns.allocate_field(data_type)).collect()
+    }
+
+    /// Returns a new plan that outputs the domain.
+    fn build_plan(&mut self) -> Result<Plan> {
+        self.factory.build_over_copy(&self.source, |_, source| {
+            apply_filters(source, self.filters.clone()).aggregate(self.group_by.clone(), Vec::new())
+        })
     }
 
     /// Appends new domain columns to `fields`, and returns them.
@@ -143,14 +143,14 @@ impl Domain<'_> {
 
     fn rename_outer_columns(&self, mut plan: Plan, fields: &[Field]) -> Plan {
         let new_ids = fields.iter().map(|field| field.id);
-        let new_ids = self.plan.get_column_ids().into_iter().zip(new_ids).collect();
+        let new_ids = self.group_by.iter().map(|(id, _)| *id).zip(new_ids).collect();
         plan.list_expressions_mut().into_iter().for_each(|expr| rename_columns(expr, &new_ids));
         plan
     }
 
     fn push(&mut self, mut plan: Plan) -> Result<Pushed> {
         if !self.is_dependent(&plan) {
-            let domain = self.factory.copy_plan(&self.plan)?;
+            let domain = self.build_plan()?;
             let fields = domain.get_fields();
             return Ok((domain.join(JoinKind::Inner, plan, Vec::new(), None), fields));
         }
@@ -213,7 +213,7 @@ impl Domain<'_> {
     fn push_into_ungrouped(&mut self, mut aggregate: Box<Aggregate>) -> Result<Pushed> {
         let counts = replace_counts(self.factory, &mut aggregate);
         let (groups, group_fields) = self.push_into_input(Plan::Aggregate(aggregate))?;
-        let domain = self.factory.copy_plan(&self.plan)?;
+        let domain = self.build_plan()?;
         let fields = domain.get_fields();
         let join =
             domain.join(JoinKind::Left, groups, build_null_safe_keys(&fields, &group_fields), None);

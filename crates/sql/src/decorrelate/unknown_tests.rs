@@ -3,7 +3,7 @@
 //!
 //! Such a pair has a NULL operand on one side, so each side's rows with a NULL are joined separately.
 
-use cutwise_algebra::{JoinKind, Plan, rename_columns};
+use cutwise_algebra::{Agreement, JoinKind, Plan, may_vary, rename_columns};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::{DataType, Result};
 
@@ -25,7 +25,8 @@ impl UnknownTest {
         let (Function::IsNull, [test]) = condition.as_call()? else { return None };
         let mut matched = Self { condition: condition.clone(), null_tests: Default::default() };
         let has_domain = references_any(test, &get_column_set(left));
-        (has_domain && matched.add_operands(test, &get_column_set(right))).then_some(matched)
+        let is_match = has_domain && matched.add_operands(test, &get_column_set(right));
+        (is_match && !may_vary(right, Agreement::from_readers([test]))).then_some(matched)
     }
 
     fn add_operands(&mut self, test: &Expr, right_columns: &ColumnSet) -> bool {

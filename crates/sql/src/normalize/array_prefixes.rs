@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_algebra::{Aggregate, AggregateCall, AggregateFunction, JoinKind, Plan};
+use cutwise_algebra::{
+    Aggregate, AggregateCall, AggregateFunction, Agreement, JoinKind, Plan, may_vary,
+};
 use cutwise_expression::{ArrayFunction, ColumnId, Expr, Function};
 use cutwise_types::Result;
 
 use crate::plan_factory::{PlanFactory, Ranking};
 use crate::predicate::build_null_safe_keys;
-use crate::properties::depends_on_row_order;
 
 /// The number of leading elements that are read of each array column.
 type PrefixLengths = BTreeMap<ColumnId, u64>;
@@ -88,18 +89,22 @@ fn split_aggregate(
                 && (&call.1.order_by, &call.1.filter) == (&first.order_by, &first.filter)
         });
     let needs_all_rows = !other_calls.is_empty() || first.filter.is_some();
-    if needs_all_rows && depends_on_row_order(&aggregate.input) {
+    if needs_all_rows && may_vary(&aggregate.input, Agreement::IdenticalRows) {
         return Ok(Plan::Aggregate(Box::new(aggregate)));
     }
-    let rows = first.filter.into_iter().fold(aggregate.input.clone(), Plan::filter);
     let keys = aggregate.group_by.iter().map(|(_, key)| key.clone()).collect();
+    let ranking = Ranking::number_rows(keys, first.order_by);
     let limit = calls.iter().filter_map(get_length).max();
-    let rows = factory.limit_partitions(rows, Ranking::number_rows(keys, first.order_by), 0, limit);
-    let prefixes = rows.aggregate(aggregate.group_by.clone(), calls.clone());
+    let build_prefixes = |factory: &mut PlanFactory, input| {
+        let rows = first.filter.into_iter().fold(input, Plan::filter);
+        let rows = factory.limit_partitions(rows, ranking, 0, limit);
+        rows.aggregate(aggregate.group_by.clone(), calls.clone())
+    };
     if !needs_all_rows {
-        return Ok(prefixes);
+        return Ok(build_prefixes(factory, aggregate.input));
     }
-    let (prefixes, key_count) = (factory.copy_plan(&prefixes)?, aggregate.group_by.len());
+    let prefixes = factory.build_over_copy(&aggregate.input, build_prefixes)?;
+    let key_count = aggregate.group_by.len();
     aggregate.calls = other_calls;
     let groups = split_aggregate(factory, aggregate, lengths)?;
     let prefix_fields = prefixes.get_fields();

@@ -3,7 +3,7 @@
 //! The input with `a` and `b` becomes a union that has each row once for each distinct alternative.
 //! An inner join on `x = a OR y = b` becomes a union of one join for each alternative.
 
-use cutwise_algebra::{Join, JoinKey, JoinKind, Plan};
+use cutwise_algebra::{Agreement, Join, JoinKey, JoinKind, Plan, may_vary};
 use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 use itertools::Itertools;
@@ -12,7 +12,7 @@ use crate::plan_factory::PlanFactory;
 use crate::predicate::{
     ColumnSet, apply_filters, build_conjunction, build_is_true, build_not, match_join_key,
 };
-use crate::properties::{depends_on_row_order, get_column_set};
+use crate::properties::get_column_set;
 
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 
@@ -40,7 +40,7 @@ pub fn expand_disjunctive_joins(factory: &mut PlanFactory, plan: Plan) -> Result
 
 /// Copies of a join would repeat its exchanges, and grow exponentially in a chain of such joins.
 fn can_copy(input: &Plan) -> bool {
-    !depends_on_row_order(input)
+    !may_vary(input, Agreement::IdenticalRows)
         && !input.contains_operator(&|operator| matches!(operator, Plan::Join(_)))
 }
 
@@ -98,8 +98,10 @@ fn expand_input(
             let operands = vec![key.right.clone(), earlier.right.clone()];
             build_not(Expr::predicate(Function::IsNotDistinctFrom, operands))
         };
-        let rows = apply_filters(input.clone(), keys[..index].iter().map(is_distinct).collect());
-        inputs.push(factory.copy_plan(&rows.append_columns(vec![(field.id, key.right.clone())]))?);
+        inputs.push(factory.build_over_copy(input, |_, rows| {
+            apply_filters(rows, keys[..index].iter().map(is_distinct).collect())
+                .append_columns(vec![(field.id, key.right.clone())])
+        })?);
     }
     *input = Plan::UnionAll { inputs, fields: [input.get_fields(), vec![field.clone()]].concat() };
     Ok(Some(JoinKey { right: field.to_expr(), ..keys[0].clone() }))

@@ -9,6 +9,7 @@
 mod array_prefixes;
 mod bounds;
 mod calendar_joins;
+mod constant_errors;
 mod constraints;
 mod differences;
 mod disjunctive_joins;
@@ -30,10 +31,11 @@ use crate::decorrelate::decorrelate_plan;
 use crate::plan_factory::PlanFactory;
 use crate::properties::{NotNullColumns, get_column_set};
 use crate::row_order::remove_inner_declarations;
+use constant_errors::ConstantErrors;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
-pub use push_filters::extract_substituted;
+pub use push_filters::{extract_group_filters, extract_substituted};
 
 /// Preserves the output columns and their order.
 pub fn normalize_plan(
@@ -45,11 +47,11 @@ pub fn normalize_plan(
     let (fields, columns) = (plan.get_fields(), get_column_set(&plan));
     plan = decorrelate_plan(factory, remove_inner_declarations(plan), Vec::new())?;
     // An error in an unused expression is not raised.
-    plan = prune_columns(plan, &columns);
+    let (mut plan, errors) = ConstantErrors::fold_written_constants(prune_columns(plan, &columns));
     // The second pass transfers the predicates that the first one placed, and merges the
     // projections below outer joins that the first one made inner.
     for pass_index in 0..2 {
-        plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
+        plan = simplify::simplify_plan(inline_projections(plan), not_null, errors)?;
         if pass_index == 1 {
             plan = null_rejection::propagate_null_rejection(plan);
             plan = node_lists::filter_joined_homes(plan, context);
@@ -63,7 +65,7 @@ pub fn normalize_plan(
     }
     plan = prune_homes::prune_homes(plan, context)?;
     plan = array_prefixes::limit_array_inputs(factory, plan)?;
-    plan = simplify::simplify_plan(inline_projections(plan), not_null)?;
+    plan = simplify::simplify_plan(inline_projections(plan), not_null, errors)?;
     plan = prune_columns(inline_projections(plan), &columns);
     Ok(plan.rewrite_bottom_up(&mut exact_product::make_products_exact).select_fields(fields))
 }

@@ -1,13 +1,13 @@
 //! Turns a join of `cutwise_node` with a constant relation, such as `cutwise.nodes`, into a
 //! predicate that prunes fragments.
 
-use cutwise_algebra::{JoinKind, Plan, ScanColumn};
+use cutwise_algebra::{Agreement, JoinKind, Plan, ScanColumn, may_vary};
 use cutwise_expression::{ColumnId, Expr, Function};
 use cutwise_types::{DataType, Value};
 use itertools::Itertools;
 
 use crate::BindContext;
-use crate::properties::{depends_on_row_order, is_correlated};
+use crate::properties::is_correlated;
 
 /// Returns the values of `column` over the rows of `plan`, if they are known without reading a
 /// fragment and could be a list of node names.
@@ -58,7 +58,7 @@ fn filter_homes(
     let mut columns = plan.list_scans().into_iter().flat_map(|scan| &scan.columns);
     if columns
         .any(|(column, field)| *column == ScanColumn::HomeName && key.as_column() == Some(field.id))
-        && !depends_on_row_order(list)
+        && !may_vary(list, Agreement::EqualRows)
         && let Some(names) = evaluate_node_list(list, name, context)
     {
         let names = names.iter().filter_map(Value::as_text).map(Expr::text);

@@ -1,6 +1,8 @@
 //! Moves predicates toward the scans, and derives the keys and the strictest kind of each join.
 
-use cutwise_algebra::{ColumnAllocator, Join, JoinKind, Plan, RelationId, rename_columns};
+use cutwise_algebra::{
+    ColumnAllocator, Join, JoinKind, Plan, RelationId, distinguishes_equal_values, rename_columns,
+};
 use cutwise_expression::{ColumnId, Expr, Field, Function, fold_constants};
 
 use super::constraints::transfer_constraints;
@@ -38,11 +40,14 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
         }
         Plan::Project { ref columns, .. } => extract_substituted(&mut predicates, columns),
         Plan::Aggregate(ref aggregate) if !aggregate.group_by.is_empty() => {
-            extract_substituted(&mut predicates, &aggregate.group_by)
+            extract_group_filters(&mut predicates, &aggregate.group_by)
         }
         Plan::Window(ref window) => {
             let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
-            extract_predicates(&mut predicates, &keys)
+            let selects_partitions = |predicate: &mut Expr| {
+                references_only(predicate, &keys) && !distinguishes_equal_values(predicate)
+            };
+            predicates.extract_if(.., selects_partitions).collect()
         }
         Plan::Sort { offset: 0, limit: None, .. } => std::mem::take(&mut predicates),
         Plan::Unnest { ref input, .. } => {
@@ -105,10 +110,19 @@ fn extract_with_implied(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<
 
 /// Removes the predicates over `columns`, and returns them over the columns' definitions.
 pub fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
+    extract_substituted_if(predicates, columns, |_| true)
+}
+
+fn extract_substituted_if(
+    predicates: &mut Vec<Expr>,
+    columns: &[(ColumnId, Expr)],
+    is_movable: impl Fn(&Expr) -> bool,
+) -> Vec<Expr> {
     let find_definition = |id| columns.iter().find(|column| column.0 == id).map(|column| &column.1);
     let mut extracted = Vec::new();
     predicates.retain(|predicate| {
-        if !predicate.references_only(&|id| find_definition(id).is_some()) {
+        if !predicate.references_only(&|id| find_definition(id).is_some()) || !is_movable(predicate)
+        {
             return true;
         }
         let expr = predicate.clone().substitute_columns(&|id| find_definition(id).cloned());
@@ -120,6 +134,11 @@ pub fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Exp
         false
     });
     extracted
+}
+
+/// As [`extract_substituted`], but leaves the predicates that could remove only a part of a group.
+pub fn extract_group_filters(predicates: &mut Vec<Expr>, keys: &[(ColumnId, Expr)]) -> Vec<Expr> {
+    extract_substituted_if(predicates, keys, |predicate| !distinguishes_equal_values(predicate))
 }
 
 fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {

@@ -2,9 +2,10 @@
 //! redundant sorts.
 
 use cutwise_algebra::{Aggregate, AggregateFunction, Join, JoinKind, Plan, SortKey};
-use cutwise_expression::{Expr, Function, fold_constants};
+use cutwise_expression::{Expr, Function};
 use cutwise_types::Result;
 
+use super::constant_errors::ConstantErrors;
 use crate::predicate::{ColumnSet, simplify_predicate};
 use crate::properties::{
     NotNullColumns, find_non_null_columns, get_column_set, has_no_rows, is_never_null,
@@ -12,11 +13,15 @@ use crate::properties::{
 use crate::row_order::concatenate_keys;
 
 /// Preserves the output columns and their order.
-pub fn simplify_plan(plan: Plan, not_null: &NotNullColumns) -> Result<Plan> {
-    let plan = plan.try_map_children(|child| simplify_plan(child, not_null))?;
+pub fn simplify_plan(
+    plan: Plan,
+    not_null: &NotNullColumns,
+    errors: ConstantErrors,
+) -> Result<Plan> {
+    let plan = plan.try_map_children(|child| simplify_plan(child, not_null, errors))?;
     let mut plan = remove_null_tests(plan, not_null);
     for expr in plan.list_expressions_mut() {
-        *expr = fold_constants(std::mem::replace(expr, Expr::boolean(false)))?;
+        errors.fold_expression(expr)?;
     }
     let fields = plan.get_fields();
     let simplified = match plan {

@@ -6,7 +6,7 @@ use cutwise_algebra::{
 use cutwise_expression::{ColumnId, Expr, Field};
 use cutwise_types::{DataType, Value};
 
-use super::{OrderDemand, concatenate_keys, observes_peer_order};
+use super::{OrderDemand, concatenate_keys};
 use crate::plan_factory::PlanFactory;
 
 fn create_key(id: ColumnId, data_type: &DataType) -> SortKey {
@@ -50,9 +50,7 @@ impl PlanFactory {
             }
             Plan::UnionAll { inputs, fields } => self.expose_union_order(inputs, fields, demand),
             Plan::Window(window) => self.expose_window_order(window, demand),
-            Plan::Recursive(recursive) if !is_total => {
-                Vec::from_iter(self.add_iteration_column(recursive).map(SortKey::ascending))
-            }
+            Plan::Recursive(recursive) if !is_total => self.expose_iteration_order(recursive),
             _ if !is_total => Vec::new(),
             Plan::Scan(scan) => self.expose_row_ids(scan),
             Plan::Aggregate(aggregate) => {
@@ -138,11 +136,10 @@ impl PlanFactory {
 
     /// A window outputs its rows in the order in which it reads them.
     fn expose_window_order(&mut self, window: &mut Window, demand: OrderDemand) -> Vec<SortKey> {
-        if demand == OrderDemand::TieBreakers {
-            return self.expose_order(&mut window.input, demand);
-        }
         let mut keys = Vec::from_iter(window.partition_by.iter().cloned().map(SortKey::ascending));
-        if window.calls.iter().any(|(_, call)| observes_peer_order(call)) {
+        let has_row_number =
+            window.calls.iter().any(|(_, call)| call.function == WindowFunction::RowNumber);
+        if has_row_number || demand != OrderDemand::TieBreakers && window.observes_peer_order() {
             keys.push(self.expose_row_number(window));
             return keys;
         }
@@ -162,6 +159,6 @@ impl PlanFactory {
     }
 }
 
-fn create_padding(key: &SortKey) -> Expr {
+pub(super) fn create_padding(key: &SortKey) -> Expr {
     Expr::null(key.expr.get_type().clone())
 }

@@ -11,23 +11,19 @@
 mod expose;
 mod iteration;
 
-use cutwise_algebra::{
-    AggregateCall, FrameUnit, JoinKind, Plan, SortKey, Window, WindowCall, WindowFunction,
-    build_representation_key,
-};
+use cutwise_algebra::{AggregateCall, JoinKind, Plan, SortKey, Window, build_representation_key};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::Result;
 use itertools::Itertools;
 
 use crate::plan_factory::PlanFactory;
 use crate::predicate::{ColumnSet, build_conjunction};
-use crate::properties::{check_depth, is_order_sensitive};
+use crate::properties::check_depth;
 
 /// What a consumer needs to know about the order of its input.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OrderDemand {
-    /// Keys that break the ties of the consumer's own sort. The side effect of a window's sort is
-    /// left out, because PostgreSQL's second sort does not preserve it either.
+    /// Keys that break the ties of the consumer's own sort. No window gets a call only for them.
     TieBreakers,
     Partial,
     /// The partial order, followed by keys in which any two rows differ.
@@ -55,7 +51,7 @@ impl PlanFactory {
         calls: &mut [(ColumnId, AggregateCall)],
     ) {
         let calls = calls.iter_mut().map(|(_, call)| call);
-        let calls = calls.filter(|call| is_order_sensitive(call.function) && !call.is_distinct);
+        let calls = calls.filter(|call| call.function.is_order_sensitive() && !call.is_distinct);
         let calls = calls.collect_vec();
         if calls.is_empty() {
             return;
@@ -76,13 +72,27 @@ impl PlanFactory {
         }
     }
 
-    /// Makes `window` read peers in the order of its input.
-    pub fn order_window_peers(&mut self, window: &mut Window) {
-        if !window.calls.iter().any(|(_, call)| observes_peer_order(call)) {
+    /// Returns the order of `input`, if one of the `windows` of a query breaks its ties by it.
+    pub fn expose_window_tie_breakers(
+        &mut self,
+        input: &mut Plan,
+        windows: &[Plan],
+    ) -> Vec<SortKey> {
+        let is_needed = windows.iter().any(|operator| {
+            matches!(operator, Plan::Window(window) if has_keys(window) && window.observes_peer_order())
+        });
+        if is_needed { self.expose_order(input, OrderDemand::TieBreakers) } else { Vec::new() }
+    }
+
+    /// Makes `window` read peers in the order `tie_breakers`, or without keys in that of its input.
+    pub fn order_window_peers(&mut self, window: &mut Window, tie_breakers: &[SortKey]) {
+        if !window.observes_peer_order() {
             return;
         }
-        let has_keys = !window.partition_by.is_empty() || !window.order_by.is_empty();
-        let mut keys = self.expose_order(&mut window.input, OrderDemand::from_own_keys(has_keys));
+        let mut keys = match has_keys(window) {
+            true => tie_breakers.to_vec(),
+            false => self.expose_order(&mut window.input, OrderDemand::Partial),
+        };
         keys.retain(|key| {
             !window.partition_by.contains(&key.expr)
                 && window.order_by.iter().all(|own_key| own_key.expr != key.expr)
@@ -118,15 +128,8 @@ fn streams_in_order(plan: &Plan) -> bool {
     }
 }
 
-fn observes_peer_order(call: &WindowCall) -> bool {
-    use WindowFunction::{Aggregate, CumeDist, DenseRank, PercentRank, Rank};
-    match &call.function {
-        Rank | DenseRank | PercentRank | CumeDist => false,
-        Aggregate(aggregate) => {
-            call.frame.unit == FrameUnit::Rows || is_order_sensitive(aggregate.function)
-        }
-        _ => true,
-    }
+fn has_keys(window: &Window) -> bool {
+    !window.partition_by.is_empty() || !window.order_by.is_empty()
 }
 
 /// Leaves out each key whose expression an earlier key has.
