@@ -11,7 +11,7 @@ use cutwise_types::{
 /// one code are treated as one key, which costs a message and changes no answer.
 pub type KeyCode = i64;
 
-/// The code of every key that contains a NULL.
+/// The code of every key that contains a NULL, and of no other key.
 pub const NULL_CODE: KeyCode = -0x5555_5555;
 
 /// With this many bits, three million keys have a collision with a probability under 2%.
@@ -34,6 +34,7 @@ pub fn compute_codes(keys: &Batch) -> Vec<KeyCode> {
             *code = truncate_hash(hash) + (*code & ((1 << SERIAL_BITS) - 1));
         }
     }
+    codes.iter_mut().for_each(|code| *code += KeyCode::from(*code == NULL_CODE));
     for nulls in keys.columns.iter().filter_map(|column| column.nulls.as_ref()) {
         for (code, _) in codes.iter_mut().zip(nulls).filter(|(_, is_null)| **is_null) {
             *code = NULL_CODE;
@@ -122,5 +123,12 @@ mod tests {
             assert_eq!(compute_codes(&typed), compute_codes(&generic));
             assert_eq!(compute_codes(&typed)[1], NULL_CODE);
         }
+    }
+
+    #[test]
+    fn only_a_null_has_the_null_code() {
+        let keys = Batch::from_rows(1, &[[Value::Integer(NULL_CODE)], [Value::Null]]);
+        let has_null_code = compute_codes(&keys).into_iter().map(|code| code == NULL_CODE);
+        assert_eq!(Vec::from_iter(has_null_code), [false, true]);
     }
 }
