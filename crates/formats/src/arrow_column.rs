@@ -24,6 +24,9 @@ use crate::copy_decoder::check_value;
 use crate::record::Field;
 use crate::text_value::TextParser;
 
+/// The missing timestamp or duration of pandas, which some writers store instead of a NULL.
+const NOT_A_TIME: i64 = i64::MIN;
+
 /// Rejects an array of another kind than its column, such as numbers for a date. Writers choose an
 /// arbitrary type for an array that holds only NULLs.
 pub fn check_conversion(array: &dyn Array, column: &ColumnSchema) -> Result<()> {
@@ -156,7 +159,10 @@ fn read_infinity(value: i64, data_type: &DataType) -> Option<i64> {
 
 /// Returns microseconds. Nanoseconds are rounded to the nearest microsecond.
 fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
-    let scale = |value: i64, factor: i64| check_timestamp(value.checked_mul(factor)?).ok();
+    let scale = |value: i64, factor: i64| {
+        read_infinity(value, &DataType::Timestamp)
+            .or_else(|| check_timestamp(value.checked_mul(factor)?).ok())
+    };
     match array.data_type() {
         ArrowType::Date32 => {
             map_values::<Date32Type, _>(array, |days| scale(days.into(), MICROSECONDS_PER_DAY))
@@ -169,12 +175,15 @@ fn copy_timestamps(array: &dyn Array) -> Option<Vec<i64>> {
             map_values::<TimestampMillisecondType, _>(array, |value| scale(value, 1000))
         }
         ArrowType::Timestamp(TimeUnit::Microsecond, _) => {
-            map_values::<TimestampMicrosecondType, _>(array, |value| {
-                scale(value, 1).or_else(|| read_infinity(value, &DataType::Timestamp))
-            })
+            map_values::<TimestampMicrosecondType, _>(array, |value| scale(value, 1))
         }
         ArrowType::Timestamp(TimeUnit::Nanosecond, _) => {
-            map_values::<TimestampNanosecondType, _>(array, round_nanoseconds)
+            map_values::<TimestampNanosecondType, _>(array, |value| match value {
+                NOT_A_TIME => None,
+                _ => {
+                    read_infinity(value, &DataType::Timestamp).or_else(|| round_nanoseconds(value))
+                }
+            })
         }
         _ => None,
     }
@@ -204,7 +213,7 @@ fn copy_times(array: &dyn Array) -> Option<Vec<i64>> {
 }
 
 fn round_nanoseconds(nanoseconds: i64) -> Option<i64> {
-    Some(nanoseconds.checked_add(500)?.div_euclid(1000))
+    (nanoseconds != NOT_A_TIME).then_some(nanoseconds.checked_add(500)?.div_euclid(1000))
 }
 
 /// A NULL becomes the default value.
@@ -238,7 +247,7 @@ fn convert_interval(array: &dyn Array, row: usize) -> Option<Interval> {
             round_nanoseconds(array.as_primitive::<DurationNanosecondType>().value(row))?
         }
     };
-    Some(Interval { months: 0, days: 0, microseconds })
+    (microseconds != NOT_A_TIME).then_some(Interval { months: 0, days: 0, microseconds })
 }
 
 fn convert_value(
@@ -280,14 +289,23 @@ fn convert_value(
             Some(data) => Ok(Column::new(data, None).get_value(0)),
             None => Err(create_range_error()),
         },
+        ArrowType::Float32 if *data_type == DataType::Double => {
+            Ok(Value::Float(array.as_primitive::<Float32Type>().value(row).into()))
+        }
         _ => convert_number(&format_number(array, row), array.data_type(), data_type),
     }
 }
 
+/// Writes every digit of a whole number, whose shortest form would be padded with zeros.
+fn format_float(value: impl Into<f64> + Copy + ToString) -> String {
+    let double: f64 = value.into();
+    if double.fract() == 0.0 { format!("{double:.0}") } else { value.to_string() }
+}
+
 fn format_number(array: &dyn Array, row: usize) -> String {
     match array.data_type() {
-        ArrowType::Float32 => array.as_primitive::<Float32Type>().value(row).to_string(),
-        ArrowType::Float64 => array.as_primitive::<Float64Type>().value(row).to_string(),
+        ArrowType::Float32 => format_float(array.as_primitive::<Float32Type>().value(row)),
+        ArrowType::Float64 => format_float(array.as_primitive::<Float64Type>().value(row)),
         ArrowType::Decimal128(..) => array.as_primitive::<Decimal128Type>().value_as_string(row),
         ArrowType::Decimal256(..) => array.as_primitive::<Decimal256Type>().value_as_string(row),
         _ => arrow_array::downcast_integer_array!(

@@ -9,7 +9,7 @@ pub fn find_column(name: &str, columns: &[ColumnSchema]) -> Option<usize> {
         name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), "")
     };
     columns.iter().position(|column| column.name == name).or_else(|| {
-        let name = normalize(name);
+        let name = Some(normalize(name)).filter(|name| !name.is_empty())?;
         let mut matches =
             (0..columns.len()).filter(|&index| normalize(&columns[index].name) == name);
         matches.next().filter(|_| matches.next().is_none())

@@ -6,9 +6,9 @@ use bytes::Buf;
 use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, TimeZone, Value};
 
 use crate::binary_value::{decode_binary_value, read_with_length};
-use crate::record::{
-    CsvDialect, MAX_RECORD_BYTES, Record, create_record_limit_error, decode_text_value,
-};
+use crate::record::{CsvDialect, Record, create_record_limit_error, decode_text_value};
+
+const MAX_BINARY_ROW_BYTES: usize = 64 << 20;
 
 /// The signature, no flags and no header extension.
 pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -66,7 +66,8 @@ impl CopyDecoder {
                 error.add_context(format_args!("COPY line {}", self.line_number))
             })?;
             let Some(length) = length else {
-                self.incomplete_row = input.split_off(position);
+                input.drain(..position);
+                self.incomplete_row = std::mem::take(&mut input);
                 break;
             };
             position += length;
@@ -101,7 +102,8 @@ impl CopyDecoder {
             );
             return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
         }
-        self.has_ended = input[..length - line_ending.len()] == *b"\\.";
+        self.has_ended = input[..length - line_ending.len()] == *b"\\."
+            && !(line_ending.is_empty() && matches!(self.encoding, CopyEncoding::Csv { .. }));
         if !self.has_ended && !std::mem::take(&mut self.expects_header) {
             check_field_count(self.record.get_field_count(), self.columns.len())?;
             for (index, field) in self.record.iter_fields().enumerate() {
@@ -126,7 +128,9 @@ impl CopyDecoder {
             self.decode_tuple(input)?
         };
         match length {
-            None if input.len() > MAX_RECORD_BYTES => Err(create_record_limit_error()),
+            _ if length.unwrap_or(input.len()) > MAX_BINARY_ROW_BYTES => {
+                Err(create_record_limit_error(MAX_BINARY_ROW_BYTES))
+            }
             None if is_end && self.expects_header => Err(create_header_error()),
             None if is_end && !input.is_empty() => {
                 Err(Error::new(SqlState::BAD_COPY_FORMAT, "the binary data ends inside a row"))

@@ -1,40 +1,20 @@
 //! Reads the rows of a CSV file in bounded memory.
 
+use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::Read;
 
 use cutwise_types::{Batch, ColumnSchema, Error, Result, SqlState, Value};
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 use crate::copy_decoder::{check_field_count, check_value, take_batch};
 use crate::copy_encoder::encode_csv_field;
 use crate::csv_header::{CsvLayout, FieldUse, detect_layout};
+use crate::csv_input::Input;
 use crate::file::{BATCH_ROW_COUNT, FormatReader, create_read_error};
 use crate::options::FileOptions;
 use crate::record::{CsvDialect, Field, Record};
 use crate::text_value::TextParser;
 
-const READ_BYTES: usize = 1 << 20;
 const TOTAL_LABELS: [&str; 4] = ["total", "total:", "totals", "grand total"];
-
-/// The decoded bytes of a file.
-struct Input {
-    reader: DecodeReaderBytes<File, Vec<u8>>,
-    buffer: Vec<u8>,
-    position: usize,
-    is_end: bool,
-    discarded_bytes: usize,
-}
-
-impl Input {
-    fn refill_buffer(&mut self) -> Result<()> {
-        self.buffer.drain(..self.position);
-        self.discarded_bytes += std::mem::take(&mut self.position);
-        let mut reader = (&mut self.reader).take(READ_BYTES as u64);
-        self.is_end = reader.read_to_end(&mut self.buffer).map_err(create_read_error)? < READ_BYTES;
-        Ok(())
-    }
-}
 
 pub struct CsvReader {
     input: Input,
@@ -48,17 +28,17 @@ pub struct CsvReader {
     line_number: usize,
     /// The line of the latest row, if it looks like a spreadsheet's total.
     total_line_number: Option<usize>,
+    /// The fields in which a row had the label of a total.
+    total_field_indexes: BTreeSet<usize>,
+    /// Covers the header's named fields, and its unnamed ones that an earlier row had.
+    required_field_count: usize,
     skipped_row_count: usize,
 }
 
 impl CsvReader {
     pub fn open(file: File, columns: &[ColumnSchema], options: FileOptions) -> Result<Self> {
         let file_bytes = file.metadata().map_err(create_read_error)?.len();
-        let reader =
-            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
-        let mut input =
-            Input { reader, buffer: Vec::new(), position: 0, is_end: false, discarded_bytes: 0 };
-        input.refill_buffer()?;
+        let mut input = Input::open(file)?;
         let layout = detect_layout(&input.buffer, columns, options)?;
         input.position = layout.data_offset;
         let mut parser = TextParser::new(options);
@@ -67,11 +47,15 @@ impl CsvReader {
             b';' => Some("semicolons"),
             _ => Some("a delimiter other than the comma"),
         };
+        let last_named_index =
+            layout.field_uses.iter().rposition(|&field_use| field_use != FieldUse::Unnamed);
         Ok(Self {
             columns: layout.column_indexes.iter().map(|&index| columns[index].clone()).collect(),
             line_number: layout.data_line_number,
             record: Record::default(),
             total_line_number: None,
+            total_field_indexes: BTreeSet::new(),
+            required_field_count: last_named_index.map_or(0, |index| index + 1),
             skipped_row_count: 0,
             input,
             file_bytes,
@@ -92,19 +76,32 @@ impl CsvReader {
                 None => input.refill_buffer()?,
             }
         };
-        let is_empty = self.record.iter_fields().all(|field| is_blank(&field) && !field.is_literal);
+        let is_empty = self.record.iter_fields().all(|field| field.is_blank() && !field.is_literal);
         let is_complete = self.record.get_field_count() == self.layout.field_uses.len();
         if is_empty && !(is_complete && self.options.keeps_empty_rows) {
             let may_be_data = is_complete && self.columns.iter().all(|column| column.is_nullable);
             self.skipped_row_count += usize::from(may_be_data);
         } else {
             self.parse_record(column_values)?;
-            let is_total = self.line_number > self.layout.data_line_number
-                && has_total_label(&self.record, self.layout.is_header_quoted);
+            let is_total =
+                self.detect_total_label() && self.line_number > self.layout.data_line_number;
             self.total_line_number = is_total.then_some(self.line_number);
         }
         self.line_number += self.record.count_lines();
         Ok(true)
+    }
+
+    /// A label after other text is a category, such as a phase, if an earlier row had it too. A
+    /// writer that does not quote the header quotes a label only to mark it as data.
+    fn detect_total_label(&mut self) -> bool {
+        let (mut is_total, mut follows_text) = (false, false);
+        for (index, field) in self.record.iter_fields().enumerate() {
+            if is_total_label(field.bytes) && (self.layout.is_header_quoted || !field.is_literal) {
+                is_total |= self.total_field_indexes.insert(index) || !follows_text;
+            }
+            follows_text = follows_text || field.bytes.iter().any(u8::is_ascii_alphabetic);
+        }
+        is_total
     }
 
     fn parse_record(&mut self, column_values: &mut [Vec<Value>]) -> Result<()> {
@@ -120,7 +117,7 @@ impl CsvReader {
                 });
                 column_values[column_index].push(check_value(value, column)?);
                 column_index += 1;
-            } else if !is_blank(&field) && field_use != FieldUse::Ignored {
+            } else if !field.is_blank() && field_use != FieldUse::Ignored {
                 let message = format!(
                     "field {} (\"{}\") has no column in the header",
                     field_index + 1,
@@ -129,7 +126,9 @@ impl CsvReader {
                 return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
             }
         }
-        check_field_count(column_index, self.columns.len())
+        let field_count = self.record.get_field_count().min(self.layout.field_uses.len());
+        self.required_field_count = self.required_field_count.max(field_count);
+        check_field_count(field_count, self.required_field_count)
     }
 
     /// Returns `None` for NULL.
@@ -138,7 +137,10 @@ impl CsvReader {
         field: &Field<'a>,
         column: &ColumnSchema,
     ) -> Result<Option<&'a str>> {
-        let mut text = field.to_text()?;
+        let mut text = field.to_text().map_err(|error| match self.input.is_utf16() {
+            true => error.add_context("malformed UTF-16"),
+            false => error,
+        })?;
         if self.layout.has_padding && !field.is_literal {
             text = text.trim_matches(' ');
         }
@@ -152,20 +154,17 @@ impl CsvReader {
         let is_ambiguous = column.data_type.is_text()
             && column.is_nullable
             && self.layout.is_header_quoted
-            && self.record.iter_fields().all(|field| field.is_literal);
+            && self
+                .record
+                .iter_fields()
+                .zip(&self.layout.field_uses)
+                .all(|(field, &field_use)| field.is_literal || field_use == FieldUse::Unnamed);
         self.options.is_quoted_empty_null.or((!is_ambiguous).then_some(false)).ok_or_else(|| {
             let message = "every field is quoted, so \"\" is ambiguous: \
                 pass --quoted-empty null or --quoted-empty text";
             Error::new(SqlState::BAD_COPY_FORMAT, message)
         })
     }
-}
-
-/// A writer that does not quote the header quotes a label only to mark it as data.
-fn has_total_label(record: &Record, is_header_quoted: bool) -> bool {
-    let label = record.iter_fields().find(|field| !is_blank(field));
-    label
-        .is_some_and(|field| is_total_label(field.bytes) && (is_header_quoted || !field.is_literal))
 }
 
 fn is_total_label(text: &[u8]) -> bool {
@@ -178,10 +177,6 @@ pub fn encode_file_field(text: &str, output: &mut Vec<u8>) {
     // A field that equals the NULL marker is always quoted.
     let null_text = if needs_quotes { text } else { "" };
     encode_csv_field(text, CsvDialect::for_file(b','), null_text, output);
-}
-
-fn is_blank(field: &Field) -> bool {
-    field.bytes.trim_ascii().is_empty()
 }
 
 impl FormatReader for CsvReader {

@@ -1,5 +1,7 @@
 //! Finds the header and the delimiter of a CSV file from the table's column names.
 
+use std::collections::BTreeSet;
+
 use cutwise_types::{ColumnSchema, Error, Result, SqlState};
 
 use crate::column_match::{find_column, join_names, match_columns};
@@ -37,7 +39,55 @@ struct HeaderCandidate {
     line_number: usize,
 }
 
-/// Takes the first line and delimiter that give the most column names. Earlier lines are titles.
+impl HeaderCandidate {
+    /// Orders lines by the number of distinct columns that they name, but a title of labels and
+    /// values, such as `Station:,Oslo`, before all others. Returns `None` if it names no column.
+    fn compute_rank(&self, columns: &[ColumnSchema]) -> Option<(bool, usize)> {
+        let (mut column_indexes, mut has_only_labels, mut has_value) =
+            (BTreeSet::new(), true, false);
+        for name in self.names.iter().map(|name| name.trim()).filter(|name| !name.is_empty()) {
+            let column_index = find_column(name, columns);
+            column_indexes.extend(column_index);
+            has_only_labels &= column_index.is_none() || name.ends_with(':');
+            has_value |= !name.ends_with(':');
+        }
+        let is_title = has_only_labels && has_value;
+        (!column_indexes.is_empty()).then_some((!is_title, column_indexes.len()))
+    }
+}
+
+/// Takes the line and delimiter of the highest rank. Earlier lines are titles. A tie between lines
+/// is an error, unless the file starts with nothing but exact column names, as an export does.
+fn find_header(
+    prefix: &[u8],
+    columns: &[ColumnSchema],
+    options: FileOptions,
+) -> Result<HeaderCandidate> {
+    let mut candidates = list_candidates(prefix, options);
+    let best_rank = candidates.iter().filter_map(|line| line.compute_rank(columns)).max();
+    candidates.retain(|line| best_rank.is_some() && line.compute_rank(columns) == best_rank);
+    candidates.sort_by_key(|line| line.line_number);
+    let mut candidates = candidates.into_iter();
+    let Some(header) = candidates.next() else {
+        let message = format!(
+            "none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the columns {}; add one, or pass --no-header",
+            join_names(columns)
+        );
+        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+    };
+    let is_exact = header.line_number == 1
+        && header.names.iter().all(|name| columns.iter().any(|column| column.name == *name));
+    if let Some(other) = candidates.find(|line| !is_exact && line.line_number != header.line_number)
+    {
+        let message = format!(
+            "lines {} and {} could both be the header; remove the title or repeated header, or move the row below line {MAX_HEADER_LINE_NUMBER}",
+            header.line_number, other.line_number
+        );
+        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+    }
+    Ok(header)
+}
+
 pub fn detect_layout(
     prefix: &[u8],
     columns: &[ColumnSchema],
@@ -57,17 +107,7 @@ pub fn detect_layout(
     if prefix.trim_ascii().is_empty() {
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, "the file is empty"));
     }
-    let count_matches = |candidate: &HeaderCandidate| {
-        candidate.names.iter().filter_map(|name| find_column(name, columns)).count()
-    };
-    let header = list_candidates(prefix, options).into_iter().rev().max_by_key(count_matches);
-    let Some(header) = header.filter(|header| count_matches(header) > 0) else {
-        let message = format!(
-            "none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the columns {}; add one, or pass --no-header",
-            join_names(columns)
-        );
-        return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
-    };
+    let header = find_header(prefix, columns, options)?;
     let names = header.names.iter().map(|name| name.trim());
     let classify_field = |(index, name): (usize, &str)| match find_column(name, columns) {
         // pandas and R write row labels first, without a name.
@@ -112,7 +152,7 @@ fn list_candidates(prefix: &[u8], options: FileOptions) -> Vec<HeaderCandidate> 
             candidates.push(HeaderCandidate {
                 dialect,
                 names,
-                is_quoted: record.iter_fields().all(|field| field.is_literal),
+                is_quoted: record.iter_fields().all(|field| field.is_literal || field.is_blank()),
                 end_offset,
                 line_number,
             });

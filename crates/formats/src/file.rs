@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, Value};
 
 use crate::csv_file::CsvReader;
-use crate::dataset::{list_data_files, parse_partition_values};
+use crate::dataset::{check_enclosing_directories, list_data_files, parse_partition_values};
 use crate::model_file::ModelReader;
 use crate::options::FileOptions;
 use crate::parquet_file::ParquetReader;
@@ -50,6 +50,7 @@ impl PartReader {
         let reader: Box<dyn FormatReader> = match ModelReader::open(path, columns)? {
             Some(reader) => Box::new(reader),
             None if is_parquet(path, &file) => {
+                check_enclosing_directories(path)?;
                 Box::new(ParquetReader::open(file, columns, options)?)
             }
             None => Box::new(CsvReader::open(file, columns, options)?),
@@ -160,11 +161,22 @@ impl Iterator for FileReader {
     }
 }
 
-/// A positional read leaves a pipe's bytes for the CSV reader.
 fn is_parquet(path: &Path, file: &File) -> bool {
-    let mut magic = [0; 4];
     path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"))
-        || (file.read_exact_at(&mut magic, 0).is_ok() && magic == *b"PAR1")
+        || has_parquet_framing(file).unwrap_or(false)
+}
+
+/// Whether `file` has the signature at both ends, and a footer that fits between them. Positional
+/// reads leave a pipe's bytes for the CSV reader.
+fn has_parquet_framing(file: &File) -> std::io::Result<bool> {
+    let file_bytes = file.metadata()?.len();
+    let read_word = |offset| {
+        let mut word = [0; 4];
+        file.read_exact_at(&mut word, offset).map(|()| word)
+    };
+    Ok(file_bytes >= 12
+        && [read_word(0)?, read_word(file_bytes - 4)?] == [*b"PAR1"; 2]
+        && u64::from(u32::from_le_bytes(read_word(file_bytes - 8)?)) <= file_bytes - 12)
 }
 
 pub fn create_read_error(error: impl std::fmt::Display) -> Error {

@@ -7,6 +7,7 @@ mod copy_decoder;
 mod copy_encoder;
 mod csv_file;
 mod csv_header;
+mod csv_input;
 mod dataset;
 mod file;
 mod model_file;

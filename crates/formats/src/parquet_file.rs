@@ -66,8 +66,11 @@ impl ParquetReader {
         let mut column_indexes = match_columns(names, columns)?;
         field_indexes.iter().try_for_each(|&index| schema.check_extension(index))?;
         let metadata = builder.metadata().file_metadata();
-        let (range_index, range_column_index) = find_range_index(metadata)
-            .and_then(|range| find_column(&range.name, columns).map(|index| (range, index)))
+        let range_index = find_range_index(metadata).filter(|range| is_loaded(&range.name));
+        let range_names = range_index.iter().map(|range| range.name.as_str());
+        let range_column_index = match_columns(range_names, columns)?.pop();
+        let (range_index, range_column_index) = range_index
+            .zip(range_column_index)
             .filter(|(_, index)| !column_indexes.contains(index))
             .unzip();
         // Each file of a partitioned frame repeats the metadata of the whole frame.

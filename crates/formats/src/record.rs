@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value_in_zone};
 
-pub const MAX_RECORD_BYTES: usize = 16 << 20;
+const MAX_RECORD_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CsvDialect {
@@ -32,6 +32,10 @@ pub struct Field<'a> {
 }
 
 impl<'a> Field<'a> {
+    pub fn is_blank(&self) -> bool {
+        self.bytes.trim_ascii().is_empty()
+    }
+
     pub fn to_text(&self) -> Result<&'a str> {
         match std::str::from_utf8(self.bytes) {
             Ok(text) if !self.bytes.contains(&0) => Ok(text),
@@ -166,7 +170,7 @@ impl Record {
         is_end: bool,
     ) -> Result<Option<usize>> {
         if content_length > MAX_RECORD_BYTES {
-            return Err(create_record_limit_error());
+            return Err(create_record_limit_error(MAX_RECORD_BYTES));
         }
         self.line_ending = match &input[content_length..] {
             [] | [b'\r'] if !is_end || input.is_empty() => return Ok(None),
@@ -202,8 +206,8 @@ impl Record {
     }
 }
 
-pub fn create_record_limit_error() -> Error {
-    let message = format!("a row exceeds the limit of {MAX_RECORD_BYTES} bytes");
+pub fn create_record_limit_error(max_bytes: usize) -> Error {
+    let message = format!("a row exceeds the limit of {max_bytes} bytes");
     Error::new(SqlState::LIMIT_EXCEEDED, message)
 }
 

@@ -54,11 +54,14 @@ impl TextParser {
             _ if data_type.is_datetime() => {
                 parse_zoned_text(&self.normalize_date(text)?, data_type)
             }
-            DataType::Interval if text.parse::<f64>().is_ok_and(|number| number != 0.0) => {
+            DataType::Interval if ends_without_unit(text) => {
                 let message = format!("the interval \"{text}\" is ambiguous: add its unit");
                 Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message))
             }
-            DataType::Array(element_type) if element_type.is_datetime() => {
+            DataType::Array(element_type)
+                if element_type.is_datetime()
+                    || matches!(**element_type, DataType::Time | DataType::Interval) =>
+            {
                 let Value::Array(elements) = parse_value(text, &DataType::Text.to_array())? else {
                     return parse_value(text, data_type);
                 };
@@ -98,13 +101,14 @@ impl TextParser {
     ) -> Result<Value> {
         let separator = self.options.decimal_separator;
         let number = normalize_number(text, separator)?;
+        if data_type.is_integer() && number.contains(['e', 'E']) {
+            return parse_scientific_integer(&number, data_type);
+        }
         let Some((whole, fraction)) = number.split_once('.') else {
             return parse_value(&number, data_type);
         };
-        let is_ambiguous = separator.is_none()
-            && fraction.len() == 3
-            && fraction.bytes().all(|byte| byte.is_ascii_digit())
-            && is_leading_group(whole);
+        let is_ambiguous =
+            separator.is_none() && is_digit_group(fraction) && is_leading_group(whole);
         if data_type.is_integer() {
             if is_ambiguous {
                 return Err(create_number_error(text, separator));
@@ -195,13 +199,46 @@ fn split_date(text: &str) -> DateWords<'_> {
 }
 
 /// A zone such as `America/Juneau` or `Arctic/Jan_Mayen` names no month.
-fn has_month_name(text: &str) -> bool {
+pub fn has_month_name(text: &str) -> bool {
     text.split(|character: char| !character.is_ascii_alphabetic() && character != '_').any(|word| {
         let matches_word = |name: &&str| {
             name.get(..word.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(word))
         };
         word.len() >= 3 && MONTH_NAMES.iter().any(matches_word)
     })
+}
+
+/// SQL input reads an interval's last number as seconds if it has no unit.
+fn ends_without_unit(interval: &str) -> bool {
+    let mut words = interval.trim_start_matches('@').split_whitespace();
+    let last_word = words.rfind(|word| !word.eq_ignore_ascii_case("ago"));
+    last_word.is_some_and(|word| word.parse::<f64>().is_ok_and(|number| number != 0.0))
+}
+
+/// Parses a whole number with an exponent, unless a spreadsheet may have removed its last digits.
+fn parse_scientific_integer(text: &str, data_type: &DataType) -> Result<Value> {
+    /// Spreadsheets abbreviate an integer of this many digits, as in `1.23457E+11`.
+    const ABBREVIATED_DIGIT_COUNT: usize = 12;
+    let integer = match parse_value(text, &DataType::Numeric(None)) {
+        Ok(Value::Numeric(number)) if number.compare(&number.round(0)).is_eq() => number.to_i64(),
+        _ => None,
+    };
+    let Some(digits) = integer.as_ref().map(i64::to_string) else {
+        return parse_value(text, data_type);
+    };
+    let count_digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
+    if let Some((mantissa, _)) = text.split_once("E+")
+        && count_digits(&digits) >= ABBREVIATED_DIGIT_COUNT.max(count_digits(mantissa) + 1)
+    {
+        let message = format!("a spreadsheet may have rounded \"{text}\": write all its digits");
+        return Err(Error::new(SqlState::INVALID_TEXT, message));
+    }
+    parse_value(&digits, data_type)
+}
+
+/// Whether `text` can follow a thousands separator.
+fn is_digit_group(text: &str) -> bool {
+    text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Whether `digits` can precede the first thousands separator.
@@ -227,7 +264,8 @@ fn normalize_number(text: &str, separator: Option<DecimalSeparator>) -> Result<C
     let groups: Vec<&str> = whole.split(group_separators).collect();
     let may_be_fraction =
         separator.is_none() && fraction.is_none() && groups.len() == 2 && whole.contains(',');
-    let is_misgrouped = groups[1..].iter().any(|group| group.len() != 3)
+    let is_misgrouped = !groups[1..].iter().all(|group| is_digit_group(group))
+        || (whole.contains(group_separator) && whole.contains(char::is_whitespace))
         || (groups.len() > 1 && !is_leading_group(groups[0]))
         || fraction.is_some_and(|fraction| fraction.contains(group_separators));
     if may_be_fraction || is_misgrouped {

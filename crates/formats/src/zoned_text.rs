@@ -5,6 +5,8 @@ use std::borrow::Cow;
 
 use cutwise_types::{DataType, Error, Result, SqlState, Value, parse_value};
 
+use crate::text_value::has_month_name;
+
 /// A `TIMESTAMP` with a zone is converted to UTC, as it is in a Parquet file.
 pub fn parse_zoned_text(text: &str, data_type: &DataType) -> Result<Value> {
     let normalized = remove_offset_prefix(text)?;
@@ -27,22 +29,28 @@ fn has_nonzero_offset(time: &str) -> bool {
         && (differs_from_utc(time) || differs_from_utc(&format!("2000-01-01 {time}")))
 }
 
-/// Rewrites a final `GMT+2` or `UTC +02:00` as its offset.
+/// Rewrites `GMT+2` or `UTC +02:00` as its offset, at any position of `text`.
 fn remove_offset_prefix(text: &str) -> Result<Cow<'_, str>> {
-    let before_digits = text.trim_end_matches(|character| matches!(character, '0'..='9' | ':'));
-    let Some(before_sign) = before_digits.strip_suffix(['+', '-']) else { return Ok(text.into()) };
-    let named = before_sign.trim_end();
-    let before_name = named.trim_end_matches(|character: char| character.is_ascii_alphabetic());
-    let (name, offset) = (&named[before_name.len()..], &text[before_sign.len()..]);
-    let is_one_of = |names: &[&str]| names.iter().any(|other| name.eq_ignore_ascii_case(other));
-    // `Etc/GMT+2` is the name of a zone, and `3-Apr-2025` a date.
-    if is_one_of(&["", "am", "pm"]) || before_name.ends_with(['/', '-']) {
-        return Ok(text.into());
+    for (sign_index, _) in text.match_indices(['+', '-']) {
+        let (before_sign, offset) = text.split_at(sign_index);
+        let named = before_sign.trim_end();
+        let before_name = named.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+        let name = &named[before_name.len()..];
+        let is_one_of = |names: &[&str]| names.iter().any(|other| name.eq_ignore_ascii_case(other));
+        // `Etc/GMT+2` and `Asia/Ust-Nera` are names of zones, and `3-Apr-2025` is a date.
+        if is_one_of(&["", "am", "pm"])
+            || !offset[1..].starts_with(|character: char| character.is_ascii_digit())
+            || before_name.ends_with('/')
+            || has_month_name(name)
+        {
+            continue;
+        }
+        if is_one_of(&["gmt", "utc"]) {
+            return Ok(format!("{before_name} {offset}").into());
+        }
+        let message =
+            format!("the time zone of \"{text}\" is ambiguous: write only its offset from UTC");
+        return Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message));
     }
-    if is_one_of(&["gmt", "utc"]) {
-        return Ok(format!("{before_name} {offset}").into());
-    }
-    let message =
-        format!("the time zone of \"{text}\" is ambiguous: write only its offset from UTC");
-    Err(Error::new(SqlState::INVALID_DATETIME_FORMAT, message))
+    Ok(text.into())
 }

@@ -110,3 +110,11 @@ fn binary_array_must_have_the_element_type_of_its_column() {
     assert_eq!(decode_binary_value(&bytes, &DataType::Real.to_array()), Ok(expected));
     assert_error(decode_binary_value(&bytes, &DataType::Integer.to_array()), "OID 700");
 }
+
+#[test]
+fn csv_end_marker_without_a_line_break_is_a_value() {
+    let [_, csv, ..] = list_encodings();
+    let columns = define_columns([("note", DataType::Text)]);
+    let batch = CopyDecoder::new(csv, false, columns, TimeZone::UTC).decode_chunk(b"a\n\\.", true);
+    assert_eq!(batch.unwrap().to_rows(), [[Value::from("a")], [Value::from("\\.")]]);
+}

@@ -47,3 +47,26 @@ fn inconsistent_dataset_is_an_error() {
     }
     assert_error(read_dataset(tempfile::tempdir().unwrap().path()), "no data files");
 }
+
+#[test]
+fn part_of_a_table_with_obsolete_files_is_refused() {
+    for marker in ["_delta_log/1.json", ".hoodie/hoodie.properties", "metadata/v2.metadata.json"] {
+        let root = tempfile::tempdir().unwrap();
+        write_part(root.path(), marker, 0);
+        write_part(root.path(), "data/site=a/0.parquet", 1);
+        for name in ["data", "data/site=a", "data/site=a/0.parquet"] {
+            assert_error(read_dataset(&root.path().join(name)), "obsolete files");
+        }
+    }
+}
+
+#[test]
+fn partition_column_above_the_argument_is_never_omitted() {
+    let root = tempfile::tempdir().unwrap();
+    let read_path = |name: &str| read_dataset(&root.path().join("day=2025-04-03").join(name));
+    for name in ["batch/0.parquet", "site=a/0.parquet", "site=b/0.parquet"] {
+        write_part(&root.path().join("day=2025-04-03"), name, 1);
+    }
+    assert_error(read_path("batch/0.parquet"), "may supply column \"day\"");
+    assert_eq!(read_path("site=a/../site=b/0.parquet").unwrap(), ["2025-04-03|1|b"]);
+}

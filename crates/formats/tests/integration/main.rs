@@ -4,6 +4,7 @@ mod copy;
 mod csv;
 mod dataset;
 mod dates;
+mod misreads;
 mod parquet;
 
 use std::path::Path;

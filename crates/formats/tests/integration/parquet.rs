@@ -221,3 +221,44 @@ fn pandas_index_loads_only_if_it_has_a_name() {
     let rows = read_fixture("pandas_range_index.parquet", columns, false);
     assert_eq!(rows.unwrap(), ["10|5", "12|6", "14|7"]);
 }
+
+#[test]
+fn range_index_that_the_table_lacks_is_an_extra_column() {
+    let read_rows = |ignores_extra_columns| {
+        let columns = [("kwh", DataType::BigInt)];
+        read_fixture("pandas_range_index.parquet", columns, ignores_extra_columns)
+    };
+    assert_error(read_rows(false), "--ignore-extra-columns");
+    assert_eq!(read_rows(true).unwrap(), ["5", "6", "7"]);
+}
+
+#[test]
+fn whole_float_keeps_its_value() {
+    for data_type in [DataType::BigInt, DataType::Numeric(None)] {
+        let singles = arrow_array::Float32Array::from(vec![2f32.powi(30), -123_456_792.0]);
+        assert_eq!(convert(singles, data_type.clone()).unwrap(), "1073741824 -123456792");
+        let doubles = Float64Array::from(vec![2f64.powi(60)]);
+        assert_eq!(convert(doubles, data_type).unwrap(), "1152921504606846976");
+    }
+    let lists = LargeListArray::from_iter_primitive::<arrow_array::types::Float32Type, _, _>([
+        Some([Some(0.1)]),
+    ]);
+    assert_eq!(convert(lists, DataType::Double.to_array()).unwrap(), "{0.10000000149011612}");
+}
+
+#[test]
+fn sentinel_of_a_timestamp_is_never_a_finite_time() {
+    let infinities = vec![-i64::MAX, i64::MAX];
+    for result in [
+        convert(TimestampNanosecondArray::from(infinities.clone()), DataType::Timestamp),
+        convert(TimestampSecondArray::from(infinities), DataType::Timestamp),
+    ] {
+        assert_eq!(result.unwrap(), "-infinity infinity");
+    }
+    for result in [
+        convert(TimestampNanosecondArray::from(vec![i64::MIN]), DataType::Timestamp),
+        convert(arrow_array::DurationNanosecondArray::from(vec![i64::MIN]), DataType::Interval),
+    ] {
+        assert_error(result, "cannot represent");
+    }
+}
