@@ -12,6 +12,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{AsyncMessage, Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -33,6 +34,13 @@ impl ConnectionArguments {
     /// Prints the node's notices and warnings to standard error.
     pub async fn connect(&self) -> Result<Client> {
         open_connection(&self.dsn, self.ca_file.as_deref(), |notice| eprintln!("{notice}")).await
+    }
+
+    /// As [`Self::connect`], but sees every fragment whatever the role's default scope is.
+    pub async fn connect_globally(&self) -> Result<Client> {
+        let client = self.connect().await?;
+        client.batch_execute("SET cutwise.scope = 'global'").await?;
+        Ok(client)
     }
 }
 
@@ -96,6 +104,30 @@ pub async fn open_connection(
         }
     });
     Ok(client)
+}
+
+/// The context of an error after which the transaction may have committed.
+#[derive(Debug)]
+pub struct UnknownOutcome;
+
+impl std::fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("the outcome is unknown, so check it before repeating a write")
+    }
+}
+
+/// Adds [`UnknownOutcome`] to the error of a request that commits, unless the node rolled it back.
+pub fn classify_commit_error(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let error: anyhow::Error = error.into();
+    let report = error.downcast_ref().and_then(tokio_postgres::Error::as_db_error);
+    let is_rolled_back = report.is_some_and(|report| {
+        report.severity() == "ERROR" && *report.code() != SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN
+    });
+    if is_rolled_back { error } else { error.context(UnknownOutcome) }
+}
+
+pub async fn commit_transaction(client: &Client) -> Result<()> {
+    client.batch_execute("COMMIT").await.map_err(classify_commit_error)
 }
 
 /// Joins the causes of `error`, and adds the SQLSTATE of one that a node sent.

@@ -15,7 +15,7 @@ use cutwise_types::Batch;
 use futures::{SinkExt, StreamExt, stream};
 use tokio_postgres::Client;
 
-use crate::client::{ConnectionArguments, format_error};
+use crate::client::{ConnectionArguments, UnknownOutcome, commit_transaction, format_error};
 
 /// The rows of a home move to the temporary file in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -37,9 +37,6 @@ struct HomeRows {
     /// The data after `chunks`.
     buffer: Vec<u8>,
 }
-
-/// The name of a home, and the number of rows that it loaded.
-pub type HomeOutcome = (String, Result<u64>);
 
 impl SplitRows {
     pub async fn new(client: &Client, table: &str, encoder: CopyEncoder) -> Result<Self> {
@@ -86,21 +83,31 @@ impl SplitRows {
     }
 
     /// Runs `statement`, a `COPY`, for each home that has rows. A failure does not stop the others.
+    /// Prints each commit and outcome at once, so that the output of an interrupted load is complete.
     pub async fn copy_to_homes(
         &self,
         connection: &ConnectionArguments,
         statement: &str,
-    ) -> Vec<HomeOutcome> {
+        path: &Path,
+    ) -> Result<u64> {
         let homes = self
             .homes
             .iter()
             .filter(|(_, rows)| !rows.chunks.is_empty() || !rows.buffer.is_empty());
         let copies = stream::iter(homes).map(async |(name, rows): (&String, &HomeRows)| {
-            (name.clone(), self.copy_rows(connection, statement, rows).await)
+            let label = format!("{}: node {name}", path.display());
+            let outcome = self.copy_rows(connection, statement, rows, &label).await;
+            match &outcome {
+                Ok(row_count) => println!("{label}: loaded {row_count} rows"),
+                Err(error) if error.is::<UnknownOutcome>() => {
+                    println!("{label}: {}", format_error(error))
+                }
+                Err(error) => println!("{label}: failed: {}", format_error(error)),
+            }
+            (name.clone(), outcome)
         });
-        let outcomes: BTreeMap<_, _> =
-            copies.buffer_unordered(MAX_CONNECTION_COUNT).collect().await;
-        outcomes.into_iter().collect()
+        let outcomes = copies.buffer_unordered(MAX_CONNECTION_COUNT).collect().await;
+        sum_outcomes(outcomes).with_context(|| path.display().to_string())
     }
 
     async fn copy_rows(
@@ -108,8 +115,10 @@ impl SplitRows {
         connection: &ConnectionArguments,
         statement: &str,
         rows: &HomeRows,
+        label: &str,
     ) -> Result<u64> {
-        let client = connection.connect().await?;
+        let client = connection.connect_globally().await?;
+        client.batch_execute("BEGIN").await?;
         let mut sink = pin!(client.copy_in::<_, Bytes>(statement).await?);
         let mut data = Vec::new();
         self.encoder.encode_header(None, &mut data);
@@ -122,29 +131,33 @@ impl SplitRows {
         let mut data = rows.buffer.clone();
         self.encoder.encode_trailer(&mut data);
         sink.send(data.into()).await?;
-        Ok(sink.finish().await?)
+        let row_count = sink.finish().await?;
+        eprintln!("{label}: committing");
+        commit_transaction(&client).await?;
+        Ok(row_count)
     }
 }
 
-/// Returns the number of loaded rows, or an error if any home failed.
-pub fn print_outcomes(path: &Path, outcomes: Vec<HomeOutcome>) -> Result<u64> {
-    let (path, mut total_count, mut failed_names) = (path.display(), 0, Vec::new());
+/// Returns the number of loaded rows, or an error unless every home committed.
+fn sum_outcomes(outcomes: BTreeMap<String, Result<u64>>) -> Result<u64> {
+    let (mut total_count, mut failed_names, mut unknown_names) = (0, Vec::new(), Vec::new());
     for (name, outcome) in outcomes {
         match outcome {
-            Ok(row_count) => {
-                println!("{path}: node {name}: loaded {row_count} rows");
-                total_count += row_count;
-            }
-            Err(error) => {
-                println!("{path}: node {name}: failed: {}", format_error(&error));
-                failed_names.push(name);
-            }
+            Ok(row_count) => total_count += row_count,
+            Err(error) if error.is::<UnknownOutcome>() => unknown_names.push(name),
+            Err(_) => failed_names.push(name),
         }
     }
-    ensure!(
-        failed_names.is_empty(),
-        "{path}: loaded {total_count} rows, but not those of every home; to load the others, pass --only-nodes {}",
-        failed_names.join(",")
-    );
+    let mut advice = String::new();
+    if !unknown_names.is_empty() {
+        let names = unknown_names.join(",");
+        advice +=
+            &format!("; the outcome on {names} is unknown, so check whether the rows arrived");
+    }
+    if !failed_names.is_empty() {
+        advice +=
+            &format!("; to load the failed homes, pass --only-nodes {}", failed_names.join(","));
+    }
+    ensure!(advice.is_empty(), "loaded {total_count} rows{advice}");
     Ok(total_count)
 }

@@ -11,14 +11,15 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cutwise_disk::{create_file_beside, persist_file};
-use cutwise_types::{quote_identifier, quote_literal};
+use cutwise_formats::{CopyDecoder, CopyEncoding};
+use cutwise_types::{ColumnSchema, TimeZone, quote_identifier, quote_literal};
 use futures::{SinkExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::load::fetch_columns;
-use crate::client::ConnectionArguments;
+use crate::client::{ConnectionArguments, commit_transaction};
 use crate::process::run_async;
 
 const FORMAT_VERSION: u32 = 1;
@@ -69,10 +70,12 @@ impl Header {
 
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     run_async(async {
-        let client = arguments.connection.connect().await?;
-        let header = describe_fragment(&client, arguments.table, arguments.node).await?;
+        let client = arguments.connection.connect_globally().await?;
+        let (header, columns) = describe_fragment(&client, arguments.table, arguments.node).await?;
         let path = arguments.file.display();
-        write_backup(&client, &header, &arguments.file).await.with_context(|| path.to_string())?;
+        write_backup(&client, &header, columns, &arguments.file)
+            .await
+            .with_context(|| path.to_string())?;
         println!("saved {} on {} to {path}", header.table, header.node);
         Ok(())
     })
@@ -80,7 +83,7 @@ pub fn run_backup(arguments: BackupArguments) -> Result<()> {
 
 pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     run_async(async {
-        let client = arguments.connection.connect().await?;
+        let client = arguments.connection.connect_globally().await?;
         let row_count = restore_backup(&client, &arguments)
             .await
             .with_context(|| arguments.file.display().to_string())?;
@@ -89,18 +92,28 @@ pub fn run_restore(arguments: RestoreArguments) -> Result<()> {
     })
 }
 
-async fn describe_fragment(client: &Client, table: String, node: Option<String>) -> Result<Header> {
-    let columns = fetch_columns(client, &table).await?;
+async fn describe_fragment(
+    client: &Client,
+    table: String,
+    node: Option<String>,
+) -> Result<(Header, Vec<ColumnSchema>)> {
+    let schemas = fetch_columns(client, &table).await?;
     let columns =
-        columns.into_iter().map(|column| (column.name, column.data_type.to_string())).collect();
+        schemas.iter().map(|column| (column.name.clone(), column.data_type.to_string())).collect();
     let query = "SELECT node FROM cutwise.nodes WHERE node = coalesce($1::text, current_node())";
     let row = client.query_opt(query, &[&node]).await?;
     let row =
         row.with_context(|| format!("the cluster has no node \"{}\"", node.unwrap_or_default()))?;
-    Ok(Header { version: FORMAT_VERSION, table, node: row.try_get(0)?, columns })
+    Ok((Header { version: FORMAT_VERSION, table, node: row.try_get(0)?, columns }, schemas))
 }
 
-async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<()> {
+/// Creates the file only if the decoder of a restore accepts every row.
+async fn write_backup(
+    client: &Client,
+    header: &Header,
+    mut columns: Vec<ColumnSchema>,
+    path: &Path,
+) -> Result<()> {
     let mut encoder =
         zstd::Encoder::new(create_file_beside(path)?, zstd::DEFAULT_COMPRESSION_LEVEL)?;
     encoder.include_checksum(true)?;
@@ -116,8 +129,12 @@ async fn write_backup(client: &Client, header: &Header, path: &Path) -> Result<(
         Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {}
         result => result?,
     }
+    // Constraints belong to the table that the backup is restored into.
+    columns.iter_mut().for_each(|column| column.is_nullable = true);
+    let mut decoder = CopyDecoder::new(CopyEncoding::Binary, false, columns, TimeZone::UTC);
     let mut chunks = pin!(client.copy_out(&statement).await?);
     while let Some(chunk) = chunks.try_next().await? {
+        decoder.decode_chunk(&chunk, false).context("the backup could not be restored")?;
         encoder.write_all(&chunk)?;
     }
     Ok(persist_file(encoder.finish()?, path)?)
@@ -128,7 +145,7 @@ async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result
     let mut reader = BufReader::new(zstd::Decoder::new(File::open(&arguments.file)?)?);
     let saved = read_header(&mut reader).context("not a cutwise backup")?;
     ensure!(saved.version == FORMAT_VERSION, "backup format {} is not supported", saved.version);
-    let target =
+    let (target, _) =
         describe_fragment(client, arguments.table.clone().unwrap_or(saved.table.clone()), None)
             .await?;
     for column @ (name, data_type) in &saved.columns {
@@ -160,7 +177,7 @@ async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result
         sink.feed(chunk).await?;
     }
     let row_count = sink.finish().await?;
-    client.batch_execute("COMMIT").await?;
+    commit_transaction(client).await?;
     Ok(row_count)
 }
 

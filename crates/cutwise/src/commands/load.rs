@@ -14,10 +14,10 @@ use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio_postgres::{Client, Row};
 
-use crate::client::ConnectionArguments;
+use crate::client::{ConnectionArguments, commit_transaction};
 use crate::file_arguments::FileArguments;
 use crate::process::run_async;
-use crate::split_load::{SplitRows, print_outcomes};
+use crate::split_load::SplitRows;
 
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -30,7 +30,7 @@ pub struct Arguments {
     table: String,
     #[command(flatten)]
     file_options: FileArguments,
-    /// Load only the rows whose column cutwise_node is one of these, separated by commas.
+    /// Of a single FILE, load only the rows whose column cutwise_node is one of these, separated by commas.
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     only_nodes: Option<Vec<String>>,
     /// CSV, Parquet, BIF or UAI files, or dataset directories. Loading stops at the first one that fails.
@@ -39,9 +39,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    ensure!(
+        arguments.only_nodes.is_none() || arguments.files.len() == 1,
+        "--only-nodes takes only the file that failed; load the files after it without that option"
+    );
     let options = arguments.file_options.to_options();
     run_async(async {
-        let client = arguments.connection.connect().await?;
+        let client = arguments.connection.connect_globally().await?;
         let mut columns = fetch_columns(&client, &arguments.table).await?;
         columns.extend((!options.is_headerless).then(create_home_column));
         for path in &arguments.files {
@@ -119,16 +123,15 @@ async fn copy_file(
         if let Some(names) = &arguments.only_nodes {
             rows.select_homes(names)?;
         }
-        progress.set_message("sending to the homes");
-        let outcomes = rows.copy_to_homes(&arguments.connection, &statement).await;
         progress.finish_and_clear();
-        return print_outcomes(path, outcomes);
+        return rows.copy_to_homes(&arguments.connection, &statement, path).await;
     }
     ensure!(
         arguments.only_nodes.is_none(),
         "{}: --only-nodes needs the column cutwise_node",
         path.display()
     );
+    client.batch_execute("BEGIN").await?;
     let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await?);
     let mut data = Vec::new();
     encoder.encode_header(None, &mut data);
@@ -145,7 +148,9 @@ async fn copy_file(
     encoder.encode_trailer(&mut data);
     sink.send(data.into()).await?;
     progress.set_message("replicating");
-    sink.finish().await.with_context(|| path.display().to_string())
+    let row_count = sink.finish().await.with_context(|| path.display().to_string())?;
+    commit_transaction(client).await.with_context(|| path.display().to_string())?;
+    Ok(row_count)
 }
 
 fn warn_of_skipped_rows(reader: &FileReader, path: &Path) {

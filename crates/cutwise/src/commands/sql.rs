@@ -4,12 +4,13 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::pin::pin;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use cutwise_sql::ParsedStatement;
 use futures::TryStreamExt;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::client::ConnectionArguments;
+use crate::client::{ConnectionArguments, classify_commit_error};
 use crate::files::read_text_file;
 use crate::output::{OutputFormat, TextRows};
 use crate::process::run_async;
@@ -34,8 +35,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (None, Some(path)) => read_text_file(&path)?,
         (None, None) => std::io::read_to_string(std::io::stdin())?,
     };
+    // The node runs no part of a text that does not parse, and reports the error.
+    let statements = cutwise_sql::parse(&text).unwrap_or_default();
+    ensure!(
+        !statements.iter().any(ParsedStatement::is_copy),
+        "cutwise sql does not support COPY, so no statement was run; use a SELECT with --format csv, cutwise load, or psql"
+    );
+    let may_write = !statements.iter().all(ParsedStatement::is_query);
     run_async(async {
-        print_results(&arguments.connection.connect().await?, &text, arguments.format).await
+        let client = arguments.connection.connect().await?;
+        let result = print_results(&client, &text, arguments.format).await;
+        result.map_err(|error| if may_write { classify_commit_error(error) } else { error })
     })
 }
 

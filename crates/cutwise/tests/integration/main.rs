@@ -7,5 +7,6 @@ mod connections;
 mod credentials;
 mod harness;
 mod lifecycle;
+mod outcomes;
 mod protocol;
 mod wire_format;

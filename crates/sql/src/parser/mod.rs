@@ -99,6 +99,10 @@ impl ParsedStatement {
             if !matches!(*query.body, Insert(_) | Update(_) | Delete(_)))
     }
 
+    pub fn is_copy(&self) -> bool {
+        matches!(*self.syntax, Syntax::Copy(_))
+    }
+
     /// Whether this is `COMMIT` or `ROLLBACK [TO]`, which a failed transaction still accepts.
     pub fn ends_transaction(&self) -> bool {
         matches!(&*self.syntax, Syntax::Command(command)
