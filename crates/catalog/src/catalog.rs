@@ -18,13 +18,15 @@ use crate::file::{CatalogFile, IDENTITY_FILE, SNAPSHOT_FILE};
 use crate::flooding::Flooder;
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
-use crate::identity::{StoredIdentity, establish_identity};
+use crate::identity::{StoredIdentity, check_owner, establish_identity};
+use crate::seed_record::{SEED_FILE, SeedRecord};
 use crate::{CatalogChange, CatalogSnapshot};
 
 const CONSENSUS_FILE: &str = "catalog-consensus";
 const MIN_TERMS_FILE: &str = "catalog-terms";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(10);
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
+const MISSING_CATALOG_WARNING_DELAY: Duration = Duration::from_secs(10);
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct CatalogConfig {
@@ -36,6 +38,9 @@ pub struct CatalogConfig {
     pub seed: u64,
     /// Is stored for [`load_identity`](crate::load_identity).
     pub authority_fingerprint: u64,
+    /// Whether the cluster is known to exist. A node without a stored catalog then takes only its
+    /// links from `genesis`, and does not vote until it has the cluster's catalog.
+    pub joins_existing_cluster: bool,
 }
 
 /// Also keeps the mesh's topology equal to the catalog's.
@@ -50,36 +55,69 @@ pub struct Catalog {
 impl Catalog {
     /// Loads the stored catalog, or the genesis. It does not wait for other nodes.
     pub async fn start(config: CatalogConfig, shutdown: CancellationToken) -> Result<Self> {
-        let CatalogConfig { mut genesis, mesh, disk, seed, authority_fingerprint } = config;
+        let CatalogConfig {
+            mut genesis,
+            mesh,
+            disk,
+            seed,
+            authority_fingerprint,
+            joins_existing_cluster,
+        } = config;
         genesis.genesis_fingerprint = genesis.compute_fingerprint();
         let snapshot_file = CatalogFile::new(disk.clone(), SNAPSHOT_FILE, shutdown.clone());
         let identity_file = CatalogFile::new(disk.clone(), IDENTITY_FILE, shutdown.clone());
         let consensus_file = CatalogFile::new(disk.clone(), CONSENSUS_FILE, shutdown.clone());
+        let seed_file = CatalogFile::new(disk.clone(), SEED_FILE, shutdown.clone());
         let min_terms_file = CatalogFile::new(disk, MIN_TERMS_FILE, shutdown.clone());
         let min_terms = MinTerms::load(min_terms_file).await?;
         let stored: Option<CatalogSnapshot> = snapshot_file.read_value().await?;
+        let stored_identity: Option<StoredIdentity> = identity_file.read_value().await?;
+        // Earlier releases stored a genesis that no cluster had confirmed.
+        let identity =
+            stored_identity.as_ref().map_or(mesh.get_identity(), |stored| stored.identity);
+        let stored = stored.filter(|stored| {
+            stored.version > GENESIS_VERSION || identity != ClusterIdentity::Unknown
+        });
+        let seed_record: Option<SeedRecord> = match (&stored, &stored_identity) {
+            (None, None) => seed_file.read_value().await?,
+            _ => None,
+        };
+        let node_name = genesis.topology.get_name(mesh.get_node()).to_owned();
+        check_owner(
+            stored_identity.as_ref().and_then(|stored| stored.node_name.as_deref()),
+            &node_name,
+        )?;
+        if let Some(record) = &seed_record {
+            check_owner(Some(&record.node_name), &node_name)?;
+            record.check_catalog(&genesis)?;
+        }
         let (version_sender, stored_version) =
             watch::channel(stored.as_ref().map_or(0, |stored| stored.version));
-        let initial = choose_initial_snapshot(stored, &genesis);
-        let history = Arc::new(History::new(mesh, genesis, initial));
+        let is_established = stored.is_some();
+        let initial = match stored {
+            None if joins_existing_cluster => CatalogSnapshot { version: 0, ..genesis.clone() },
+            stored => choose_initial_snapshot(stored, &genesis),
+        };
+        let history = Arc::new(History::new(mesh, genesis, initial, is_established, seed_record));
+        spawn_task(&shutdown, log_missing_catalog(history.clone()));
         let (synchronized_sender, is_synchronized) = watch::channel(false);
         let client = Arc::new(ConsensusClient::new(history.clone(), seed));
         let catalog = Self { history: history.clone(), client, is_synchronized, stored_version };
 
         let flooding = Flooder::new(history.clone()).run(synchronized_sender);
         spawn_task(&shutdown, flooding);
-        let stored_identity = identity_file.read_value().await?;
         let writer = CatalogWriter {
             snapshot_file,
             identity_file,
             authority_fingerprint,
+            node_name,
             stored_identity,
             stored_version: version_sender,
         };
         spawn_task(&shutdown, writer.run(history.clone()));
         let handle = catalog.clone();
         let consensus = async move {
-            handle.wait_until_synchronized().await;
+            handle.wait_for_neighbours().await;
             tokio::join!(
                 biased;
                 run_consensus(history.clone(), handle.client.clone(), consensus_file, min_terms),
@@ -116,8 +154,19 @@ impl Catalog {
         self.client.declare_voters_lost(nodes, is_forced).await
     }
 
-    /// Waits until this node has caught up with its reachable neighbours. Call it before serving.
+    /// Waits until this node has the catalog of a cluster, and has caught up with its reachable
+    /// neighbours. Call it before serving.
     pub async fn wait_until_synchronized(&self) {
+        self.history.wait_until_established().await;
+        self.wait_for_neighbours().await;
+    }
+
+    /// Completes if the cluster's catalog would misread the seeded rows. The node then never serves.
+    pub async fn wait_for_seed_error(&self) -> Error {
+        self.history.wait_for_seed_error().await
+    }
+
+    async fn wait_for_neighbours(&self) {
         let _ = self.is_synchronized.clone().wait_for(|&is_synchronized| is_synchronized).await;
     }
 
@@ -188,6 +237,23 @@ impl Catalog {
     }
 }
 
+async fn log_missing_catalog(history: Arc<History>) {
+    if timeout(MISSING_CATALOG_WARNING_DELAY, history.wait_until_established()).await.is_ok() {
+        return;
+    }
+    match history.get_snapshot().version {
+        0 => tracing::warn!(
+            "this node accepts no client until a neighbour supplies the catalog of {}; to install \
+             a new cluster instead, remove \"cluster_id\" from the topology file",
+            history.mesh.get_identity()
+        ),
+        _ => tracing::warn!(
+            "this node accepts no client until it reaches its cluster, or a majority of the \
+             catalog voters of a new cluster has started"
+        ),
+    }
+}
+
 /// The stored catalog takes precedence, because the replicas on disk follow its candidate lists.
 fn choose_initial_snapshot(
     stored: Option<CatalogSnapshot>,
@@ -210,12 +276,14 @@ struct CatalogWriter {
     snapshot_file: CatalogFile,
     identity_file: CatalogFile,
     authority_fingerprint: u64,
+    node_name: String,
     stored_identity: Option<StoredIdentity>,
     stored_version: watch::Sender<u64>,
 }
 
 impl CatalogWriter {
     async fn run(mut self, history: Arc<History>) {
+        history.wait_until_established().await;
         let (mut snapshots, mut identities) =
             (history.watch_snapshot(), history.mesh.watch_identity());
         loop {
@@ -240,12 +308,15 @@ impl CatalogWriter {
         identity: ClusterIdentity,
     ) -> Result<()> {
         let is_snapshot_new = snapshot.version > *self.stored_version.borrow();
-        let current =
-            StoredIdentity { authority_fingerprint: self.authority_fingerprint, identity };
+        let current = StoredIdentity {
+            authority_fingerprint: self.authority_fingerprint,
+            identity,
+            node_name: Some(self.node_name.clone()),
+        };
         // A directory that may be of another installation stays usable there.
         let is_provisional = matches!(identity, ClusterIdentity::Provisional(_));
-        if self.stored_identity != Some(current) && (is_snapshot_new || !is_provisional) {
-            self.identity_file.write_value(|| current).await?;
+        if self.stored_identity.as_ref() != Some(&current) && (is_snapshot_new || !is_provisional) {
+            self.identity_file.write_value(|| &current).await?;
             self.stored_identity = Some(current);
         }
         if is_snapshot_new {

@@ -35,11 +35,23 @@ pub(crate) fn decode_since_version_3<'de, D: Deserializer<'de>, T: Deserialize<'
     if DECODED_VERSION.get() < 3 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// Decodes a field that format version 3 lacks, and gives it its default value in an older file.
+pub(crate) fn decode_since_version_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if DECODED_VERSION.get() < 4 { Ok(T::default()) } else { T::deserialize(deserializer) }
+}
+
 fn decode_value<T: DeserializeOwned>(version: u8, bytes: &[u8]) -> Result<T> {
     DECODED_VERSION.set(version);
     let value = decode_message(bytes);
     DECODED_VERSION.set(FORMAT_VERSION);
     value
+}
+
+pub(crate) fn encode_file(value: &impl Serialize) -> Vec<u8> {
+    let body = encode_message(&(FORMAT_VERSION, value));
+    [&xxh3_64(&body).to_le_bytes()[..], &body].concat()
 }
 
 #[derive(Clone)]
@@ -90,11 +102,11 @@ impl CatalogFile {
         if self.shutdown.is_cancelled() {
             return Err(Error::new(SqlState::UNAVAILABLE, "the node is shutting down"));
         }
-        let body = encode_message(&(FORMAT_VERSION, get_value()));
+        let content = encode_file(&get_value());
         let (disk, name) = (self.disk.clone(), self.name);
         run_blocking(move || {
             let _guard = guard;
-            disk.replace_file(name, &[&xxh3_64(&body).to_le_bytes()[..], &body].concat())
+            disk.replace_file(name, &content)
         })
         .await
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_runtime::decode_message;
-use cutwise_transport::{MeshEvent, Service};
+use cutwise_transport::{ClusterIdentity, MeshEvent, Service};
 use cutwise_types::{NodeId, NodeSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::genesis::GENESIS_VERSION;
 use crate::history::{History, Position, Update};
 
 /// How long a starting node waits for its other neighbours once one has answered.
@@ -72,11 +73,14 @@ impl Flooder {
         let conflict_count = self.conflicting_neighbours.len();
         let is_misconfigured =
             conflict_count > 0 && conflict_count >= self.announced_versions.len();
-        (is_current && !is_misconfigured).then_some(match self.announced_versions.len() {
-            count if count >= degree => Duration::ZERO,
-            0 => ISOLATED_SYNCHRONIZATION_TIMEOUT,
-            _ => PARTIAL_SYNCHRONIZATION_TIMEOUT,
-        })
+        let has_catalog = snapshot.version >= GENESIS_VERSION;
+        (has_catalog && is_current && !is_misconfigured).then_some(
+            match self.announced_versions.len() {
+                count if count >= degree => Duration::ZERO,
+                0 => ISOLATED_SYNCHRONIZATION_TIMEOUT,
+                _ => PARTIAL_SYNCHRONIZATION_TIMEOUT,
+            },
+        )
     }
 
     fn handle_event(&mut self, event: MeshEvent) {
@@ -94,6 +98,9 @@ impl Flooder {
         match update {
             Update::Announcement(position, identity) => {
                 if self.history.mesh.accept_identity(source, identity) {
+                    if identity != ClusterIdentity::Unknown {
+                        self.history.confirm_position(position);
+                    }
                     self.handle_announcement(source, position);
                 }
             }

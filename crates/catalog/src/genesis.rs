@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cutwise_runtime::encode_message;
 use cutwise_topology::Topology;
-use cutwise_types::{NodeSet, Result, TableId, TableSchema};
+use cutwise_types::{NodeId, NodeSet, Result, TableId, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::placement::assign_missing_candidates;
@@ -17,7 +17,6 @@ pub(crate) const GENESIS_VERSION: u64 = 1;
 /// they choose different voters.
 const EXTENDED_VOTERS_BIT: u64 = 1;
 const SPREAD_VOTERS_BIT: u64 = 2;
-const FORMAT_BITS: u64 = EXTENDED_VOTERS_BIT | SPREAD_VOTERS_BIT;
 
 impl CatalogSnapshot {
     /// Derives version 1. Equal arguments give equal snapshots. `tables` get identifiers from 1, in
@@ -65,11 +64,7 @@ impl CatalogSnapshot {
 
     /// Leaves out passwords, addresses, rates and latencies, which may differ between starts.
     pub(crate) fn compute_fingerprint(&self) -> u64 {
-        let topology = &self.topology;
-        let names: Vec<&str> =
-            topology.list_nodes().iter().map(|node| topology.get_name(node)).collect();
-        let links: Vec<_> =
-            topology.get_links().iter().map(|link| (link.source, link.target)).collect();
+        let (names, links) = list_names_and_links(&self.topology);
         let role_names: Vec<&String> = self.roles.keys().collect();
         xxh3_64(&encode_message(&(names, links, role_names, &self.tables, &self.views)))
             ^ EXTENDED_VOTERS_BIT
@@ -80,9 +75,15 @@ impl CatalogSnapshot {
     /// changed on the running cluster.
     pub(crate) fn apply_configuration(&mut self, genesis: &Self) {
         if self.topology_version == GENESIS_VERSION
-            && self.genesis_fingerprint | FORMAT_BITS == genesis.genesis_fingerprint | FORMAT_BITS
+            && list_names_and_links(&self.topology) == list_names_and_links(&genesis.topology)
+            && self.topology.get_index_count() == genesis.topology.get_index_count()
         {
             self.topology = genesis.topology.clone();
         }
     }
+}
+
+fn list_names_and_links(topology: &Topology) -> (Vec<&str>, Vec<(NodeId, NodeId)>) {
+    let names = topology.list_nodes().iter().map(|node| topology.get_name(node)).collect();
+    (names, topology.get_links().iter().map(|link| (link.source, link.target)).collect())
 }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, ClusterIdentity, Mesh, Service, TopologyUpdate};
-use cutwise_types::NodeId;
+use cutwise_types::{Error, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{CatalogChange, CatalogSnapshot};
+use crate::{CatalogChange, CatalogSnapshot, SeedRecord};
 
 /// A neighbour that is further behind gets a whole snapshot.
 const MAX_RETAINED_CHANGES: usize = 64;
@@ -32,7 +32,8 @@ impl CatalogSnapshot {
 /// A message between neighbours. It carries committed state only.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Update {
-    /// The sender's position. Whichever end is ahead then sends what the other lacks.
+    /// The sender's position. Whichever end is ahead then sends what the other lacks. The identity
+    /// is `Unknown` until the sender's snapshot is established.
     Announcement(Position, ClusterIdentity),
     /// The changes that follow `base`, one for each version.
     Changes {
@@ -53,14 +54,55 @@ pub(crate) struct History {
     snapshot: watch::Sender<Arc<CatalogSnapshot>>,
     /// Invariant: the last change produced `snapshot`, which changes only under this lock.
     recent_changes: Mutex<VecDeque<CatalogChange>>,
+    /// Whether `snapshot` is known to be a version of a cluster's catalog. Until then it is only what
+    /// this node's files say, so it is not stored, sent or served.
+    is_established: watch::Sender<bool>,
+    /// It has been checked against `genesis`.
+    seed_record: Option<SeedRecord>,
+    seed_error: watch::Sender<Option<Error>>,
 }
 
 impl History {
-    pub fn new(mesh: Mesh, genesis: CatalogSnapshot, initial: CatalogSnapshot) -> Self {
-        let snapshot = watch::Sender::new(Arc::new(genesis.clone()));
-        let history = Self { mesh, genesis, snapshot, recent_changes: Mutex::default() };
+    pub fn new(
+        mesh: Mesh,
+        genesis: CatalogSnapshot,
+        initial: CatalogSnapshot,
+        is_established: bool,
+        seed_record: Option<SeedRecord>,
+    ) -> Self {
+        let history = Self {
+            mesh,
+            snapshot: watch::Sender::new(Arc::new(genesis.clone())),
+            genesis,
+            recent_changes: Mutex::default(),
+            is_established: watch::Sender::new(is_established),
+            seed_record,
+            seed_error: watch::Sender::new(None),
+        };
         history.publish_snapshot(initial);
         history
+    }
+
+    pub fn is_established(&self) -> bool {
+        *self.is_established.borrow()
+    }
+
+    pub async fn wait_until_established(&self) {
+        let _ = self.is_established.subscribe().wait_for(|&is_established| is_established).await;
+    }
+
+    /// Records that the catalog of this node's cluster has reached `position`.
+    pub fn confirm_position(&self, position: Position) {
+        if position == self.get_snapshot().get_position() && !self.is_established.send_replace(true)
+        {
+            self.announce_to_neighbours();
+        }
+    }
+
+    pub async fn wait_for_seed_error(&self) -> Error {
+        let mut errors = self.seed_error.subscribe();
+        let error = errors.wait_for(Option::is_some).await.expect("self holds the sender").clone();
+        error.expect("the error is set")
     }
 
     pub fn get_snapshot(&self) -> Arc<CatalogSnapshot> {
@@ -102,14 +144,24 @@ impl History {
         }
         recent_changes.push_back(change.clone());
         self.send_to_neighbours(&Update::Changes { base, changes: vec![change] }, source);
+        self.confirm_position(self.get_snapshot().get_position());
     }
 
     /// Installs and announces a committed snapshot if it is newer.
     pub fn install_snapshot(&self, snapshot: &CatalogSnapshot) {
         let mut recent_changes = self.recent_changes.lock();
         if snapshot.version > self.get_snapshot().version {
+            if !self.is_established()
+                && snapshot.genesis_fingerprint != self.genesis.genesis_fingerprint
+                && let Some(record) = &self.seed_record
+                && let Err(error) = record.check_catalog(snapshot)
+            {
+                self.seed_error.send_replace(Some(error));
+                return;
+            }
             recent_changes.clear();
             self.publish_snapshot(snapshot.clone());
+            self.is_established.send_replace(true);
             self.announce_to_neighbours();
         }
     }
@@ -131,6 +183,9 @@ impl History {
 
     /// Sends `neighbour`, which is at the earlier position `base`, what it lacks.
     pub fn send_missing_state(&self, neighbour: NodeId, base: Position) {
+        if !self.is_established() {
+            return;
+        }
         let recent_changes = self.recent_changes.lock();
         let snapshot = self.get_snapshot();
         let missing_count = snapshot.version.saturating_sub(base.version) as usize;
@@ -152,7 +207,8 @@ impl History {
     }
 
     fn create_announcement(&self) -> Update {
-        Update::Announcement(self.get_snapshot().get_position(), self.mesh.get_identity())
+        let identity = self.is_established().then(|| self.mesh.get_identity());
+        Update::Announcement(self.get_snapshot().get_position(), identity.unwrap_or_default())
     }
 
     fn send_to_neighbours(&self, update: &Update, excluded: NodeId) {

@@ -26,10 +26,50 @@ use crate::{CatalogChange, CatalogSnapshot};
 const IDENTITY_FORMAT_VERSION: u8 = 3;
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredIdentity {
     pub authority_fingerprint: u64,
     pub identity: ClusterIdentity,
+    /// The node that the directory belongs to.
+    #[serde(deserialize_with = "crate::file::decode_since_version_4")]
+    pub node_name: Option<String>,
+}
+
+/// Returns the catalog on `disk`, and writes nothing.
+pub async fn load_stored_catalog(disk: &Arc<dyn Disk>) -> Result<Option<CatalogSnapshot>> {
+    CatalogFile::new(disk.clone(), SNAPSHOT_FILE, CancellationToken::new()).read_value().await
+}
+
+/// Fails if the voters of another cluster than `adopted_id` drew the identifier that `disk` has. A
+/// derived identifier proves nothing, because it changes with a password.
+pub async fn check_adoption(
+    disk: &Arc<dyn Disk>,
+    genesis: &CatalogSnapshot,
+    adopted_id: ClusterId,
+) -> Result<()> {
+    let file = CatalogFile::new(disk.clone(), IDENTITY_FILE, CancellationToken::new());
+    let stored: Option<StoredIdentity> = file.read_value().await?;
+    let catalog = load_stored_catalog(disk).await?;
+    let derived_id = catalog.and_then(|catalog| derive_identity(&catalog, genesis).get_id());
+    match stored.and_then(|stored| stored.identity.get_id()) {
+        Some(id) if id != adopted_id && Some(id) != derived_id => {
+            let message = format!(
+                "the data directory belongs to another installation, cluster {id}, so cluster \
+                 {adopted_id} cannot adopt it. Use this cluster's data directory, or an empty one"
+            );
+            Err(Error::new(SqlState::CONFIGURATION_ERROR, message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if the data directory records another node than `node_name`.
+pub(crate) fn check_owner(stored_name: Option<&str>, node_name: &str) -> Result<()> {
+    let Some(owner) = stored_name.filter(|&name| name != node_name) else { return Ok(()) };
+    let message = format!(
+        "the data directory belongs to node {owner}. Use that of node {node_name}, or an empty one"
+    );
+    Err(Error::new(SqlState::CONFIGURATION_ERROR, message))
 }
 
 /// Returns the identity of the data directory on `disk`, and writes nothing. Fails if the directory
@@ -90,9 +130,13 @@ pub(crate) async fn establish_identity(history: Arc<History>, client: Arc<Consen
         }
     };
     let mut identities = mesh.watch_identity();
+    let confirmation = async {
+        history.wait_until_established().await;
+        identities.wait_for(ClusterIdentity::is_confirmed).await.map(drop)
+    };
     tokio::select! {
         biased;
-        _ = identities.wait_for(ClusterIdentity::is_confirmed) => {}
+        _ = confirmation => {}
         _ = propose_repeatedly => {}
     }
     tracing::info!("this node belongs to {}", mesh.get_identity());

@@ -1,8 +1,8 @@
 //! The replicated catalog of tables, roles and membership.
 //!
 //! Up to eight voters order the changes with Raft, and every node floods the committed changes to
-//! its neighbours. Each node derives version 1 from its configuration, so a cluster starts without
-//! a consensus round, and reading the catalog never waits.
+//! its neighbours. The nodes of a new cluster derive version 1 from their configuration. Reading the
+//! catalog never waits.
 
 mod access;
 mod catalog;
@@ -17,6 +17,7 @@ mod identity;
 mod lost_changes;
 mod placement;
 mod recovery_state;
+mod seed_record;
 mod snapshot;
 mod table_replacement;
 mod voters;
@@ -25,7 +26,8 @@ pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};
 pub use catalog::{Catalog, CatalogConfig};
 pub use change::CatalogChange;
 pub use consensus::ReplicaConfirmation;
-pub use identity::load_identity;
+pub use identity::{check_adoption, load_identity, load_stored_catalog};
 pub use placement::MAX_CANDIDATE_COUNT;
 pub use recovery_state::{Handover, RecoveryChange, RecoveryState};
+pub use seed_record::{SeedRecord, SeededFragment};
 pub use snapshot::{CatalogSnapshot, Role, ScramVerifier, Seal, View};

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use cutwise_catalog::CatalogSnapshot;
+use cutwise_catalog::{CatalogSnapshot, SeedRecord, SeededFragment};
 use cutwise_formats::{FileOptions, FileReader};
 use cutwise_storage::{Disk, FragmentSeeder};
 use cutwise_types::{Error, NodeId, SqlState, TableSchema};
@@ -104,6 +104,9 @@ pub fn seed_disks(
     disks: &BTreeMap<NodeId, Arc<dyn Disk>>,
     interruption: &CancellationToken,
 ) -> Result<u64> {
+    disks.par_iter().try_for_each(|(&node, disk)| {
+        build_seed_record(catalog, files, node).write_file(&**disk)
+    })?;
     let progress = ProgressBar::new(files.len() as u64);
     let seed_home = |(&home, files): (&NodeId, &Vec<FragmentFile>)| {
         progress.inc(1);
@@ -121,6 +124,21 @@ pub fn seed_disks(
         Ok(row_count)
     };
     files.par_iter().map(seed_home).sum()
+}
+
+fn build_seed_record(catalog: &CatalogSnapshot, files: &FragmentFiles, node: NodeId) -> SeedRecord {
+    let get_name = |node| catalog.topology.get_name(node).to_owned();
+    let mut fragments = Vec::new();
+    for (&home, home_files) in files {
+        if list_holders(catalog, home).any(|holder| holder == node) {
+            fragments.extend(home_files.iter().map(|file| SeededFragment {
+                home,
+                home_name: get_name(home),
+                table: file.table.clone(),
+            }));
+        }
+    }
+    SeedRecord { node_name: get_name(node), fragments }
 }
 
 fn seed_table(

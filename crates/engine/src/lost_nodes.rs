@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::catalog_barrier::run_catalog_barrier;
+use crate::membership::plan_lost_joining_nodes;
 use crate::{Node, Session, StatementResult, TransactionStatus};
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,7 +43,8 @@ impl Session {
         let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes.difference(&reachable_nodes));
         let fragments = list_endangered_fragments(node, &catalog, &nodes, lost_nodes).await?;
         let mut changes = self.accept_risks(&catalog, fragments, is_forced)?;
-        let homes = Vec::from_iter(nodes.iter());
+        changes.splice(..0, plan_lost_joining_nodes(node, &catalog, &nodes).await?);
+        let homes = Vec::from_iter(nodes.difference(&catalog.unstarted_nodes).iter());
         changes.extend(homes.iter().flat_map(|&home| {
             [RecoveryChange::SetLost(true).apply_to(home), CatalogChange::BeginSeal { home }]
         }));
@@ -181,7 +183,7 @@ async fn list_endangered_fragments(
         Ok::<_, Error>(risk.map(|risk| EndangeredFragment { home, risk }))
     };
     let checks: Vec<_> =
-        catalog.topology.list_nodes().iter().filter(is_affected).map(assess_home).collect();
+        catalog.list_started_nodes().iter().filter(is_affected).map(assess_home).collect();
     Ok(try_join_all(checks).await?.into_iter().flatten().collect())
 }
 

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use cutwise_catalog::{Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, load_identity};
+use cutwise_catalog::{
+    Catalog, CatalogConfig, CatalogSnapshot, ScramVerifier, check_adoption, load_identity,
+};
 use cutwise_execution::{Admission, AdmissionLimits, Executor, ExecutorConfig};
 use cutwise_inference::{InferenceCache, SectionStore};
 use cutwise_operators::{NodeResources, SpillDirectory};
 use cutwise_storage::{Disk, Store};
 use cutwise_transport::{ClusterId, ClusterIdentity, Connector, Mesh, MeshConfig};
-use cutwise_types::{NodeId, NodeSet, Result};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
@@ -37,7 +39,9 @@ pub struct NodeConfig {
     pub genesis: Arc<CatalogSnapshot>,
     /// Identifies the certificate authority. A data directory that was used with another is refused.
     pub authority_fingerprint: u64,
-    /// Declares that the data directory belongs to this cluster, whatever identity it has stored.
+    /// The existing cluster that this node belongs to. Without it, empty nodes may found a new one.
+    pub cluster_id: Option<ClusterId>,
+    /// Declares that the data directory belongs to this cluster, whatever authority it has stored.
     pub adopted_cluster_id: Option<ClusterId>,
     /// Must differ between runs of a node.
     pub seed: u64,
@@ -62,6 +66,7 @@ impl NodeConfig {
             node,
             genesis,
             authority_fingerprint: 0,
+            cluster_id: None,
             adopted_cluster_id: None,
             seed,
             memory_limit_bytes: Self::DEFAULT_MEMORY_LIMIT_BYTES,
@@ -74,6 +79,26 @@ impl NodeConfig {
                 SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
             }),
         }
+    }
+
+    /// Fails if the data directory on `disk` belongs to another installation.
+    async fn resolve_identity(&self, disk: &Arc<dyn Disk>) -> Result<ClusterIdentity> {
+        let identity = match self.adopted_cluster_id {
+            Some(id) => {
+                check_adoption(disk, &self.genesis, id).await?;
+                ClusterIdentity::Confirmed(id)
+            }
+            None => load_identity(disk, &self.genesis, self.authority_fingerprint).await?,
+        };
+        let Some(expected_id) = self.cluster_id else { return Ok(identity) };
+        if identity.get_id().is_none_or(|id| id == expected_id) {
+            return Ok(ClusterIdentity::Confirmed(expected_id));
+        }
+        let message = format!(
+            "the data directory belongs to another installation, {identity}, but the topology file \
+             has the cluster_id {expected_id}. Use this cluster's data directory, or an empty one"
+        );
+        Err(Error::new(SqlState::CONFIGURATION_ERROR, message))
     }
 }
 
@@ -101,10 +126,7 @@ impl Node {
         disk: Arc<dyn Disk>,
         shutdown: CancellationToken,
     ) -> Result<Self> {
-        let identity = match config.adopted_cluster_id {
-            Some(id) => ClusterIdentity::Confirmed(id),
-            None => load_identity(&disk, &config.genesis, config.authority_fingerprint).await?,
-        };
+        let identity = config.resolve_identity(&disk).await?;
         let cache_bytes = config.memory_limit_bytes / 4;
         let mut resources =
             NodeResources::new(config.memory_limit_bytes - cache_bytes, cache_bytes);
@@ -130,6 +152,7 @@ impl Node {
             mesh: mesh.clone(),
             disk: disk.clone(),
             authority_fingerprint: config.authority_fingerprint,
+            joins_existing_cluster: config.cluster_id.is_some(),
             seed: config.seed,
         };
         let catalog = Catalog::start(catalog_config, shutdown.clone()).await?;

@@ -8,7 +8,7 @@ use cutwise_catalog::{CatalogSnapshot, Role};
 use cutwise_runtime::PauseSwitch;
 use cutwise_storage::MemoryDisk;
 use cutwise_topology::Topology;
-use cutwise_transport::MemoryNetwork;
+use cutwise_transport::{ClusterId, MemoryNetwork};
 use cutwise_types::{NodeId, Result, combine_hashes};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -39,6 +39,8 @@ struct Machine {
     pause_switch: PauseSwitch,
     /// Set on a node that joined the running cluster.
     genesis: Option<Arc<CatalogSnapshot>>,
+    /// Set if the topology file is one that the running cluster has shown.
+    cluster_id: Option<ClusterId>,
     process: Option<(Node, DropGuard)>,
 }
 
@@ -91,6 +93,7 @@ impl TestCluster {
         let start_instant = self.start_instant;
         let seed = combine_hashes(self.seed, start_count << 16 | u64::from(node.0));
         let mut config = NodeConfig {
+            cluster_id: self.access_machine(node, |machine| machine.cluster_id),
             emulates_latency: true,
             wall_clock: Arc::new(move || {
                 START_TIME
@@ -115,10 +118,16 @@ impl TestCluster {
         Ok(())
     }
 
-    /// Starts a node that `ALTER CLUSTER` has added, with the topology that node 0 has.
+    /// Starts an added or replaced node with the topology that node 0 shows.
     pub async fn start_joining_node(&self, node: NodeId) -> Result<()> {
-        let topology = self.get_node(NodeId(0)).expect("node 0 is running").mesh.get_topology();
-        self.start_new_node(node, topology).await
+        let mesh = self.get_node(NodeId(0)).expect("node 0 is running").mesh;
+        self.set_cluster_id(node, mesh.get_identity().get_id());
+        self.start_new_node(node, mesh.get_topology()).await
+    }
+
+    /// Sets `cluster_id` in the topology file that `node` reads at its next start.
+    pub fn set_cluster_id(&self, node: NodeId, cluster_id: Option<ClusterId>) {
+        self.access_machine(node, |machine| machine.cluster_id = cluster_id);
     }
 
     /// Starts a node that the initial topology lacks, with `topology` as its file.

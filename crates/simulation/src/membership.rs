@@ -61,10 +61,6 @@ impl Clients {
         let start_time = self.record_time();
         match change {
             TopologyChange::RemoveNode { node, is_forced: true } => {
-                // FORCE would also admit a joining node, which overrides the fourth promise.
-                if catalog.topology.list_nodes().iter().any(|other| catalog.is_joining(other)) {
-                    return None;
-                }
                 self.history.lock().discard_times.entry(node).or_insert(start_time);
                 statement.push_str(" FORCE");
             }

@@ -37,5 +37,8 @@ pub(crate) fn format_recovery_hint(context: &Context, homes: &NodeSet) -> String
         ..=MAX_NAMED_NODE_COUNT => format!("`cutwise recover --lost {}`", names.join(",")),
         _ => "the `cutwise recover` command that `cutwise status` prints".to_owned(),
     };
-    format!("; if the unreachable nodes are switched off and stay off, run {command}")
+    format!(
+        "; the unreachable nodes may only be cut off and still take writes, so only if they are \
+         switched off and stay off, run {command}"
+    )
 }

@@ -21,6 +21,9 @@ const MAX_LATENCY_MS: f64 = 60_000.0;
 /// The content of `topology.json`, before validation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TopologyFile {
+    /// Set in the topology that a running cluster shows. A node joins that cluster, and founds none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<String>,
     pub nodes: Vec<NodeEntry>,
     #[serde(default)]
     pub links: Vec<LinkEntry>,
@@ -62,9 +65,27 @@ impl TopologyFile {
             latency_ms: convert_to_milliseconds(latency),
         };
         Self {
+            cluster_id: None,
             nodes: (0..node_count).map(create_node).collect(),
             links: pairs.iter().map(create_link).collect(),
         }
+    }
+
+    pub fn parse_json(text: &str) -> Result<Self> {
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| create_error(format!("invalid topology JSON: {error}")))
+    }
+
+    /// Reads and validates `topology.json`. An error starts with `path`.
+    pub fn read_file(path: &Path) -> Result<(Self, Topology)> {
+        let text = std::fs::read_to_string(path).map_err(|error| create_error(error.to_string()));
+        text.and_then(|text| Self::parse_json(&text))
+            .and_then(|file| file.build_topology().map(|topology| (file, topology)))
+            .map_err(|error| create_error(format!("{}: {error}", path.display())))
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("every key is a string") + "\n"
     }
 
     /// Validates the file. Node indexes follow the order of `nodes`.
@@ -170,16 +191,12 @@ impl LinkEntry {
 impl Topology {
     /// Parses and validates the content of `topology.json`.
     pub fn parse_json(text: &str) -> Result<Self> {
-        serde_json::from_str::<TopologyFile>(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| create_error(format!("invalid topology JSON: {error}")))?
-            .build_topology()
+        TopologyFile::parse_json(text)?.build_topology()
     }
 
     /// Reads `topology.json`. An error starts with `path`.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).map_err(|error| create_error(error.to_string()));
-        text.and_then(|text| Self::parse_json(&text))
-            .map_err(|error| create_error(format!("{}: {error}", path.display())))
+        TopologyFile::read_file(path).map(|(_, topology)| topology)
     }
 
     /// Joins each pair of node indexes with a link of the reference deployment.
@@ -207,11 +224,11 @@ impl Topology {
             bandwidth_bps: link.bandwidth_bps.into(),
             latency_ms: convert_to_milliseconds(link.latency),
         });
-        TopologyFile { nodes: nodes.collect(), links: links.collect() }
+        TopologyFile { cluster_id: None, nodes: nodes.collect(), links: links.collect() }
     }
 
     pub fn to_json(&self) -> String {
-        serde_json::to_string_pretty(&self.to_file()).expect("every key is a string") + "\n"
+        self.to_file().to_json()
     }
 }
 

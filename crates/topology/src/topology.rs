@@ -77,6 +77,12 @@ impl Topology {
         index.ok().map(|index| self.nodes_by_name[index])
     }
 
+    /// As [`Self::find_node`], but also finds a removed node.
+    pub fn find_last_index(&self, name: &str) -> Option<NodeId> {
+        let index = self.stored.nodes.iter().rposition(|node| node.name == name)?;
+        self.find_node(name).or(Some(NodeId(index as u16)))
+    }
+
     /// Returns the id of `node` in `topology.json`, or `"?"` for an index of a newer topology.
     pub fn get_name(&self, node: NodeId) -> &str {
         self.stored.nodes.get(node.index()).map_or("?", |node| &node.name)

@@ -87,6 +87,7 @@ impl StateMachine {
         let mesh = &self.history.mesh;
         if let Some(id) = self.state.cluster_id {
             mesh.accept_identity(mesh.get_node(), ClusterIdentity::Confirmed(id));
+            self.history.confirm_position(self.state.catalog.get_position());
         }
         self.history.install_snapshot(&self.state.catalog);
     }

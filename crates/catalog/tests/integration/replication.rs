@@ -62,7 +62,14 @@ impl Cluster {
         let mesh = Mesh::start(config, shutdown.clone());
         let disk = self.disks.entry(node).or_default().clone();
         let catalog = Catalog::start(
-            CatalogConfig { genesis, mesh, disk, seed, authority_fingerprint: 0 },
+            CatalogConfig {
+                genesis,
+                mesh,
+                disk,
+                seed,
+                authority_fingerprint: 0,
+                joins_existing_cluster: false,
+            },
             shutdown.clone(),
         );
         self.running.insert(node, (catalog.await.unwrap(), shutdown.drop_guard()));

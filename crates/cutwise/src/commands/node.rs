@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cutwise_catalog::load_stored_catalog;
 use cutwise_engine::{AdmissionLimits, Node, NodeConfig};
 use cutwise_server::LoginLimiter;
 use cutwise_server::http::serve_http;
 use cutwise_server::postgres::{PostgresConfig, serve_postgres};
-use cutwise_storage::FileSystemDisk;
-use cutwise_topology::Topology;
+use cutwise_storage::{Disk, FileSystemDisk};
 use cutwise_transport::credentials::get_node_directory;
 use cutwise_transport::{ClusterId, Connector, NodeCredentials, TcpConnector};
 use cutwise_types::NodeId;
@@ -99,10 +99,17 @@ impl Arguments {
         Ok(node_directory)
     }
 
-    fn resolve_addresses(&self, topology: &Topology, node: NodeId) -> Result<ListenAddresses> {
+    fn resolve_addresses(
+        &self,
+        definition: &ClusterDefinition,
+        node: NodeId,
+    ) -> Result<ListenAddresses> {
         let defaults = match self.base_port {
             Some(base_port) => ListenAddresses::from_base_port(base_port, node),
-            None => ListenAddresses::from_topology(topology, node)?,
+            None => ListenAddresses::from_topology(
+                &definition.topology,
+                definition.find_node(&self.id)?,
+            )?,
         };
         Ok(ListenAddresses {
             sql: self.sql_listen.clone().unwrap_or(defaults.sql),
@@ -127,12 +134,20 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     let termination = watch_termination_signals()?;
     let definition =
         ClusterDefinition::read_files(&arguments.topology, arguments.schema.as_deref())?;
-    let id = definition.find_node(&arguments.id)?;
+    definition.find_node(&arguments.id)?;
     let credentials_directory = arguments.find_credentials()?;
     let credentials = NodeCredentials::load(&credentials_directory)?;
-    let addresses = arguments.resolve_addresses(&definition.topology, id)?;
+    let roles = read_roles(&credentials_directory)?;
+    let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::open(&arguments.data_dir)?);
+    let describe_failure = || format!("cannot start on {}", arguments.data_dir.display());
+    let (id, genesis) = {
+        let stored = load_stored_catalog(&disk).await.with_context(describe_failure)?;
+        definition.resolve_node(&arguments.id, roles, stored.as_ref())?
+    };
+    let addresses = arguments.resolve_addresses(&definition, id)?;
     let config = NodeConfig {
         authority_fingerprint: credentials.compute_authority_fingerprint(),
+        cluster_id: definition.cluster_id,
         adopted_cluster_id: arguments.adopt_data_dir,
         memory_limit_bytes: arguments
             .memory_limit_mib
@@ -143,14 +158,9 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
         },
         spill_directory: arguments.data_dir.clone(),
         emulates_latency: arguments.emulate_latency,
-        ..NodeConfig::new(
-            id,
-            definition.create_genesis(read_roles(&credentials_directory)?)?,
-            rand::random(),
-        )
+        ..NodeConfig::new(id, genesis, rand::random())
     };
 
-    let disk = Arc::new(FileSystemDisk::open(&arguments.data_dir)?);
     let sql_listener = bind_listener(&addresses.sql).await?;
     let http_listener = bind_listener(&addresses.http).await?;
     let connector = TcpConnector::bind(id, &addresses.mesh, &credentials).await?;
@@ -160,7 +170,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     };
     let node = Node::start(config, connector, disk, CancellationToken::new())
         .await
-        .with_context(|| format!("cannot start on {}", arguments.data_dir.display()))?;
+        .with_context(describe_failure)?;
     tracing::info!(
         node = arguments.id,
         sql = addresses.sql,
@@ -191,6 +201,7 @@ async fn serve_node(arguments: Arguments) -> Result<()> {
     tokio::select! {
         biased;
         () = node.shutdown.cancelled() => anyhow::bail!("a service task of the node panicked"),
+        error = node.catalog.wait_for_seed_error() => Err(error).with_context(describe_failure)?,
         () = serve_clients => tracing::info!("stopped"),
         () = drain_deadline => tracing::warn!("stopped with statements still running"),
     }

@@ -1,5 +1,7 @@
 //! Changes the topology of a running cluster without losing rows.
 
+mod joining;
+mod node_state;
 mod removal;
 mod service;
 
@@ -8,14 +10,16 @@ use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
 use cutwise_runtime::{decode_message, encode_message, run_compute};
-use cutwise_topology::{Graph, Outages, Topology};
+use cutwise_topology::{Graph, Outages, Topology, TopologyFile};
 use cutwise_transport::{Class, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
-use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 
+use self::joining::list_coordinators;
+pub(crate) use self::joining::{finish_joining, plan_lost_joining_nodes};
+use self::node_state::{NodeState, classify_node};
 pub(crate) use self::removal::cancel_abandoned_removals;
-use self::removal::prepare_removal;
+use self::removal::{prepare_forced_removal, prepare_removal};
 use self::service::Request;
 pub(crate) use self::service::serve_membership_requests;
 use crate::catalog_barrier::run_catalog_barrier;
@@ -25,8 +29,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Session {
     pub(crate) fn show_topology(&self) -> StatementResult {
-        let rows =
-            ResultSet::from_text_rows(["topology"], [[self.get_catalog().topology.to_json()]]);
+        let cluster_id = self.node.mesh.get_identity().get_id().map(|id| id.to_string());
+        let file = TopologyFile { cluster_id, ..self.get_catalog().topology.to_file() };
+        let rows = ResultSet::from_text_rows(["topology"], [[file.to_json()]]);
         StatementResult { tag: "SHOW".into(), rows: Some(rows) }
     }
 
@@ -65,40 +70,23 @@ impl Session {
             }
         }
         // Leaving nodes stop their writes only after every other check has passed.
-        if !is_forced && !removed_nodes.is_empty() {
-            prepare_removal(node, &previous, &removed_nodes).await?;
+        match is_forced {
+            _ if removed_nodes.is_empty() => {}
+            true => prepare_forced_removal(node, &previous, &removed_nodes).await?,
+            false => prepare_removal(node, &previous, &removed_nodes).await?,
         }
         let next = node.catalog.propose(change).await?;
         // Afterwards no reachable node leaves a new node out of its queries.
         run_catalog_barrier(node, next.version).await;
-        if is_forced {
-            self.admit_joining_nodes(&next).await?;
+        let joining_nodes = next.topology.list_nodes();
+        let joining_nodes =
+            NodeSet::from_iter(joining_nodes.iter().filter(|&id| next.is_joining(id)));
+        if !joining_nodes.is_empty()
+            && let Err(error) = list_coordinators(node, &next, &joining_nodes)
+        {
+            self.notices.push(format!("added nodes take no writes yet: {error}"));
         }
         Ok(StatementResult::from_tag("ALTER CLUSTER"))
-    }
-
-    /// Lets the joining nodes take writes although an unreachable node does not know of them.
-    async fn admit_joining_nodes(&mut self, catalog: &CatalogSnapshot) -> Result<()> {
-        let (joining_nodes, others): (Vec<_>, Vec<_>) =
-            catalog.topology.list_nodes().iter().partition(|&node| catalog.is_joining(node));
-        let Some(&unreachable) = others.iter().find(|&&node| !self.node.mesh.is_reachable(node))
-        else {
-            return Ok(());
-        };
-        for node in joining_nodes {
-            let started = self.node.catalog.propose(CatalogChange::MarkStarted { node }).await?;
-            run_catalog_barrier(&self.node, started.version).await;
-            self.node
-                .catalog
-                .propose(CatalogChange::SetRetired { node, is_retired: false })
-                .await?;
-            self.notices.push(format!(
-                "overridden by FORCE: if the unreachable node {} is running, its queries leave out node {}",
-                catalog.topology.get_name(unreachable),
-                catalog.topology.get_name(node)
-            ));
-        }
-        Ok(())
     }
 }
 
@@ -137,8 +125,16 @@ fn check_transition(coordinator: NodeId, previous: &Topology, next: &Topology) -
 fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeId, Request)> {
     let (mut checks, mut departures) = (Vec::new(), Vec::new());
     for home in previous.topology.list_nodes().iter() {
+        if classify_node(previous, home) == NodeState::Unstarted {
+            continue;
+        }
+        // The copies of a sealed home need not be on its neighbours.
+        let keeps_copy = |&candidate: &NodeId| match previous.topology.find_link(home, candidate) {
+            None if previous.seals.contains_key(&home) => next.contains(candidate),
+            _ => next.find_link(home, candidate).is_some(),
+        };
         let mut candidates = previous.get_candidates(home).to_vec();
-        candidates.retain(|&candidate| next.find_link(home, candidate).is_some());
+        candidates.retain(keeps_copy);
         if !next.contains(home) {
             departures.push((home, Request::CheckEmpty));
         } else if candidates != previous.get_candidates(home) {
@@ -147,33 +143,6 @@ fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeI
     }
     checks.append(&mut departures);
     checks
-}
-
-/// Ends the joining state of `new_node` once every other node knows of it. That includes the sealed
-/// nodes, which may be answering queries behind a partition.
-pub(crate) async fn finish_joining(
-    node: &Node,
-    catalog: &CatalogSnapshot,
-    new_node: NodeId,
-) -> Result<()> {
-    let nodes = catalog.topology.list_nodes();
-    let homes = nodes.difference(&NodeSet::single(new_node));
-    if let Some(home) = homes.iter().find(|&home| !node.mesh.is_reachable(home)) {
-        let message = format!("node {} is unreachable", catalog.topology.get_name(home));
-        return Err(Error::new(SqlState::UNAVAILABLE, message));
-    }
-    if catalog.unstarted_nodes.contains(new_node) {
-        node.store.pin(new_node, &[], None).await?;
-        node.catalog.propose(CatalogChange::MarkStarted { node: new_node }).await?;
-    }
-    // A reply is lost if its sender has no route to this node yet, so the timeout is short.
-    let timeout = node.store.get_max_lease();
-    try_join_all(
-        homes.iter().map(|home| send_request::<()>(node, home, Request::ConfirmCatalog, timeout)),
-    )
-    .await?;
-    let change = CatalogChange::SetRetired { node: new_node, is_retired: false };
-    node.catalog.propose(change).await.map(drop)
 }
 
 pub(crate) async fn read_wall_clock(node: &Node, peer: NodeId) -> Result<i64> {

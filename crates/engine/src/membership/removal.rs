@@ -3,6 +3,7 @@
 //! The write block is in the catalog, so it outlasts a restart and the loss of a disk. Only a change
 //! of the topology ends it, and that change either is the removal or makes the removal fail.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
@@ -10,6 +11,7 @@ use cutwise_types::{Error, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
+use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
 use super::service::Request;
 use super::{REQUEST_TIMEOUT, send_request, suggest_force};
 use crate::Node;
@@ -17,6 +19,48 @@ use crate::catalog_barrier::run_catalog_barrier;
 
 /// How long a leaving node waits for its removal before it cancels it.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a forced removal waits for the seal of a node that has just failed.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Succeeds if `nodes` can acknowledge no write while the topology is that of `previous`.
+pub(super) async fn prepare_forced_removal(
+    node: &Node,
+    previous: &CatalogSnapshot,
+    nodes: &NodeSet,
+) -> Result<()> {
+    let list_active_nodes = |catalog: &CatalogSnapshot| -> NodeSet {
+        nodes.iter().filter(|&home| classify_node(catalog, home) == NodeState::Active).collect()
+    };
+    let list_silent_nodes = |catalog: &CatalogSnapshot| {
+        list_active_nodes(catalog).difference(node.mesh.get_link_state().get_reachable_nodes())
+    };
+    let mut snapshots = node.catalog.watch_snapshot();
+    let sealing = snapshots.wait_for(|catalog| list_silent_nodes(catalog).is_empty());
+    let _ = timeout(SEAL_TIMEOUT, sealing).await;
+    let silent_nodes = list_silent_nodes(&node.catalog.get_snapshot());
+    if !silent_nodes.is_empty() {
+        let cause = describe_unreachable_nodes(previous, &silent_nodes);
+        let message = format!("removed nodes could still acknowledge writes: {cause}");
+        return Err(Error::new(SqlState::UNAVAILABLE, message));
+    }
+    let active_nodes = list_active_nodes(&*begin_removal(node, previous, nodes).await?);
+    let inform = |home| send_request::<()>(node, home, Request::ReceiveCatalog, REQUEST_TIMEOUT);
+    let result = try_join_all(active_nodes.iter().map(inform)).await;
+    if result.is_err() {
+        cancel_removal(node, previous).await;
+    }
+    result.map(drop)
+}
+
+async fn begin_removal(
+    node: &Node,
+    previous: &CatalogSnapshot,
+    nodes: &NodeSet,
+) -> Result<Arc<CatalogSnapshot>> {
+    let expected_topology_version = previous.topology_version;
+    let change = CatalogChange::BeginRemoval { expected_topology_version, nodes: nodes.clone() };
+    node.catalog.propose(change).await
+}
 
 /// Succeeds if `nodes` have no rows and can get none while the topology is that of `previous`.
 pub(super) async fn prepare_removal(
@@ -24,13 +68,14 @@ pub(super) async fn prepare_removal(
     previous: &CatalogSnapshot,
     nodes: &NodeSet,
 ) -> Result<()> {
-    let expected_topology_version = previous.topology_version;
-    let change = CatalogChange::BeginRemoval { expected_topology_version, nodes: nodes.clone() };
-    let version = node.catalog.propose(change).await?.version;
+    let catalog = &begin_removal(node, previous, nodes).await?;
+    let version = catalog.version;
     let report = run_catalog_barrier(node, version).await;
     let confirmed_homes = &report.list_confirmed_homes(&node.catalog.get_snapshot());
     let check_home = |home| async move {
-        let result = if confirmed_homes.contains(home) {
+        let result = if classify_node(catalog, home) == NodeState::Unstarted {
+            Ok(())
+        } else if confirmed_homes.contains(home) {
             send_request::<()>(node, home, Request::CheckEmpty, REQUEST_TIMEOUT).await
         } else {
             let message = format!("it or its replicas have not stored catalog version {version}");

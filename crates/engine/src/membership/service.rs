@@ -6,10 +6,11 @@ use bytes::Bytes;
 use cutwise_runtime::{decode_message, encode_message};
 use cutwise_storage::WriteGuard;
 use cutwise_transport::Service;
-use cutwise_types::{Error, NodeId, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::joining::list_coordinators;
 use crate::Node;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +28,8 @@ pub(super) enum Request {
     ConfirmCatalog,
     /// Returns the receiver's wall clock.
     ReadClock,
+    /// Succeeds once the receiver uses the catalog version, even if its disk fails.
+    ReceiveCatalog,
 }
 
 impl Node {
@@ -48,8 +51,11 @@ impl Node {
             let mut snapshots = self.catalog.watch_snapshot();
             let joined = snapshots.wait_for(|catalog| !catalog.is_joining(id));
             if timeout(JOIN_TIMEOUT, joined).await.is_err() {
-                let message =
+                let mut message =
                     format!("new node {} is not yet known to every other node", self.get_name());
+                if let Err(error) = list_coordinators(self, &catalog, &NodeSet::single(id)) {
+                    message = format!("{message}: {error}");
+                }
                 return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
         }
@@ -78,6 +84,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
             encode_message(&wait_for_full_replica(node, &candidates).await)
         }
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
+        Request::ReceiveCatalog => encode_message(&Result::<()>::Ok(())),
         Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
     })
 }

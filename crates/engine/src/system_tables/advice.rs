@@ -39,9 +39,10 @@ fn advise_on_outage(node: &Node, catalog: &CatalogSnapshot) -> Option<Advice> {
     let reaches_majority = undeclared_count < reachable_nodes.len();
     let names = join_names(&catalog.topology, unreachable_nodes.iter());
     (may_help && reaches_majority && !names.is_empty()).then(|| Advice {
-        text: "If queries or writes stay refused, and the unreachable nodes are switched off and \
-               stay off, run:"
-            .to_owned(),
+        text:
+            "The unreachable nodes may only be cut off and still take writes. If queries or writes \
+               stay refused, and those nodes are switched off and stay off, run:"
+                .to_owned(),
         command: Some(format!("cutwise recover --lost {names}")),
     })
 }

@@ -121,6 +121,7 @@ async fn removed_nodes_that_reach_each_other_stop_serving_when_the_partition_end
     sleep(3 * SECOND).await;
     partition_nodes(&cluster, &[8, 9]);
     sleep(5 * SECOND).await;
+    cluster.run_sql(NodeId(4), "ALTER CLUSTER DECLARE LOST 's008,s009' FORCE").await.unwrap();
     cluster.run_sql(NodeId(4), &(format_change(&[], &[8, 9]) + " FORCE")).await.unwrap();
     cluster.network.heal_all();
     sleep(10 * SECOND).await;

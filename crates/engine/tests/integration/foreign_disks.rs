@@ -122,3 +122,36 @@ async fn disk_of_another_authority_is_refused_until_it_is_adopted() {
         check_script(&cluster, READ_SCRIPT).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn disk_with_another_cluster_id_cannot_be_adopted() {
+    let image = create_foreign_disk(build_ring()).await;
+    let adopted_id = Arc::new(Mutex::new(None));
+    let option = adopted_id.clone();
+    let start = TestCluster::start_with(build_ring(), "", 1, move |config| {
+        config.adopted_cluster_id = *option.lock();
+    });
+    let cluster = start.await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    *adopted_id.lock() = cluster.get_node(NODE).unwrap().mesh.get_identity().get_id();
+    replace_disk(&cluster, NODE, image);
+    let message = cluster.start_node(NODE).await.unwrap_err().message;
+    assert!(message.contains("belongs to another installation"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_does_not_join_the_installation_of_a_foreign_neighbour() {
+    let image = create_foreign_disk(build_ring()).await;
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    replace_disk(&cluster, NODE, image);
+    replace_disk(&cluster, NodeId(2), DiskImage::default());
+    cluster.network.isolate_node(NodeId(3));
+    cluster.start_node(NODE).await.unwrap();
+    cluster.start_joining_node(NodeId(2)).await.unwrap();
+    sleep(Duration::from_secs(8)).await;
+    cluster.network.heal_all();
+    sleep(Duration::from_secs(8)).await;
+    let catalog = cluster.get_node(NodeId(2)).unwrap().catalog.get_snapshot();
+    assert_eq!(Vec::from_iter(catalog.tables.keys()), ["kept"]);
+}

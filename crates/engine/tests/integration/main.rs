@@ -20,6 +20,7 @@ mod live_inference;
 mod lookups;
 mod membership;
 mod misestimates;
+mod node_states;
 mod other_histories;
 mod outages;
 mod overload;

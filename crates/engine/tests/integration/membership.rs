@@ -13,16 +13,16 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
-const RING: [(usize, usize); 6] = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 0)];
+pub const RING: [(usize, usize); 6] = [(0, 1), (1, 2), (2, 3), (3, 4), (4, 5), (5, 0)];
 const WITHOUT_NODE_3: [(usize, usize); 5] = [(0, 1), (1, 2), (2, 4), (4, 5), (5, 0)];
 
-async fn start_ring() -> TestCluster {
+pub async fn start_ring() -> TestCluster {
     let topology = Topology::from_pairs(6, &RING).unwrap();
     TestCluster::start(topology, "CREATE TABLE events (id TEXT)", 1).await.unwrap()
 }
 
 /// Applies the topology that has the links `pairs` and only their nodes.
-async fn apply_links(
+pub async fn apply_links(
     cluster: &TestCluster,
     pairs: &[(usize, usize)],
     option: &str,
@@ -210,7 +210,7 @@ async fn a_new_node_takes_no_write_while_another_node_may_not_know_of_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_node_waits_for_a_sealed_node_unless_the_change_is_forced() {
+async fn a_new_node_waits_for_a_sealed_node_unless_that_is_declared_lost() {
     let cluster = start_ring().await;
     cluster.network.isolate_node(NodeId(3));
     sleep(10 * SECOND).await;
@@ -225,7 +225,8 @@ async fn a_new_node_waits_for_a_sealed_node_unless_the_change_is_forced() {
     let error = cluster.run_sql(NodeId(6), insert).await.unwrap_err();
     assert!(error.message.contains("not yet known to every other node"), "{error}");
 
-    apply_links(&cluster, &links, "FORCE").await.unwrap();
+    cluster.crash_node(NodeId(3));
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's003'").await.unwrap();
     cluster.run_sql(NodeId(6), insert).await.unwrap();
 }
 

@@ -44,6 +44,8 @@ struct Recovery<'a> {
     candidates: Vec<NodeId>,
     partition: Option<Fault>,
     removed_disks: Vec<(NodeId, DiskImage)>,
+    /// Whether nodes restart with the topology file that the cluster shows.
+    has_cluster_id: bool,
     /// How often the operator follows advice that accepts a loss.
     acceptance_probability: f64,
 }
@@ -58,7 +60,13 @@ impl Scenario {
             [HomeAndCandidate, CandidateAndHomeDisk, AllCurrentCopies, Partition, RandomNodes];
         let outage = outages[self.random.random_range(0..outages.len())];
         self.failure_prefix = format!("after the outage {outage:?} of {home:?}: ");
+        let identity = self.clients.cluster.get_node(home).map(|node| node.mesh.get_identity());
+        let cluster_id = identity.and_then(|identity| identity.get_id()).filter(|_| home.0 % 3 > 0);
+        for node in self.topology.list_nodes().iter() {
+            self.clients.cluster.set_cluster_id(node, cluster_id);
+        }
         let mut recovery = Recovery {
+            has_cluster_id: cluster_id.is_some(),
             home,
             candidates: self.clients.cluster.genesis.get_candidates(home).to_vec(),
             partition: None,
@@ -227,8 +235,8 @@ impl Recovery<'_> {
     /// Starts `node` on a disk of another installation with a later catalog, and then on its own.
     async fn try_foreign_disk(&mut self, node: NodeId) -> Result<(), String> {
         let (topology, seed) = (self.scenario.topology.clone(), self.scenario.random.random());
-        // An empty disk joins the installation of any neighbour that has the same credentials.
-        let has_other_credentials = !self.removed_disks.is_empty();
+        // Without `cluster_id`, an empty disk joins any neighbour that has the same credentials.
+        let has_other_credentials = !self.has_cluster_id && !self.removed_disks.is_empty();
         let configure = move |config: &mut NodeConfig| {
             config.authority_fingerprint = has_other_credentials.into();
         };

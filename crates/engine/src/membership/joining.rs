@@ -1,0 +1,80 @@
+//! Lets an added node take writes once no coordinator can leave it out of a query.
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
+use futures::future::try_join_all;
+
+use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
+use super::send_request;
+use super::service::Request;
+use crate::Node;
+
+/// Ends the joining state of `new_node` once every node that may answer queries knows of it.
+pub(crate) async fn finish_joining(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    new_node: NodeId,
+) -> Result<()> {
+    let exempt_nodes = NodeSet::single(new_node);
+    list_coordinators(node, catalog, &exempt_nodes)?;
+    if catalog.unstarted_nodes.contains(new_node) {
+        node.store.pin(new_node, &[], None).await?;
+        node.catalog.propose(CatalogChange::MarkStarted { node: new_node }).await?;
+    }
+    confirm_catalog(node, &exempt_nodes).await?;
+    let change = CatalogChange::SetRetired { node: new_node, is_retired: false };
+    node.catalog.propose(change).await.map(drop)
+}
+
+/// Returns the first changes of a declaration that `nodes` are lost. An unstarted node needs no other,
+/// and gets no seal. Any other joining node ends its join, because it takes writes after its seal.
+pub(crate) async fn plan_lost_joining_nodes(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    nodes: &NodeSet,
+) -> Result<Vec<CatalogChange>> {
+    let mut changes = Vec::new();
+    for home in nodes.iter().filter(|&home| catalog.is_joining(home)) {
+        if classify_node(catalog, home) == NodeState::Unstarted {
+            changes.push(RecoveryChange::SetLost(true).apply_to(home));
+            continue;
+        }
+        confirm_catalog(node, nodes).await?;
+        let set_retired = |is_retired| CatalogChange::SetRetired { node: home, is_retired };
+        changes.extend([set_retired(false), CatalogChange::BeginSeal { home }, set_retired(true)]);
+    }
+    Ok(changes)
+}
+
+/// Lists the nodes that may answer queries, apart from `exempt_nodes`. Fails if one is unreachable.
+pub(super) fn list_coordinators(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    exempt_nodes: &NodeSet,
+) -> Result<NodeSet> {
+    let nodes = catalog.topology.list_nodes().difference(exempt_nodes);
+    let reachable_nodes = nodes.intersection(node.mesh.get_link_state().get_reachable_nodes());
+    let may_answer = |&other: &NodeId| match classify_node(catalog, other) {
+        NodeState::Unstarted => {
+            !catalog.recovery.lost_nodes.contains(other)
+                && catalog.candidates.iter().any(|candidates| candidates.contains(&other))
+        }
+        NodeState::Lost => false,
+        NodeState::Sealed | NodeState::Active => true,
+    };
+    let missing_nodes: NodeSet =
+        nodes.difference(&reachable_nodes).iter().filter(may_answer).collect();
+    if missing_nodes.is_empty() {
+        return Ok(reachable_nodes);
+    }
+    Err(Error::new(SqlState::UNAVAILABLE, describe_unreachable_nodes(catalog, &missing_nodes)))
+}
+
+/// Waits until every node that may answer queries has stored this node's catalog version.
+async fn confirm_catalog(node: &Node, exempt_nodes: &NodeSet) -> Result<()> {
+    let nodes = list_coordinators(node, &node.catalog.get_snapshot(), exempt_nodes)?;
+    // A reply is lost if its sender has no route to this node yet, so the timeout is short.
+    let timeout = node.store.get_max_lease();
+    let confirm = |other| send_request::<()>(node, other, Request::ConfirmCatalog, timeout);
+    try_join_all(nodes.iter().map(confirm)).await.map(drop)
+}
