@@ -240,9 +240,13 @@ impl Binder<'_> {
             (strip_parentheses(operand), data_type.get_element_type())
         {
             let elements = (array.elem.iter())
-                .map(|element| match element {
-                    ast::Expr::Array(_) => Err(Error::unsupported("a multidimensional array")),
-                    _ => self.bind_coerced(element, element_type, Coercion::Explicit),
+                .map(|element| {
+                    let operand = self.bind_operand(element)?;
+                    if let Some(DataType::Array(_)) = operand.get_type() {
+                        return Err(Error::unsupported("a multidimensional array"));
+                    }
+                    self.infer_parameter_type(element, element_type);
+                    self.resolver.coerce(operand, element_type, Coercion::Explicit)
                 })
                 .collect::<Result<_>>()?;
             let constructor = Function::Array(cutwise_expression::ArrayFunction::Construct);
@@ -288,6 +292,10 @@ impl Binder<'_> {
         let mut conditions = Vec::new();
         for branch in branches {
             conditions.push(match &subject {
+                // PostgreSQL compares two records, in which NULL equals NULL.
+                Some(row) if row.len() > 1 => {
+                    self.compare_with_syntax(row, "is not distinct from", &branch.condition)?
+                }
                 Some(subject) => self.compare_with_syntax(subject, "=", &branch.condition)?,
                 None => self.bind_boolean(&branch.condition)?,
             });

@@ -1,7 +1,7 @@
 //! `FROM` lists and joins.
 
 use cutwise_algebra::{JoinKind, Plan};
-use cutwise_expression::{Expr, Resolver};
+use cutwise_expression::{Expr, Operand, Resolver};
 use cutwise_types::{Error, Result, SqlState};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
@@ -187,8 +187,9 @@ impl Binder<'_> {
             }
             _ => Vec::new(),
         };
-        let merge_values = |left, right| match kind {
+        let merge_values = |left, right, only_left_is_converted| match kind {
             JoinKind::Full => build_coalesce(left, right),
+            JoinKind::Inner if only_left_is_converted => right,
             _ if is_swapped => right,
             _ => left,
         };
@@ -258,16 +259,20 @@ fn merge_scopes(
     mut left: Scope,
     mut right: Scope,
     names: &[String],
-    merge_values: impl Fn(Expr, Expr) -> Expr,
+    merge_values: impl Fn(Expr, Expr, bool) -> Expr,
 ) -> Result<(Scope, Vec<Expr>)> {
     let (mut merged_columns, mut equalities) = (Vec::new(), Vec::new());
     for name in names {
-        let operands = vec![
+        let operands: Vec<Operand> = vec![
             take_column(&mut left, name, "left")?.into(),
             take_column(&mut right, name, "right")?.into(),
         ];
-        let (mut values, _) = resolver.coerce_to_common_type("JOIN/USING", operands.clone())?;
-        merged_columns.push((name, merge_values(values.remove(0), values.remove(0))));
+        let (mut values, data_type) =
+            resolver.coerce_to_common_type("JOIN/USING", operands.clone())?;
+        let is_converted = |index: usize| operands[index].get_type() != Some(&data_type);
+        let value =
+            merge_values(values.remove(0), values.remove(0), is_converted(0) && !is_converted(1));
+        merged_columns.push((name, value));
         equalities.push(resolver.resolve_call("=", operands)?);
     }
     let mut scope = Scope::new(None, merged_columns);

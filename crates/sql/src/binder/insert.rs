@@ -15,6 +15,7 @@ use super::table::{HOME_COLUMN_NAME, create_home_column, find_column_indexes};
 use super::{Binder, create_syntax_error, reject_features};
 use crate::parser::{
     Copy, CopySource, fold_identifier, match_plain_values, parse_expression, parse_query,
+    quote_identifier,
 };
 use crate::{CopyIn, Insert, OnConflict, Privilege, Statement};
 
@@ -191,8 +192,9 @@ impl Binder<'_> {
         syntax: &ast::Expr,
         column: &ColumnSchema,
     ) -> Result<Expr> {
-        let value = self
-            .enter_row_level(Scope::default(), "DEFAULT", |binder| binder.bind_operand(syntax))?;
+        let value = self.enter_row_level(Scope::default(), "DEFAULT", |binder| {
+            binder.enter_definition(|binder| binder.bind_operand(syntax))
+        })?;
         self.coerce_to_column(value, column)
     }
 
@@ -272,7 +274,17 @@ impl Binder<'_> {
             }
             (CopySource::Query(query), false) => self.bind_result_query(query)?,
             (CopySource::Table { name, columns }, false) => {
-                let list = if columns.is_empty() { "*".into() } else { columns.iter().join(", ") };
+                let list = if columns.is_empty() {
+                    "*".into()
+                } else {
+                    columns.iter().map(quote_identifier).join(", ")
+                };
+                let name = name
+                    .0
+                    .iter()
+                    .filter_map(|part| part.as_ident())
+                    .map(quote_identifier)
+                    .join(".");
                 self.bind_result_query(&*parse_query(&format!("SELECT {list} FROM {name}"))?)?
             }
         };

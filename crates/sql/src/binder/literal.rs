@@ -27,7 +27,7 @@ impl Binder<'_> {
     }
 
     fn bind_parameter(&mut self, name: &str) -> Option<Operand> {
-        let index = parse_parameter_index(name)?;
+        let index = parse_parameter_index(name).filter(|_| !self.is_in_definition)?;
         match &mut self.parameters {
             Parameters::Values(parameters) => {
                 let parameter = parameters.get(index)?.clone();
@@ -67,7 +67,9 @@ impl Binder<'_> {
         let Some(field) = &syntax.leading_field else {
             return Ok(Expr::literal(parse_value(&text, &DataType::Interval)?, DataType::Interval));
         };
-        let is_bare_number = text.trim().parse::<f64>().is_ok();
+        // The qualifier is the unit of a last number that has none.
+        let last_word = text.split_whitespace().next_back();
+        let is_bare_number = last_word.is_some_and(|word| word.parse::<f64>().is_ok());
         let text = if is_bare_number { format!("{text} {field}").into() } else { text };
         let interval = parse_value(&text, &DataType::Interval)?.as_interval().unwrap_or_default();
         let interval =

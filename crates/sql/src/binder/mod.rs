@@ -24,6 +24,7 @@ mod overlaps;
 mod precedence;
 mod prepared;
 mod query;
+mod query_clauses;
 mod recursion;
 mod scope;
 mod select;
@@ -115,6 +116,8 @@ struct Binder<'a> {
     visible_column_counts: BTreeMap<String, usize>,
     /// A view reads its relations with the privileges of the administrator who created it.
     is_in_view: bool,
+    /// Whether the text that is being bound is stored, and so has no parameters.
+    is_in_definition: bool,
     reads_temporary_table: bool,
     barrier: ViewBarrier,
     nesting_depth: usize,
@@ -139,6 +142,7 @@ impl<'a> Binder<'a> {
             column_counts: BTreeMap::new(),
             visible_column_counts: BTreeMap::new(),
             is_in_view: false,
+            is_in_definition: false,
             reads_temporary_table: false,
             barrier: ViewBarrier::default(),
             nesting_depth: 0,
@@ -159,6 +163,14 @@ impl<'a> Binder<'a> {
         self.nesting_depth += 1;
         let result = stacker::maybe_grow(STACK_RESERVE_BYTES, STACK_SEGMENT_BYTES, || bind(self));
         self.nesting_depth -= 1;
+        result
+    }
+
+    /// Runs `bind` on a view's query or a column's default, without the statement's parameters.
+    fn enter_definition<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let previous = std::mem::replace(&mut self.is_in_definition, true);
+        let result = bind(self);
+        self.is_in_definition = previous;
         result
     }
 

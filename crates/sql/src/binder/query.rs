@@ -5,11 +5,12 @@ use cutwise_expression::{Coercion, Expr, Field, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
 
+use super::query_clauses::QueryClauses;
 use super::scope::{Clause, Relation, Scope};
 use super::select::OutputItem;
-use super::{Binder, check_depth, create_syntax_error, reject_features};
+use super::{Binder, check_depth, create_syntax_error};
 use crate::OutputColumn;
-use crate::plan_factory::Ranking;
+use crate::plan_factory::{Ranking, bind_relation};
 use crate::properties::is_correlated;
 
 pub struct BoundQuery {
@@ -48,17 +49,18 @@ pub struct Ordering<'a> {
 impl Binder<'_> {
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<BoundQuery> {
         self.descend(|binder| {
-            let mut bound = binder.bind_with_ctes(query.with.as_ref(), |binder| {
-                let ordering = binder.bind_ordering(query)?;
-                let mut bound = binder.bind_query_body(&query.body, ordering)?;
-                if ordering.is_fence && !is_correlated(&bound.plan) {
-                    let (id, value) = binder.factory.extract_relation(&mut bound.plan)?;
-                    let (value, body) = (Box::new(value), Box::new(bound.plan));
-                    bound.plan = Plan::Let { id, value, body };
-                }
-                Ok(bound)
-            })?;
-            bound.plan = check_depth(bound.plan)?;
+            let clauses = QueryClauses::from_query(query)?;
+            let first_cte_index = binder.ctes.len();
+            for with in &clauses.withs {
+                binder.declare_ctes(Some(with))?;
+            }
+            let ordering = binder.bind_ordering(&clauses)?;
+            let mut bound = binder.bind_query_body(clauses.body, ordering)?;
+            if ordering.is_fence && !is_correlated(&bound.plan) {
+                let relation = binder.factory.extract_relation(&mut bound.plan)?;
+                bound.plan = bind_relation(Some(relation), bound.plan);
+            }
+            bound.plan = check_depth(binder.close_ctes(first_cte_index, bound.plan)?)?;
             Ok(bound)
         })
     }
@@ -76,7 +78,8 @@ impl Binder<'_> {
             }
             ast::SetExpr::Values(values) => self.bind_values(values)?,
             ast::SetExpr::Table(table) => {
-                let name = itertools::join(table.schema_name.iter().chain(&table.table_name), ".");
+                let parts = table.schema_name.iter().chain(&table.table_name);
+                let name = itertools::join(parts.map(crate::parser::quote_identifier), ".");
                 self.bind_query(&*crate::parser::parse_query(&format!("SELECT * FROM {name}"))?)?
             }
             _ => {
@@ -96,28 +99,15 @@ impl Binder<'_> {
         })
     }
 
-    fn bind_ordering<'a>(&mut self, query: &'a ast::Query) -> Result<Ordering<'a>> {
-        reject_features(&[
-            (!query.locks.is_empty(), "row locking with FOR UPDATE or FOR SHARE"),
-            (query.for_clause.is_some(), "FOR XML or FOR JSON"),
-        ])?;
-        let keys = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
+    fn bind_ordering<'a>(&mut self, query: &QueryClauses<'a>) -> Result<Ordering<'a>> {
+        let keys = match query.order_by.map(|order_by| &order_by.kind) {
             None => &[][..],
             Some(ast::OrderByKind::Expressions(keys)) => keys,
             Some(ast::OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
         };
         let mut ordering = Ordering { keys, ..Ordering::default() };
-        match &query.limit_clause {
-            None => {}
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by })
-                if limit_by.is_empty() =>
-            {
-                ordering.limit = self.bind_row_count(limit.as_ref(), "LIMIT")?;
-                let offset = offset.as_ref().map(|offset| &offset.value);
-                ordering.offset = self.bind_row_count(offset, "OFFSET")?.unwrap_or(0);
-            }
-            Some(clause) => return Err(create_syntax_error(format!("invalid clause{clause}"))),
-        }
+        ordering.limit = self.bind_row_count(query.limit, "LIMIT")?;
+        ordering.offset = self.bind_row_count(query.offset, "OFFSET")?.unwrap_or(0);
         if let Some(fetch) = &query.fetch {
             if fetch.percent || ordering.limit.is_some() || fetch.with_ties && keys.is_empty() {
                 return Err(create_syntax_error(format!("{fetch} is not allowed here")));
@@ -130,10 +120,7 @@ impl Binder<'_> {
         }
         ordering.is_fence = !self.levels.is_empty()
             && (ordering.offset, ordering.limit) == (0, None)
-            && matches!(
-                query.limit_clause,
-                Some(ast::LimitClause::LimitOffset { offset: Some(_), .. })
-            );
+            && query.offset.is_some();
         Ok(ordering)
     }
 

@@ -10,7 +10,7 @@ use super::definition::get_public_name;
 use super::query::BoundQuery;
 use super::table::reject_duplicate_names;
 use super::{Binder, Parameters, reject_features};
-use crate::parser::parse_query;
+use crate::parser::{parse_query, quote_identifier};
 use crate::{CatalogRelation, OutputColumn, Statement};
 
 impl Binder<'_> {
@@ -27,10 +27,11 @@ impl Binder<'_> {
         self.check_view_options(&create.options)?;
         let mut sql = query_text.to_string();
         if !create.columns.is_empty() {
-            let names = create.columns.iter().map(|column| &column.name).join(", ");
+            let names =
+                create.columns.iter().map(|column| quote_identifier(&column.name)).join(", ");
             sql = format!("SELECT * FROM ({sql}) AS renamed ({names})");
         }
-        let query = self.bind_query(&*parse_query(&sql)?)?;
+        let query = self.enter_definition(|binder| binder.bind_query(&*parse_query(&sql)?))?;
         reject_duplicate_names(&query.names)?;
         reject_features(&[(self.reads_temporary_table, "a view of a temporary table")])?;
         let name = get_public_name(&create.name)?;
@@ -123,7 +124,9 @@ impl Binder<'_> {
             std::mem::replace(&mut self.visible_column_counts, column_counts),
             std::mem::replace(&mut self.is_in_view, true),
         );
-        let query = self.enter_literal_zone(zone, |binder| binder.bind_query(&query));
+        let query = self.enter_literal_zone(zone, |binder| {
+            binder.enter_definition(|binder| binder.bind_query(&query))
+        });
         (self.levels, self.ctes, self.visible_column_counts, self.is_in_view) = enclosing;
         query
     }

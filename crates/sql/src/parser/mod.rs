@@ -3,6 +3,7 @@
 mod access;
 mod catalog_function;
 mod command;
+mod comments;
 mod copy;
 mod cursor;
 mod limits;
@@ -139,11 +140,13 @@ fn is_literal(expr: &ast::Expr) -> bool {
 
 /// Matches a `VALUES` list without other clauses, whose cells take their columns' types.
 pub(crate) fn match_plain_values(query: &ast::Query) -> Option<&ast::Values> {
-    match (query, &*query.body) {
-        (
-            ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, .. },
-            ast::SetExpr::Values(values),
-        ) => Some(values),
+    let ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, .. } = query
+    else {
+        return None;
+    };
+    match &*query.body {
+        ast::SetExpr::Values(values) => Some(values),
+        ast::SetExpr::Query(inner) => match_plain_values(inner),
         _ => None,
     }
 }
@@ -215,6 +218,11 @@ pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
         None => name.to_ascii_lowercase(),
         Some(_) => name.to_owned(),
     }
+}
+
+/// Returns text that parses to `identifier` again. sqlparser's own output loses some quotes.
+pub(crate) fn quote_identifier(identifier: &ast::Ident) -> String {
+    tokens::format_token(&Token::make_word(&fold_identifier(identifier), Some('"')))
 }
 
 /// Returns the part of `name` that PostgreSQL keeps.

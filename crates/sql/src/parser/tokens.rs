@@ -2,12 +2,12 @@
 
 use cutwise_types::{Error, SqlState};
 use itertools::Itertools;
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::ParserError;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 
 use super::ParseResult;
+use super::comments::tokenize_around_comments;
 
 pub fn get_keyword(token: &TokenWithSpan) -> Keyword {
     if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword }
@@ -15,7 +15,7 @@ pub fn get_keyword(token: &TokenWithSpan) -> Keyword {
 
 /// Leaves out whitespace and comments.
 pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+    let tokens = tokenize_around_comments(text)?;
     if tokens.is_err() && text.to_ascii_uppercase().contains("UESCAPE") {
         return Err(Error::unsupported("UESCAPE").into());
     }
@@ -23,7 +23,7 @@ pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
     reject_trailing_letters(&tokens)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     reject_continued_strings(&tokens)?;
-    let tokens = correct_string_literals(tokens)?;
+    let tokens = parenthesize_negated_exists(correct_string_literals(tokens)?);
     if tokens.iter().all(|token| find_replacement(&token.token).is_none()) {
         return Ok(tokens);
     }
@@ -62,6 +62,30 @@ fn find_replacement(token: &Token) -> Option<String> {
         }
         _ => None,
     }
+}
+
+/// sqlparser reads `NOT EXISTS (...)` as one operand of a following `IS`, `IN` or comparison. It
+/// becomes `NOT (EXISTS (...))`, in which `NOT` has its usual precedence.
+fn parenthesize_negated_exists(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    if tokens.iter().all(|token| get_keyword(token) != Keyword::EXISTS) {
+        return tokens;
+    }
+    let (mut corrected, mut are_doubled) = (Vec::<TokenWithSpan>::new(), Vec::new());
+    for token in tokens {
+        if token == Token::LParen {
+            let keywords = corrected.iter().rev().take(2).map(get_keyword);
+            let is_doubled = keywords.eq([Keyword::EXISTS, Keyword::NOT]);
+            if is_doubled {
+                let index = corrected.len() - 1;
+                corrected.insert(index, TokenWithSpan::new(Token::LParen, corrected[index].span));
+            }
+            are_doubled.push(is_doubled);
+        } else if token == Token::RParen && are_doubled.pop() == Some(true) {
+            corrected.push(token.clone());
+        }
+        corrected.push(token);
+    }
+    corrected
 }
 
 /// sqlparser reads `123abc` as a number and an alias.

@@ -149,3 +149,14 @@ fn session_commands_are_parsed() {
         assert_eq!(Catalog::new().bind_text(sql), Ok(expected));
     }
 }
+
+#[test]
+fn definitions_cannot_have_parameters() {
+    for text in [
+        "CREATE VIEW v AS SELECT id FROM meters WHERE id > $1",
+        "CREATE TABLE t (a int DEFAULT $1)",
+    ] {
+        let error = describe(&parse(text).unwrap()[0], &Catalog::new(), &[]).unwrap_err();
+        assert_eq!(error.state, SqlState::UNDEFINED_PARAMETER, "{text}");
+    }
+}

@@ -1,0 +1,32 @@
+//! Open bugs. Each file in `tests/known_bugs` expects the result of PostgreSQL.
+
+use std::path::Path;
+
+fn assert_file_passes(name: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/known_bugs/{name}.slt"));
+    cutwise_differential::run_logic_test(&path).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "query result mismatch")]
+fn known_bug_sum_of_negative_zero() {
+    assert_file_passes("sum_of_negative_zero");
+}
+
+#[test]
+#[should_panic(expected = "22003")]
+fn known_bug_negative_oid() {
+    assert_file_passes("negative_oid");
+}
+
+#[test]
+#[should_panic(expected = "42601")]
+fn known_bug_utf8_bytes_in_escape_string() {
+    assert_file_passes("utf8_bytes_in_escape_string");
+}
+
+#[test]
+#[should_panic(expected = "42601")]
+fn known_bug_join_nested_without_parentheses() {
+    assert_file_passes("join_nested_without_parentheses");
+}
