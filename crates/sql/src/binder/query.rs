@@ -1,6 +1,6 @@
 //! Queries: `ORDER BY`, `LIMIT` and `VALUES`.
 
-use cutwise_algebra::{Plan, SortKey, WindowFunction};
+use cutwise_algebra::{Agreement, Plan, SortKey, WindowFunction, may_vary};
 use cutwise_expression::{Coercion, Expr, Field, evaluate_constant};
 use cutwise_types::{DataType, Error, Result, SqlState};
 use sqlparser::ast;
@@ -56,7 +56,9 @@ impl Binder<'_> {
             }
             let ordering = binder.bind_ordering(&clauses)?;
             let mut bound = binder.bind_query_body(clauses.body, ordering)?;
-            if ordering.is_fence && !is_correlated(&bound.plan) {
+            if ordering.is_fence
+                && (!is_correlated(&bound.plan) || may_vary(&bound.plan, Agreement::IdenticalRows))
+            {
                 let relation = binder.factory.extract_relation(&mut bound.plan)?;
                 bound.plan = bind_relation(Some(relation), bound.plan);
             }

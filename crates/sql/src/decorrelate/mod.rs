@@ -12,7 +12,7 @@ use cutwise_algebra::{Aggregate, AggregateFunction, JoinKind, Plan};
 use cutwise_expression::{ColumnId, Expr};
 use cutwise_types::{Error, Result};
 
-use crate::normalize::{extract_group_filters, extract_substituted};
+use crate::normalize::extract_substituted;
 use crate::plan_factory::PlanFactory;
 use crate::predicate::{
     apply_filters, build_coalesce, build_conjunction, count_nodes, references_only,
@@ -39,7 +39,7 @@ pub fn decorrelate_plan(
         }
         Plan::Project { columns, .. } => vec![extract_substituted(&mut filters, columns)],
         Plan::Aggregate(aggregate) if !aggregate.group_by.is_empty() => {
-            vec![extract_group_filters(&mut filters, &aggregate.group_by)]
+            vec![extract_substituted(&mut filters, &aggregate.group_by)]
         }
         Plan::Unnest { .. } => vec![filters.clone()],
         Plan::Let { .. } => vec![Vec::new(), filters.clone()],

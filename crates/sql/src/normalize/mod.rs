@@ -35,7 +35,7 @@ use constant_errors::ConstantErrors;
 use inline_projections::inline_projections;
 pub use node_lists::{evaluate_node_list, is_constant_relation};
 use prune_columns::prune_columns;
-pub use push_filters::{extract_group_filters, extract_substituted};
+pub use push_filters::extract_substituted;
 
 /// Preserves the output columns and their order.
 pub fn normalize_plan(

@@ -40,14 +40,18 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
         }
         Plan::Project { ref columns, .. } => extract_substituted(&mut predicates, columns),
         Plan::Aggregate(ref aggregate) if !aggregate.group_by.is_empty() => {
-            extract_group_filters(&mut predicates, &aggregate.group_by)
+            // As in PostgreSQL, even a predicate that distinguishes equal keys sees each row.
+            extract_substituted(&mut predicates, &aggregate.group_by)
         }
         Plan::Window(ref window) => {
             let keys = window.partition_by.iter().filter_map(Expr::as_column).collect();
-            let selects_partitions = |predicate: &mut Expr| {
-                references_only(predicate, &keys) && !distinguishes_equal_values(predicate)
+            // PostgreSQL lets a predicate split a partition, but a window that observes the order
+            // of peers may stand for a correlated limit, which it must not enter.
+            let is_movable = |predicate: &mut Expr| {
+                references_only(predicate, &keys)
+                    && !(window.observes_peer_order() && distinguishes_equal_values(predicate))
             };
-            predicates.extract_if(.., selects_partitions).collect()
+            predicates.extract_if(.., is_movable).collect()
         }
         Plan::Sort { offset: 0, limit: None, .. } => std::mem::take(&mut predicates),
         Plan::Unnest { ref input, .. } => {
@@ -60,6 +64,7 @@ pub fn push_filters(plan: Plan, mut predicates: Vec<Expr>, ids: &mut ColumnAlloc
 
 /// Removes the conjuncts that filter every reference to `relation` in `body`, and returns them over
 /// the relation's columns `value_ids`. One that can fail stays, so it sees only the relation's rows.
+/// So does one that distinguishes equal values, which could remove a part of a group.
 fn extract_common_filters(
     body: &mut Plan,
     relation: RelationId,
@@ -82,7 +87,9 @@ fn extract_common_filters(
     filters.resize(reference_count, Vec::new());
     let mut common = filters.pop().unwrap_or_default();
     common.retain(|conjunct| {
-        !conjunct.can_fail() && filters.iter().all(|other| other.contains(conjunct))
+        !conjunct.can_fail()
+            && !distinguishes_equal_values(conjunct)
+            && filters.iter().all(|other| other.contains(conjunct))
     });
     *body = std::mem::take(body).rewrite_bottom_up(&mut |operator| match operator {
         Plan::Filter { input, predicate } if is_reference(&input) => {
@@ -110,19 +117,10 @@ fn extract_with_implied(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<
 
 /// Removes the predicates over `columns`, and returns them over the columns' definitions.
 pub fn extract_substituted(predicates: &mut Vec<Expr>, columns: &[(ColumnId, Expr)]) -> Vec<Expr> {
-    extract_substituted_if(predicates, columns, |_| true)
-}
-
-fn extract_substituted_if(
-    predicates: &mut Vec<Expr>,
-    columns: &[(ColumnId, Expr)],
-    is_movable: impl Fn(&Expr) -> bool,
-) -> Vec<Expr> {
     let find_definition = |id| columns.iter().find(|column| column.0 == id).map(|column| &column.1);
     let mut extracted = Vec::new();
     predicates.retain(|predicate| {
-        if !predicate.references_only(&|id| find_definition(id).is_some()) || !is_movable(predicate)
-        {
+        if !predicate.references_only(&|id| find_definition(id).is_some()) {
             return true;
         }
         let expr = predicate.clone().substitute_columns(&|id| find_definition(id).cloned());
@@ -134,11 +132,6 @@ fn extract_substituted_if(
         false
     });
     extracted
-}
-
-/// As [`extract_substituted`], but leaves the predicates that could remove only a part of a group.
-pub fn extract_group_filters(predicates: &mut Vec<Expr>, keys: &[(ColumnId, Expr)]) -> Vec<Expr> {
-    extract_substituted_if(predicates, keys, |predicate| !distinguishes_equal_values(predicate))
 }
 
 fn push_into_join(mut join: Join, mut predicates: Vec<Expr>, ids: &mut ColumnAllocator) -> Plan {
