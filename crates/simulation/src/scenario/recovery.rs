@@ -61,7 +61,8 @@ impl Scenario {
         let outage = outages[self.random.random_range(0..outages.len())];
         self.failure_prefix = format!("after the outage {outage:?} of {home:?}: ");
         let identity = self.clients.cluster.get_node(home).map(|node| node.mesh.get_identity());
-        let cluster_id = identity.and_then(|identity| identity.get_id()).filter(|_| home.0 % 3 > 0);
+        let cluster_id =
+            identity.and_then(|identity| identity.get_id()).filter(|_| !home.0.is_multiple_of(3));
         for node in self.topology.list_nodes().iter() {
             self.clients.cluster.set_cluster_id(node, cluster_id);
         }
