@@ -1,0 +1,10 @@
+# `cutwise load` stores other numbers if a column gets another type during the command
+
+Found on 7d8482e by the independent operations tester, a model. Open, and without a test.
+
+- **Kind:** wrong answer; the stored value is wrong. **Takes:** plain use, with a concurrent migration. **Promises:** L1, L4, B3.
+- **Trigger:** `cutwise load a.csv b.csv`. After a.csv, `kwh BIGINT` becomes `DOUBLE PRECISION` by `ADD COLUMN`, `UPDATE`, `DROP COLUMN` and `RENAME COLUMN`. No `COPY` overlaps the DDL.
+- **Expected:** 2500 from b.csv, or an error. **Actual:** status 0, and 1.235e-320. 2 of 2 runs; the control passes.
+- **Cause:** `run` (crates/cutwise/src/commands/load.rs) calls `fetch_columns` once. Each later binary `COPY` is bound anew by column names, and its bytes carry no type.
+- **Same mistake (from reading):** a split load of one file, which reads the whole file before its first `COPY`; `restore_backup`, between `describe_fragment` and its `COPY`;
+  a table that is dropped and created again; any two types of one width, such as `INT`, `REAL` and `DATE`.
