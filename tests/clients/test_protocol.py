@@ -212,6 +212,31 @@ CASES = {
         ],
         "57014, ready I, 22P04, ready I, (0), SELECT 1, ready I",
     ),
+    "COPY of the extended protocol commits with its pipeline": (
+        [
+            *list_steps("COPY wire FROM STDIN"),
+            *["S", "d|1\n", "c", *list_steps("SELECT 1/0"), "S"],
+            *list_steps("COPY wire FROM STDIN"),
+            *["S", "d|1\n", "c", "S", f"Q|{COUNT}"],
+        ],
+        "COPY 1, 22012, ready I, COPY 1, ready I, (1), SELECT 1, ready I",
+    ),
+    "failed export undoes its request": (
+        [
+            f"Q|{INSERT}; COPY wire TO STDOUT",
+            f"Q|CREATE TEMP TABLE batch AS SELECT 0 AS id; {INSERT}; COPY (SELECT 1 / id FROM batch) TO STDOUT",
+            f"Q|{COUNT}",
+        ],
+        "INSERT 0 1, COPY 1, ready I, SELECT 1, INSERT 0 1, 22012, ready I, (1), SELECT 1, ready I",
+    ),
+    "malformed message is an error": (
+        ["Q", f"Q|{INSERT}|garbage", "B", "S", "E|", "S", f"Q|{COUNT}"],
+        "08P01, ready I, " * 4 + "(0), SELECT 1, ready I",
+    ),
+    "long application name is truncated": (
+        [f"Q|SET application_name = '{'a' * 40_000}'", "Q|SHOW application_name"],
+        f"SET, ready I, ({'a' * 63}), SHOW, ready I",
+    ),
     "COPY rejects options that it would ignore": (
         [
             "Q|COPY wire FROM STDIN (QUOTE '\"')",

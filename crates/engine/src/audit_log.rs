@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use cutwise_catalog::{AccessChange, CatalogChange};
-use cutwise_types::{Error, SqlState};
+use cutwise_sql::REDACTION_MARKER;
+use cutwise_types::{Error, Result, SqlState};
+use tokio::time::Instant;
 
 use crate::Session;
+use crate::activity::shorten_text;
 
+/// Leaves room for the lists of nodes in recovery advice.
+const MAX_MESSAGE_CHARACTERS: usize = 16_384;
 const SLOW_STATEMENT_DURATION: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -43,7 +48,27 @@ impl Session {
         }
     }
 
-    pub(crate) fn log_outcome(&self, error: Option<&Error>, duration: Duration) {
+    /// Logs the `result` of a statement, or of its step that began at `start_time`. Returns it as
+    /// the client may see it.
+    pub(crate) fn record_outcome<T>(&self, result: Result<T>, start_time: Instant) -> Result<T> {
+        let result = result.map_err(|error| self.authorize_error_detail(error));
+        let error = result.as_ref().err().map(|error| self.summarize_error(error));
+        self.log_outcome(error.as_ref(), start_time.elapsed());
+        if let Some(error) = &error {
+            self.node.executor.record_failure(&self.describe_statement(), error);
+        }
+        result
+    }
+
+    /// A message may quote a value of any length, or the part of the statement that was redacted.
+    fn summarize_error(&self, error: &Error) -> Error {
+        match self.statement_text.ends_with(REDACTION_MARKER) {
+            true => Error::new(error.state, REDACTION_MARKER.trim_start()),
+            false => Error::new(error.state, shorten_text(&error.message, MAX_MESSAGE_CHARACTERS)),
+        }
+    }
+
+    fn log_outcome(&self, error: Option<&Error>, duration: Duration) {
         let Some(login) = &self.login else { return };
         let (user, statement) = (&*login.user, &*self.statement_text);
         let duration_ms = duration.as_millis() as u64;

@@ -112,6 +112,9 @@ impl Node {
     pub fn list_visible_queries(&self, role: &str) -> Vec<QueryRecord> {
         let mut queries = self.executor.list_queries();
         if !self.catalog.get_snapshot().is_administrator(role) {
+            for query in queries.iter_mut().filter(|query| !query.origin.is_plan_visible) {
+                query.planned = None;
+            }
             for query in queries.iter_mut().filter(|query| *query.origin.role_name != *role) {
                 (query.origin.sql, query.planned) = (REDACTED_TEXT.into(), None);
                 if let Some(Err(error)) = &mut query.outcome {

@@ -53,6 +53,7 @@ impl Session {
         let bind = Arc::new(bind);
         let mut is_catalog_current = false;
         loop {
+            self.check_login()?;
             let context = SessionContext {
                 is_catalog_current,
                 activity: activity.clone(),

@@ -8,6 +8,8 @@ use cutwise_sql::{Description, MAX_STATEMENT_BYTES, ParsedStatement, Statement};
 use cutwise_types::{Result, TimeZone};
 use tokio::runtime::Handle;
 
+use crate::client_input::estimate_exponent_memory;
+
 /// Parsing shorter text costs less than the switch to another thread.
 const MAX_INLINE_BYTES: usize = 4096;
 /// The peak memory of parsing, binding and planning (journal/expression-resources.md).
@@ -29,6 +31,8 @@ struct Request {
     statements: Vec<ParsedStatement>,
     /// `None` for a short request.
     reservation: Option<Reservation>,
+    /// The memory of the syntax trees of a short request.
+    unreserved_bytes: usize,
 }
 
 impl Command {
@@ -43,7 +47,7 @@ impl Command {
             (vec![statement.clone()], Some(memory.create_reservation()));
         Self {
             statement,
-            request: Arc::new(Request { statements, reservation }),
+            request: Arc::new(Request { statements, reservation, unreserved_bytes: 0 }),
             description: None,
         }
     }
@@ -54,6 +58,15 @@ impl Command {
 
     pub(crate) fn is_cheap_to_bind(&self) -> bool {
         self.request.reservation.is_none() && self.statement.has_only_literals()
+    }
+
+    /// Returns the memory to reserve for as long as the command is prepared.
+    pub(crate) fn get_unreserved_bytes(&self) -> usize {
+        self.request.unreserved_bytes
+    }
+
+    pub(crate) fn is_whole_request(&self) -> bool {
+        self.request.statements.len() == 1
     }
 
     /// Whether this is `COMMIT` or `ROLLBACK [TO]`.
@@ -83,7 +96,9 @@ impl Command {
 }
 
 pub async fn parse_request(text: String, memory: &MemoryBudget) -> Result<Vec<Command>> {
-    if text.len() <= MAX_INLINE_BYTES {
+    if text.len() <= MAX_INLINE_BYTES
+        && estimate_exponent_memory(text.as_bytes()) <= MAX_INLINE_BYTES
+    {
         return build_commands(text, None);
     }
     let memory = memory.clone();
@@ -99,29 +114,72 @@ pub async fn parse_request(text: String, memory: &MemoryBudget) -> Result<Vec<Co
     .await
 }
 
-/// Counts tokens without building them. A string literal counts as one word.
+/// Counts tokens without building them. A string, a quoted name or a comment counts as one word.
 fn estimate_memory(text: &str) -> usize {
     if text.len() > MAX_STATEMENT_BYTES {
         // The parser rejects it without reading it.
         return 0;
     }
-    let (mut byte_count, mut is_in_word) = (4 * text.len(), false);
-    for byte in text.split('\'').step_by(2).flat_map(|part| part.bytes().chain(*b"x")) {
-        let is_word_byte = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | 128..);
+    let mut byte_count = 4 * text.len() + estimate_exponent_memory(text.as_bytes());
+    let (mut remainder, mut is_in_word) = (text.as_bytes(), false);
+    while let Some(&first_byte) = remainder.first() {
+        let quoted_length = measure_quoted_text(remainder, is_in_word);
+        let byte = if quoted_length.is_some() { b'x' } else { first_byte };
+        remainder = &remainder[quoted_length.unwrap_or(1)..];
+        is_in_word &= quoted_length.is_none();
+        let is_word_byte =
+            byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'.' | b'$' | 128..);
         byte_count += match byte {
             _ if is_word_byte && is_in_word => 0,
             _ if is_word_byte => MEMORY_BYTES_PER_OPERAND,
-            b',' | b')' | b']' | b'"' | ..=b' ' => MEMORY_BYTES_PER_SEPARATOR,
+            b',' | b')' | b']' | ..=b' ' => MEMORY_BYTES_PER_SEPARATOR,
             _ => MEMORY_BYTES_PER_OPERATOR,
         };
-        is_in_word = is_word_byte;
+        is_in_word = is_word_byte && quoted_length.is_none();
     }
     byte_count
 }
 
+/// Returns the length of the string, quoted name or comment that `text` starts with, if any.
+fn measure_quoted_text(text: &[u8], is_in_word: bool) -> Option<usize> {
+    let (mut index, terminator): (usize, &[u8]) = match text {
+        [b'\'' | b'"', ..] => (1, &text[..1]),
+        [b'e' | b'E', b'\'', ..] if !is_in_word => (2, b"'"),
+        [b'-', b'-', ..] => {
+            return text.iter().position(|byte| matches!(byte, b'\n' | b'\r')).or(Some(text.len()));
+        }
+        [b'/', b'*', ..] => (2, b"*/"),
+        [b'$', tag @ ..] if !is_in_word => {
+            let tag_length = tag
+                .iter()
+                .position(|&byte| !byte.is_ascii_alphanumeric() && !matches!(byte, b'_' | 128..))?;
+            (tag[tag_length] == b'$').then(|| (tag_length + 2, &text[..tag_length + 2]))?
+        }
+        _ => return None,
+    };
+    let (has_escapes, mut depth) = (text[0].is_ascii_alphabetic(), 1);
+    while depth > 0 && index < text.len() {
+        index += match &text[index..] {
+            [b'\\', _, ..] | [b'\'', b'\'', ..] if has_escapes => 2,
+            [b'\'', b'\'', ..] if text[0] == b'\'' => 2,
+            [b'/', b'*', ..] if text[0] == b'/' => {
+                depth += 1;
+                2
+            }
+            remainder if remainder.starts_with(terminator) => {
+                depth -= 1;
+                terminator.len()
+            }
+            _ => 1,
+        };
+    }
+    Some(index)
+}
+
 fn build_commands(text: String, reservation: Option<Reservation>) -> Result<Vec<Command>> {
     let statements = cutwise_sql::parse(&text)?;
-    let request = Arc::new(Request { statements, reservation });
+    let unreserved_bytes = if reservation.is_none() { estimate_memory(&text) / 2 } else { 0 };
+    let request = Arc::new(Request { statements, reservation, unreserved_bytes });
     Ok(request
         .statements
         .iter()
@@ -137,5 +195,21 @@ impl Drop for Request {
             let statements = std::mem::take(&mut self.statements);
             runtime.spawn(run_blocking(|| drop((statements, reservation))));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quoted_apostrophe_hides_no_later_token_from_the_estimate() {
+        let list = ",1".repeat(1000);
+        for quoted in ["-- '\n", "/* /* */ ' */", "\"'\"", "$a$ $$ ' $a$", r"E'\''", r"'\'", "''''"]
+        {
+            let byte_count = estimate_memory(&format!("SELECT {quoted}{list}"));
+            assert!(byte_count > 1000 * MEMORY_BYTES_PER_OPERAND, "{quoted}");
+        }
+        assert!(estimate_memory(&format!("SELECT '{list}'")) < 10 * list.len());
     }
 }

@@ -3,7 +3,7 @@
 use cutwise_sql::{FetchDirection, OutputColumn, Query};
 use cutwise_types::{Error, Result, SqlState};
 
-use crate::{ResultSet, Session, StatementResult, TransactionStatus};
+use crate::{ResultSet, Session, StatementResult};
 
 const MAX_CURSOR_COUNT: usize = 64;
 
@@ -50,10 +50,6 @@ impl Session {
         query: Query,
         is_holdable: bool,
     ) -> Result<StatementResult> {
-        if !is_holdable && self.transaction.status == TransactionStatus::Idle {
-            let message = "DECLARE CURSOR can only be used in transaction blocks";
-            return Err(Error::new(SqlState::NO_ACTIVE_TRANSACTION, message));
-        }
         if self.cursors.contains_key(&name) {
             return Err(Error::new(
                 SqlState::DUPLICATE_PORTAL,

@@ -126,10 +126,7 @@ impl Session {
             error = interruption => Err(error),
             result = buffering => result,
         };
-        result.map_err(|error| self.authorize_error_detail(error)).inspect_err(|error| {
-            self.record_failure(error);
-            self.fail_transaction();
-        })
+        result.inspect_err(|_| self.fail_transaction())
     }
 
     pub(crate) async fn buffer_copied_rows(

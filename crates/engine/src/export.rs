@@ -11,17 +11,20 @@ use cutwise_segment::TableSnapshot;
 use cutwise_sql::{CopyOptions, OutputColumn, Query};
 use cutwise_types::{Batch, NodeSet, Result, TableId, TimeZone};
 use futures::FutureExt;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
 use crate::Session;
 use crate::query::CancelOnDrop;
 use crate::result::check_local_times;
 
+/// An export can be interrupted between two batches.
+const MAX_BATCH_ROW_COUNT: usize = 4096;
+
 pub struct CopyOut {
     pub columns: Vec<OutputColumn>,
     pub options: CopyOptions,
     pub time_zone: TimeZone,
-    /// The rows of one snapshot.
+    /// The rows of one snapshot. No batch is empty.
     pub batches: BoxStream<'static, Result<Batch>>,
 }
 
@@ -46,7 +49,17 @@ impl Session {
         let (checked_columns, zone) = (columns.clone(), self.get_time_zone());
         let check_batch =
             move |batch: Batch| check_local_times(&batch, &checked_columns, &zone).map(|()| batch);
-        let batches = batches.map(move |batch| batch.and_then(&check_batch)).boxed();
+        let split_batch = |batch: Batch| {
+            let starts = (0..batch.row_count).step_by(MAX_BATCH_ROW_COUNT);
+            stream::iter(starts.map(move |start| {
+                Ok(batch.slice(start..batch.row_count.min(start + MAX_BATCH_ROW_COUNT)))
+            }))
+        };
+        let mut interruption = Box::pin(self.wait_for_interruption().fuse());
+        let check_interruption =
+            move |batch| interruption.as_mut().now_or_never().map_or(batch, Err);
+        let batches = batches.map(move |batch| batch.and_then(&check_batch).map(split_batch));
+        let batches = batches.try_flatten().map(check_interruption).boxed();
         Ok(CopyOut { columns, options, time_zone: self.get_time_zone(), batches })
     }
 
@@ -72,10 +85,7 @@ impl Session {
             let (plan, context) = (plan.clone(), LocalContext { tables, ..context.clone() });
             run_compute(move || Ok(execute_local(&plan, &context)?.batch))
         };
-        let mut interruption = Box::pin(self.wait_for_interruption().fuse());
-        let check_interruption =
-            move |batch| interruption.as_mut().now_or_never().map_or(batch, Err);
-        Ok(parts.then(evaluate_part).map(check_interruption).boxed())
+        Ok(parts.then(evaluate_part).boxed())
     }
 }
 

@@ -7,6 +7,8 @@ mod authorization;
 mod bind_context;
 mod binding;
 mod catalog_barrier;
+mod client_input;
+mod cluster_change;
 mod command;
 mod commit;
 mod cursors;
@@ -43,7 +45,8 @@ mod transaction;
 mod upsert;
 mod write_set;
 
-pub use activity::{ActivityFilter, ActivityReport, QueryReport};
+pub use activity::{ActivityFilter, ActivityReport, QueryReport, SharedReservation};
+pub use client_input::{InputFormat, estimate_decoding_memory};
 pub use command::Command;
 pub use cutwise_execution::AdmissionLimits;
 pub use export::CopyOut;

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, ScramVerifier};
 use cutwise_types::{Error, Result, SqlState};
 
+use crate::{Node, Session};
+
 pub struct Login {
     pub user: Arc<str>,
     /// The verifier of the password that the client knows.
@@ -59,5 +61,24 @@ impl Login {
             None => "was dropped",
         };
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("role \"{}\" {cause}", self.user)))
+    }
+}
+
+impl Node {
+    /// Opens a session for a client that knows the password of `verifier`. The session is locked out
+    /// if `user` has another one by now.
+    pub fn open_authenticated_session(&self, user: &str, verifier: ScramVerifier) -> Session {
+        let mut session = self.open_session(user);
+        session.login = Some(Login::new(user, verifier));
+        session
+    }
+}
+
+impl Session {
+    /// Terminates the session if its role is locked out. Precedes every reply that may have data.
+    pub fn check_login(&mut self) -> Result<()> {
+        let Some(login) = &mut self.login else { return Ok(()) };
+        let result = login.check_role(&self.node.catalog.get_snapshot());
+        result.inspect_err(|error| self.entry.terminate_session(error.clone()))
     }
 }

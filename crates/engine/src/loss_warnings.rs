@@ -43,7 +43,8 @@ impl Session {
         }
         let changes = homes.iter().map(|home| RecoveryChange::AcknowledgeLoss.apply_to(home));
         let change = CatalogChange::Batch(changes.collect());
-        run_catalog_barrier(&self.node, self.node.catalog.propose(change).await?.version).await;
+        let version = self.propose_cluster_change(change).await?.version;
+        run_catalog_barrier(&self.node, version).await;
         Ok(StatementResult::from_tag("ALTER CLUSTER"))
     }
 }

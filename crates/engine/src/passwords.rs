@@ -8,6 +8,7 @@ use cutwise_sql::RoleOptions;
 use cutwise_types::{Error, Result};
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use ring::{hmac, pbkdf2};
+use stringprep::tables;
 
 /// PostgreSQL's default, and the least that RFC 7677 recommends.
 const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
@@ -88,9 +89,36 @@ pub(crate) fn resolve_verifier(
         return Err(Error::unsupported("an MD5 password hash"));
     } else if password.is_empty() {
         create_decoy_verifier(user, seed)
+    } else if is_normalized_by_libpq(password) != stringprep::saslprep(password).is_ok() {
+        return Err(Error::invalid_parameter(
+            "the password has a Unicode character that clients normalize differently, so some of \
+             them could not log in; choose another password",
+        ));
     } else {
         create_verifier(user, password, seed)
     }))
+}
+
+/// libpq applies the checks of SASLprep before the normalization, and RFC 4013 after it.
+fn is_normalized_by_libpq(password: &str) -> bool {
+    const PROHIBITED_TABLES: [fn(char) -> bool; 9] = [
+        tables::ascii_control_character,
+        tables::non_ascii_control_character,
+        tables::private_use,
+        tables::non_character_code_point,
+        tables::inappropriate_for_plain_text,
+        tables::inappropriate_for_canonical_representation,
+        tables::change_display_properties_or_deprecated,
+        tables::tagging_character,
+        tables::unassigned_code_point,
+    ];
+    let mut mapped = password.replace(tables::non_ascii_space_character, " ");
+    mapped.retain(|character| !tables::commonly_mapped_to_nothing(character));
+    let has_valid_direction = !mapped.contains(tables::bidi_r_or_al)
+        || (!mapped.contains(tables::bidi_l)
+            && mapped.starts_with(tables::bidi_r_or_al)
+            && mapped.ends_with(tables::bidi_r_or_al));
+    has_valid_direction && !PROHIBITED_TABLES.iter().any(|table| mapped.contains(table))
 }
 
 /// Parses `<iteration count>:<salt>$<stored key>:<server key>`, the format of RFC 5803.

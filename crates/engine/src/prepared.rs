@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cutwise_sql::Description;
-use cutwise_types::{DataType, Error, Result, SqlState, TimeZone};
+use cutwise_types::{DataType, Error, Result, SqlState};
 
+use crate::activity::SharedReservation;
+use crate::session::run_until_interrupted;
 use crate::{Command, Session, StatementResult};
 
 const MAX_STATEMENT_COUNT: usize = 4096;
@@ -14,6 +16,7 @@ pub struct PreparedStatement {
     /// `None` for an empty query. It fails before it runs if its result types have changed.
     pub command: Option<Command>,
     pub description: Arc<Description>,
+    _reservation: Option<SharedReservation>,
 }
 
 /// By name; the protocol's unnamed statement has the empty name. Cloning is cheap.
@@ -31,32 +34,34 @@ impl PreparedStatements {
     pub fn remove_statement(&mut self, name: &str) {
         Arc::make_mut(&mut self.0).remove(name);
     }
+}
 
-    pub(crate) fn add_statement(
+impl Session {
+    pub(crate) fn add_prepared_statement(
         &mut self,
         name: String,
         command: Option<Command>,
         description: Description,
-        zone: &TimeZone,
     ) -> Result<()> {
-        if self.0.contains_key(&name) {
+        if self.prepared_statements.0.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
-        if !name.is_empty() && self.0.len() >= MAX_STATEMENT_COUNT {
+        if !name.is_empty() && self.prepared_statements.0.len() >= MAX_STATEMENT_COUNT {
             let message =
                 format!("a connection may have at most {MAX_STATEMENT_COUNT} prepared statements");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        let description = Arc::new(description);
-        let command = command.map(|command| command.into_prepared(description.clone(), zone));
-        Arc::make_mut(&mut self.0)
-            .insert(name, Arc::new(PreparedStatement { command, description }));
+        let byte_count = name.len() + command.as_ref().map_or(0, Command::get_unreserved_bytes);
+        let _reservation =
+            (!name.is_empty()).then(|| self.reserve_memory(byte_count)).transpose()?;
+        let (description, zone) = (Arc::new(description), self.get_time_zone());
+        let command = command.map(|command| command.into_prepared(description.clone(), &zone));
+        Arc::make_mut(&mut self.prepared_statements.0)
+            .insert(name, Arc::new(PreparedStatement { command, description, _reservation }));
         Ok(())
     }
-}
 
-impl Session {
     /// Prepares the only statement of `text`. A parameter without a declared type gets that of its
     /// context.
     pub async fn prepare_statement(
@@ -68,25 +73,38 @@ impl Session {
         if name.is_empty() {
             self.prepared_statements.remove_statement("");
         }
-        let mut commands = self.parse_commands(text).await?;
+        let commands = self.parse_commands(text).await?;
         if commands.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
-        let command = commands.pop();
-        let description = match &command {
+        match commands.first() {
             Some(command) => {
                 self.record_statement_start(command.get_summary());
-                self.run_binder(command, None, move |statement, context| {
+                let (start_time, interruption) =
+                    (self.statement_start_time, self.wait_for_interruption());
+                let binding = self.run_binder(command, None, move |statement, context| {
                     cutwise_sql::describe(statement, context, &declared_types)
-                })
-                .await
-                .inspect_err(|error| self.record_failure(error))?
+                });
+                let description = run_until_interrupted(interruption, binding).await;
+                let result = description.and_then(|description| {
+                    self.add_prepared_statement(name, Some(command.clone()), description)
+                });
+                self.record_outcome(result, start_time)
             }
-            None => Description { parameter_types: Vec::new(), columns: None },
-        };
-        let zone = self.get_time_zone();
-        self.prepared_statements.add_statement(name, command, description, &zone)
+            None => {
+                let description = Description { parameter_types: Vec::new(), columns: None };
+                self.add_prepared_statement(name, None, description)
+            }
+        }
+    }
+
+    /// Logs `error` of the parameters of `command`.
+    pub fn record_parameter_error(&mut self, command: Option<&Command>, error: Error) -> Error {
+        self.record_statement_start(command.map(Command::get_summary).unwrap_or_default());
+        self.record_outcome::<()>(Err(error.clone()), self.statement_start_time)
+            .err()
+            .unwrap_or(error)
     }
 
     /// Removes the statement `name`, or all statements if it is `None`.

@@ -195,11 +195,13 @@ impl Session {
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
         };
+        let mut origin = self.describe_statement();
+        origin.is_plan_visible = self.authorize_estimates(&plan).is_ok();
         Ok(QueryRequest {
             plan,
             catalog: self.bound_catalog.clone(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
-            origin: self.describe_statement(),
+            origin,
             unavailable_homes: Default::default(),
             submission_time: (self.node.config.wall_clock)(),
             options,

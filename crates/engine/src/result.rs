@@ -6,7 +6,8 @@ use cutwise_types::{Batch, DataType, Error, Result, TimeZone, Value, format_valu
 use crate::CopyOut;
 use crate::activity::SharedReservation;
 
-/// The result of a statement, or the step that the client protocol must take next.
+/// The result of a statement, or the transfer that the client protocol must run before it calls
+/// [`Session::finish_copy`](crate::Session::finish_copy).
 pub enum Outcome {
     Complete(StatementResult),
     /// The rows follow through [`Session::copy_rows`](crate::Session::copy_rows).

@@ -7,12 +7,14 @@ use std::time::Duration;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_sql::{Parameter, Statement};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TimeZone};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::{ActivityFilter, SessionEntry};
 use crate::authorization::build_role_settings;
+use crate::cluster_change::ClusterChangeProgress;
 use crate::command::{Command, parse_request};
 use crate::cursors::Cursor;
 use crate::login::Login;
@@ -24,7 +26,7 @@ use crate::settings::{
     CLIENT_MIN_MESSAGES, REPORTED_NAMES, SEND_TIMEOUT, STATEMENT_TIMEOUT, Settings,
     UNAVAILABLE_TIMEOUT,
 };
-use crate::temporary_tables::TemporaryTables;
+use crate::temporary_tables::{FIRST_TEMPORARY_TABLE_ID, TemporaryTables};
 use crate::transaction::{Transaction, TransactionStatus};
 use crate::{Node, Outcome, StatementResult};
 
@@ -72,6 +74,7 @@ pub struct Session {
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
     pub(crate) is_whole_transaction: bool,
+    pub(crate) cluster_change: ClusterChangeProgress,
     statement_deadline: Option<Instant>,
     /// The activity of other nodes that the current statement reads.
     pub(crate) requested_activity: Arc<Mutex<ActivityFilter>>,
@@ -83,7 +86,7 @@ impl Session {
     pub(crate) fn new(node: Node, user: Option<&str>) -> Self {
         let catalog = node.catalog.get_snapshot();
         let settings = user.map(|user| build_role_settings(&catalog, user)).unwrap_or_default();
-        Self {
+        let session = Self {
             bound_catalog: catalog,
             bound_views: Arc::default(),
             login: user.map(|user| Login::new(user, node.get_verifier(user))),
@@ -107,14 +110,18 @@ impl Session {
             excluded_homes: NodeSet::new(),
             routed_binding: None,
             is_whole_transaction: false,
+            cluster_change: ClusterChangeProgress::NotProposed,
             statement_deadline: None,
             requested_activity: Arc::default(),
             reported_settings: BTreeMap::new(),
-        }
+        };
+        session.discard_cancellation();
+        session
     }
 
     /// Runs the statements in `text` as one simple query, and returns the last one's result.
     pub async fn run_sql(&mut self, text: &str) -> Result<StatementResult> {
+        self.discard_cancellation();
         let result = self.run_request(text).await;
         self.record_idle_state();
         result
@@ -132,11 +139,16 @@ impl Session {
 
     pub async fn parse_commands(&mut self, text: String) -> Result<Vec<Command>> {
         let summary = cutwise_sql::summarize_invalid_text(&text);
-        let commands = parse_request(text, &self.node.resources.memory).await;
-        commands.inspect_err(|error| {
+        let start_time = Instant::now();
+        let parsing = async {
+            self.start_statement_timer()?;
+            let parsing = parse_request(text, &self.node.resources.memory);
+            run_until_interrupted(self.wait_for_interruption(), parsing).await
+        };
+        parsing.await.or_else(|error| {
             self.record_statement_start(summary);
-            self.record_failure(error);
             self.fail_transaction();
+            self.record_outcome(Err(error), start_time)
         })
     }
 
@@ -159,7 +171,9 @@ impl Session {
         is_last: bool,
     ) -> Result<Outcome> {
         self.record_statement_start(command.get_summary());
-        self.reset_interruption()?;
+        let start_time = self.statement_start_time;
+        self.start_statement_timer()
+            .or_else(|error| self.record_outcome(Err(error), start_time))?;
 
         let transaction = &self.transaction;
         self.is_whole_transaction = is_last
@@ -169,9 +183,10 @@ impl Session {
         let (settings, transaction_time) = (transaction.settings.clone(), transaction.start_time);
         let cursors =
             if self.is_whole_transaction { self.cursors.clone() } else { BTreeMap::new() };
-        let (mut attempt_count, start_time) = (1, Instant::now());
+        let mut attempt_count = 1;
         loop {
             let outcome = self.run_attempt(command, parameters, is_last, attempt_count > 1).await;
+            let outcome = self.finish_cluster_change(outcome);
             match outcome.map_err(|error| self.classify_routed_error(error)) {
                 Err(error)
                     if self.is_whole_transaction
@@ -186,30 +201,61 @@ impl Session {
                     self.cursors = cursors.clone();
                     attempt_count += 1;
                 }
-                outcome => {
-                    let outcome = outcome.map_err(|error| self.authorize_error_detail(error));
-                    self.log_outcome(outcome.as_ref().err(), start_time.elapsed());
-                    return outcome.inspect_err(|error| self.record_failure(error));
-                }
+                copy @ Ok(Outcome::CopyIn(_) | Outcome::CopyOut(_)) => return copy,
+                outcome => return self.record_outcome(outcome, start_time),
             }
         }
+    }
+
+    /// Withdraws `is_last` from a `COPY FROM` that has received no rows yet.
+    pub fn expect_further_statements(&mut self) {
+        self.is_whole_transaction = false;
+    }
+
+    /// Ends a `COPY` with the `result` of its data transfer. If it succeeded and `is_last` in an
+    /// implicit transaction, commits that.
+    pub async fn finish_copy<T>(&mut self, result: Result<T>, is_last: bool) -> Result<T> {
+        let result = match result {
+            Ok(output) if is_last => self.attempt_implicit_commit().await.map(|()| output),
+            result => result,
+        };
+        self.record_outcome(result, self.statement_start_time)
+            .inspect_err(|_| self.fail_transaction())
     }
 
     /// Commits the implicit transaction of commands of which none was known to be the last. The
     /// timeout or a late cancellation of the previous command does not apply.
     pub async fn finish_pipeline(&mut self) -> Result<()> {
-        self.reset_interruption()?;
-        self.commit_implicit_transaction().await
+        let start_time = Instant::now();
+        self.discard_cancellation();
+        let commit = async {
+            // Without writes, an error would be attributed to a command that has committed.
+            if !self.transaction.writes.is_empty() {
+                self.start_statement_timer()?;
+                self.check_login()?;
+            }
+            self.attempt_implicit_commit().await
+        };
+        let result = commit.await;
+        self.record_outcome(result, start_time)
     }
 
-    /// Fails if the session was terminated.
-    pub(crate) fn reset_interruption(&mut self) -> Result<()> {
+    /// Is called when a request begins: a cancellation applies only to the request that it arrives in.
+    pub fn discard_cancellation(&self) {
+        let mut token = self.entry.cancel_handle.0.lock();
+        if self.entry.get_termination_error().is_none() {
+            *token = self.node.shutdown.child_token();
+        }
+    }
+
+    /// Starts `statement_timeout`. Fails if the session was terminated or the request cancelled.
+    pub fn start_statement_timer(&mut self) -> Result<()> {
         self.statement_deadline = self
             .get_settings()
             .get_time_limit(STATEMENT_TIMEOUT)
             .map(|limit| Instant::now() + limit);
-        *self.entry.cancel_handle.0.lock() = self.node.shutdown.child_token();
-        self.entry.get_termination_error().map_or(Ok(()), Err)
+        let termination = self.entry.get_termination_error();
+        termination.or_else(|| self.wait_for_interruption().now_or_never()).map_or(Ok(()), Err)
     }
 
     /// The first attempt of a write is optimistic. A retry locks the tables that it changes.
@@ -222,16 +268,12 @@ impl Session {
     ) -> Result<Outcome> {
         let interruption = self.wait_for_interruption();
         let execution = self.bind_and_execute(command, parameters, is_retry);
-        let mut outcome = tokio::select! {
-            biased;
-            outcome = Box::pin(execution) => outcome?,
-            error = interruption => return Err(error),
-        };
+        let mut outcome = run_until_interrupted(interruption, Box::pin(execution)).await?;
         if let Outcome::Complete(StatementResult { rows: Some(rows), .. }) = &mut outcome {
             rows.time_zone = self.get_time_zone();
             check_local_times(&rows.batch, &rows.columns, &rows.time_zone)?;
         }
-        if command.ends_transaction() || (is_last && !matches!(outcome, Outcome::CopyIn(_))) {
+        if command.ends_transaction() || (is_last && matches!(outcome, Outcome::Complete(_))) {
             self.attempt_implicit_commit().await?;
         }
         Ok(outcome)
@@ -274,17 +316,15 @@ impl Session {
         }
     }
 
-    /// May be dropped at any point. Only a routed write can commit here, which it records first.
+    /// May be dropped at any point. Only a routed write or `ALTER CLUSTER` can commit here, which
+    /// it records first.
     async fn execute_statement(
         &mut self,
         command: &Command,
         statement: Statement,
         is_retry: bool,
     ) -> Result<Outcome> {
-        if let Some(login) = &mut self.login {
-            let result = login.check_role(&self.node.catalog.get_snapshot());
-            result.inspect_err(|error| self.entry.terminate_session(error.clone()))?;
-        }
+        self.check_login()?;
         self.transaction.has_snapshot |= statement.takes_snapshot();
         Ok(Outcome::Complete(match statement {
             Statement::Query(query) => {
@@ -315,8 +355,14 @@ impl Session {
             Statement::Commit => self.end_block(true),
             Statement::Rollback => self.end_block(false),
             Statement::Savepoint(name) => self.create_savepoint(name)?,
-            Statement::ReleaseSavepoint(name) => self.release_savepoint(&name)?,
-            Statement::RollbackToSavepoint(name) => self.restore_savepoint(&name)?,
+            Statement::ReleaseSavepoint(name) => {
+                self.require_block("RELEASE SAVEPOINT")?;
+                self.release_savepoint(&name)?
+            }
+            Statement::RollbackToSavepoint(name) => {
+                self.require_block("ROLLBACK TO SAVEPOINT")?;
+                self.restore_savepoint(&name)?
+            }
             Statement::SetTransaction { modes, is_session } => {
                 self.set_transaction_modes(modes, is_session)?
             }
@@ -327,17 +373,18 @@ impl Session {
             Statement::Show(name) => self.show_settings(name.as_deref())?,
             Statement::ShowTopology => self.show_topology(),
             Statement::Prepare { name, statement, description } => {
-                let zone = self.get_time_zone();
-                self.prepared_statements.add_statement(
+                self.add_prepared_statement(
                     name,
                     Some(command.with_statement(statement)),
                     description,
-                    &zone,
                 )?;
                 StatementResult::from_tag("PREPARE")
             }
             Statement::Deallocate(name) => self.deallocate_statements(name.as_deref())?,
             Statement::DeclareCursor { name, query, is_holdable } => {
+                if !is_holdable && command.is_whole_request() {
+                    self.require_block("DECLARE CURSOR")?;
+                }
                 self.declare_cursor(name, query, is_holdable).await?
             }
             Statement::Fetch { name, direction, columns } => {
@@ -357,7 +404,13 @@ impl Session {
 
     async fn execute_write(&mut self, statement: Statement, is_retry: bool) -> Result<Outcome> {
         self.authorize_write(&statement)?;
-        if self.is_read_only() {
+        let table = match &statement {
+            Statement::CopyIn(copy) => Some(copy.table.id),
+            Statement::Insert(insert) => Some(insert.table.id),
+            Statement::Update(change) | Statement::Delete(change) => Some(change.table.id),
+            _ => None,
+        };
+        if self.is_read_only() && table.is_none_or(|table| table < FIRST_TEMPORARY_TABLE_ID) {
             let message = "cannot write in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }
@@ -485,5 +538,16 @@ impl Session {
             }
         }
         changes
+    }
+}
+
+pub(crate) async fn run_until_interrupted<T>(
+    interruption: impl Future<Output = Error>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = work => result,
+        error = interruption => Err(error),
     }
 }

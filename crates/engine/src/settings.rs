@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_planner::PlannerOptions;
+use cutwise_sql::truncate_name;
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value, parse_value};
 
 pub const SCOPE: &str = "cutwise.scope";
@@ -21,6 +22,7 @@ pub const IDLE_SESSION_TIMEOUT: &str = "idle_session_timeout";
 pub const APPLICATION_NAME: &str = "application_name";
 pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub const READ_ONLY: &str = "transaction_read_only";
+const ISOLATION_LEVEL: &str = "transaction_isolation";
 const TIME_ZONE: &str = "TimeZone";
 pub const CLIENT_MIN_MESSAGES: &str = "client_min_messages";
 
@@ -43,6 +45,7 @@ const MILLISECONDS_PER_UNIT: [(&str, u64); 5] =
 
 #[derive(Clone, Copy)]
 enum Domain {
+    /// Truncated like an identifier, as in PostgreSQL.
     Text,
     Boolean,
     Duration,
@@ -104,7 +107,7 @@ const DEFINITIONS: &[Definition] = &[
     define("max_index_keys", "32", Domain::Fixed(&[]), "The most key columns that clients should list."),
     define("jit", "off", Domain::Fixed(&["false"]), "No query is compiled to machine code."),
     define("search_path", "public", Domain::Fixed(&["public, pg_catalog", "$user, public", "\"$user\", public"]), "The only schema of user tables."),
-    define("transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
+    define(ISOLATION_LEVEL, "read committed", Domain::Fixed(&["read uncommitted"]), "Each statement reads a new snapshot."),
     define("default_transaction_isolation", "read committed", Domain::Fixed(&["read uncommitted"]), "The isolation level of new transactions."),
     define("synchronous_commit", "on", Domain::Fixed(&["true"]), "A commit waits for the home and a replica."),
     define("default_table_access_method", "cutwise", Domain::Fixed(&[]), "The only storage format of tables."),
@@ -163,7 +166,7 @@ impl Definition {
             spellings.iter().copied().find(|spelling| spelling.eq_ignore_ascii_case(value))
         };
         let (normalized, expected) = match self.domain {
-            Domain::Text => return Ok(value.to_owned()),
+            Domain::Text => return Ok(truncate_name(value).to_owned()),
             Domain::TimeZone => (
                 TimeZone::from_setting(value).ok().map(|zone| zone.get_name().to_owned()),
                 "a name such as Europe/Oslo".into(),
@@ -232,6 +235,11 @@ impl Settings {
         let value = definition.normalize_value(value)?;
         Arc::make_mut(&mut self.overrides).insert(definition.name, value);
         Ok(())
+    }
+
+    /// `SET` cannot assign this level, which only the start of a read-only transaction may choose.
+    pub fn set_repeatable_read(&mut self) {
+        Arc::make_mut(&mut self.overrides).insert(ISOLATION_LEVEL, "repeatable read".into());
     }
 
     /// Returns the names and values of the settings that were set.

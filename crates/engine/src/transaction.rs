@@ -100,15 +100,7 @@ impl Session {
         self.roll_back_cursors(0);
     }
 
-    /// Commits, unless a transaction block is open.
-    pub async fn commit_implicit_transaction(&mut self) -> Result<()> {
-        let result = self.attempt_implicit_commit().await;
-        result
-            .map_err(|error| self.authorize_error_detail(error))
-            .inspect_err(|error| self.record_failure(error))
-    }
-
-    /// As [`Self::commit_implicit_transaction`], but logs no error, because the caller may retry.
+    /// Commits, unless a transaction block is open. Logs no error, because the caller may retry.
     pub(crate) async fn attempt_implicit_commit(&mut self) -> Result<()> {
         if self.transaction.status == TransactionStatus::Idle {
             let temporary_tables = self
@@ -151,14 +143,17 @@ impl Session {
         StatementResult::from_tag("ROLLBACK")
     }
 
-    pub(crate) fn create_savepoint(&mut self, name: String) -> Result<StatementResult> {
-        let Transaction { status, savepoints, writes, settings, .. } = &mut self.transaction;
-        if *status == TransactionStatus::Idle {
-            return Err(Error::new(
-                SqlState::NO_ACTIVE_TRANSACTION,
-                "SAVEPOINT can only be used in transaction blocks",
-            ));
+    pub(crate) fn require_block(&self, command_name: &str) -> Result<()> {
+        if self.transaction.status != TransactionStatus::Idle {
+            return Ok(());
         }
+        let message = format!("{command_name} can only be used in transaction blocks");
+        Err(Error::new(SqlState::NO_ACTIVE_TRANSACTION, message))
+    }
+
+    pub(crate) fn create_savepoint(&mut self, name: String) -> Result<StatementResult> {
+        self.require_block("SAVEPOINT")?;
+        let Transaction { savepoints, writes, settings, .. } = &mut self.transaction;
         if savepoints.len() == MAX_SAVEPOINT_COUNT {
             let message =
                 format!("a transaction may have at most {MAX_SAVEPOINT_COUNT} open savepoints");
@@ -253,6 +248,7 @@ impl Session {
                     && modes.is_read_only.unwrap_or(self.is_read_only()) =>
             {
                 self.transaction.remaining_read_count = Some(1);
+                self.store_access_mode(true)?;
             }
             Some(IsolationLevel::RepeatableRead) => {
                 return Err(Error::unsupported(
@@ -340,6 +336,9 @@ impl Session {
     fn store_access_mode(&mut self, is_read_only: bool) -> Result<()> {
         let current = &mut self.transaction.settings.current;
         let current = current.get_or_insert_with(|| self.committed_settings.clone());
+        if self.transaction.remaining_read_count.is_some() {
+            current.set_repeatable_read();
+        }
         current.set_value(READ_ONLY, format_boolean(is_read_only))
     }
 

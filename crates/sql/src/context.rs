@@ -141,14 +141,23 @@ pub struct Description {
 }
 
 impl Description {
-    /// Fails if a table was changed so that `statement` no longer has the described result types.
+    pub const CHANGED_RESULT_MESSAGE: &str = "cached plan must not change result type";
+
+    /// Fails if a table was changed so that `statement` no longer has the described result columns.
     pub fn check_result_types(&self, statement: &Statement) -> Result<()> {
-        let list_oids = |columns: &Option<Vec<OutputColumn>>| {
-            Vec::from_iter(columns.iter().flatten().map(|column| column.data_type.get_oid()))
+        // A parameter whose type was inferred has no modifier, and removes that of its expression.
+        let is_unchanged = |(described, current): (&OutputColumn, &OutputColumn)| {
+            let (old_type, new_type) = (&described.data_type, &current.data_type);
+            described.name == current.name
+                && old_type.get_oid() == new_type.get_oid()
+                && (old_type.get_modifier() == new_type.get_modifier()
+                    || !self.parameter_types.is_empty() && *new_type == new_type.strip_modifiers())
         };
-        if list_oids(&self.columns) == list_oids(&statement.get_columns()) {
+        let described = self.columns.as_deref().unwrap_or_default();
+        let current = statement.get_columns().unwrap_or_default();
+        if described.len() == current.len() && described.iter().zip(&current).all(is_unchanged) {
             return Ok(());
         }
-        Err(Error::new(SqlState::UNSUPPORTED, "cached plan must not change result type"))
+        Err(Error::new(SqlState::UNSUPPORTED, Self::CHANGED_RESULT_MESSAGE))
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::gathering::GatherRequest;
 pub use self::registry::{SessionEntry, SessionRegistry, SharedReservation};
+pub(crate) use self::report::shorten_text;
 pub use self::report::{ActivityFilter, ActivityReport, QueryReport, REDACTED_TEXT};
 use self::signals::SignalRequest;
 use crate::Node;

@@ -214,7 +214,7 @@ fn describe_session(node: &Node, entry: &SessionEntry, viewer: &str) -> SessionR
     }
 }
 
-fn shorten_text(text: &str, max_character_count: usize) -> String {
+pub(crate) fn shorten_text(text: &str, max_character_count: usize) -> String {
     match truncate_text(text, max_character_count) {
         prefix if prefix.len() < text.len() => format!("{prefix} <truncated>"),
         _ => text.into(),

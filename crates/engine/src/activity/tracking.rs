@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use cutwise_execution::{QueryOrigin, format_node_names};
-use cutwise_sql::{OutputColumn, REDACTION_MARKER};
+use cutwise_sql::OutputColumn;
 use cutwise_types::{Batch, Error, Result, SqlState};
 use tokio::time::Instant;
 
@@ -48,33 +48,34 @@ impl Session {
             statement_number: self.statement_number,
             sql: self.statement_text.clone(),
             role_name: self.entry.role_name.clone(),
+            is_plan_visible: false,
             start_time: self.statement_start_time,
             start_timestamp: self.entry.state.lock().statement_timestamp.unwrap_or_default(),
         }
     }
 
-    /// Adds the current statement to the query log with `error`.
-    pub(crate) fn record_failure(&self, error: &Error) {
-        let mut error = error.clone();
-        if self.statement_text.ends_with(REDACTION_MARKER) {
-            // The message may quote the part of the statement that was redacted.
-            error.message = REDACTION_MARKER.trim_start().into();
-        }
-        self.node.executor.record_failure(&self.describe_statement(), &error);
-    }
-
-    /// Awaits the client's next `request`. An error ends the session.
-    pub async fn wait_while_idle<T>(&mut self, request: impl Future<Output = T>) -> Result<T> {
+    /// Awaits the client's next `message`. An error ends the session. If the client `is_in_request`,
+    /// a message that has arrived precedes a termination, because it may end a committed request.
+    pub async fn wait_while_idle<T>(
+        &mut self,
+        message: impl Future<Output = T>,
+        is_in_request: bool,
+    ) -> Result<T> {
         self.record_idle_state();
-        let (setting, state) = match self.transaction.status {
-            TransactionStatus::Idle => (IDLE_SESSION_TIMEOUT, SqlState::IDLE_SESSION_TIMEOUT),
-            _ => (IDLE_TRANSACTION_TIMEOUT, SqlState::IDLE_TRANSACTION_TIMEOUT),
+        let is_idle = self.transaction.status == TransactionStatus::Idle;
+        let (setting, state) = match is_idle {
+            true => (IDLE_SESSION_TIMEOUT, SqlState::IDLE_SESSION_TIMEOUT),
+            false => (IDLE_TRANSACTION_TIMEOUT, SqlState::IDLE_TRANSACTION_TIMEOUT),
         };
-        let timeout = self.get_settings().get_time_limit(setting);
+        if let Some(error) = self.entry.get_termination_error().filter(|_| !is_in_request) {
+            return Err(error);
+        }
+        let timeout =
+            self.get_settings().get_time_limit(setting).filter(|_| !(is_idle && is_in_request));
         let result = tokio::select! {
             biased;
+            message = message => Ok(message),
             error = self.wait_for_termination() => Err(error),
-            request = request => Ok(request),
             () = tokio::time::sleep(timeout.unwrap_or_default()), if timeout.is_some() => {
                 Err(Error::new(state, format!("terminating connection due to {setting}")))
             }

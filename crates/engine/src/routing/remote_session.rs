@@ -15,6 +15,7 @@ use crate::{Command, Session, TransactionStatus};
 
 impl Session {
     pub(super) async fn execute_step(&mut self, step: Step) -> StepReply {
+        self.discard_cancellation();
         let result = match self.node.catalog.wait_for_version(step.catalog_version).await {
             Ok(catalog) if catalog.version > step.catalog_version => {
                 return StepReply::NewerCatalog(catalog.version);
@@ -47,7 +48,7 @@ impl Session {
                 return self.finish_pipeline().await.map(|()| StepOutput::default());
             }
             Operation::Copy { table, rows } => {
-                self.reset_interruption()?;
+                self.start_statement_timer()?;
                 self.is_whole_transaction = !step.is_in_block;
                 self.buffer_copied_rows(&get_table(table)?, decode_rows(rows).await?).await?;
                 return Ok(StepOutput::default());

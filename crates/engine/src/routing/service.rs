@@ -117,6 +117,6 @@ async fn serve_session(mut session: Session, mut mailbox: Mailbox) {
             }
         }
         mailbox.send_reply();
-        next_step = session.wait_while_idle(mailbox.receive_step()).await.ok().flatten();
+        next_step = session.wait_while_idle(mailbox.receive_step(), false).await.ok().flatten();
     }
 }

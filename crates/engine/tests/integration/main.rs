@@ -28,6 +28,7 @@ mod privileges;
 mod range_joins;
 mod readable_nodes;
 mod replica_changes;
+mod requests;
 mod retention;
 mod roles;
 mod routed_writes;

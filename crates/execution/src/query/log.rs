@@ -25,6 +25,8 @@ pub struct QueryOrigin {
     pub statement_number: u64,
     pub sql: Arc<str>,
     pub role_name: Arc<str>,
+    /// Whether the role may see the plan, whose estimates include the rows that a view omits.
+    pub is_plan_visible: bool,
     pub start_time: Instant,
     /// `start_time` on the wall clock, in microseconds.
     pub start_timestamp: i64,

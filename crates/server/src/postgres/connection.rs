@@ -11,7 +11,7 @@ use cutwise_engine::{
 };
 use cutwise_formats::{ValueFormat, encode_tuple};
 use cutwise_sql::Parameter;
-use cutwise_types::{Error, SqlState};
+use cutwise_types::{Batch, Error, SqlState};
 use futures::FutureExt;
 use pgwire::messages::data::MESSAGE_TYPE_BYTE_DATA_ROW;
 use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
@@ -59,8 +59,8 @@ impl Connection {
         }
     }
 
-    /// Returns when the client leaves, when the session is terminated, or between two messages once
-    /// `drain` is cancelled.
+    /// Returns when the client leaves, when the session is terminated, or once `drain` is cancelled
+    /// and no executed statement awaits its `Sync`.
     pub async fn serve_messages(mut self, drain: &CancellationToken) -> io::Result<()> {
         let termination = self.session.wait_for_termination();
         let error = tokio::select! {
@@ -79,25 +79,42 @@ impl Connection {
     async fn handle_messages(&mut self, drain: &CancellationToken) -> io::Result<Option<Error>> {
         self.writer.send_timeout = self.session.get_send_timeout();
         self.send_ready_status().await?;
-        while let Some(message) = drain
-            .run_until_cancelled(self.session.wait_while_idle(self.reader.read_message()))
-            .await
-        {
+        // Both describe the messages since the last `ReadyForQuery`.
+        let (mut is_in_request, mut has_executed) = (false, false);
+        loop {
+            // After `Flush` the client has all replies, so its cancellation has nothing to end.
+            let is_cancellable = is_in_request && self.reader.last_type != b'H';
+            let message = tokio::select! {
+                biased;
+                () = drain.cancelled(), if !has_executed => {
+                    Err(Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down"))
+                }
+                message = self.session.wait_while_idle(self.reader.read_message(), is_in_request) => message,
+            };
             let message = match message {
                 Ok(message) => message,
                 Err(error) => return Ok(Some(error)),
             };
+            if !is_cancellable {
+                self.session.discard_cancellation();
+            }
             self.is_awaiting_sync &= !matches!(message, Ok(Frontend::Sync(_)));
-            let ends_request = matches!(self.reader.last_type, b'Q' | b'S');
+            let message_type = self.reader.last_type;
+            let ends_request = matches!(message_type, b'Q' | b'S');
+            is_in_request |= matches!(message_type, b'P' | b'B' | b'D' | b'E' | b'C');
+            has_executed |= message_type == b'E';
             let result = match message {
                 Ok(Frontend::Terminate(_)) => return Ok(None),
                 Ok(_) | Err(Failure::Statement(_)) if self.is_awaiting_sync => continue,
+                // The remainder of a failed `COPY`.
+                Err(Failure::Statement(_)) if message_type == b'd' => continue,
                 Ok(message) => self.handle_message(message).await,
                 Err(failure) => Err(failure),
             };
             match result {
                 Ok(()) => {}
                 Err(Failure::Connection(error)) => return Err(error),
+                Err(Failure::Session(error)) => return Ok(Some(error)),
                 Err(Failure::Statement(error)) => {
                     if let Some(cause) = self.session.wait_for_termination().now_or_never()
                         && (error.state == SqlState::CANCELLED || error == cause)
@@ -110,12 +127,12 @@ impl Connection {
                 }
             }
             if ends_request {
+                (is_in_request, has_executed) = (false, false);
                 self.send_ready_status().await?;
             }
             self.writer.flush_if_full().await?;
             tokio::task::consume_budget().await;
         }
-        Ok(Some(Error::new(SqlState::ADMIN_SHUTDOWN, "the node is shutting down")))
     }
 
     async fn handle_message(&mut self, message: Frontend) -> WireResult {
@@ -123,7 +140,7 @@ impl Connection {
         match message {
             Frontend::Query(query) => self.handle_query(query.query).await,
             Frontend::Parse(parse) => self.handle_parse(parse).await,
-            Frontend::Bind(bind) => self.handle_bind(bind),
+            Frontend::Bind(bind) => self.handle_bind(bind).await,
             Frontend::Describe(describe) => self.handle_describe(describe),
             Frontend::Execute(execute) => self.handle_execute(execute).await,
             Frontend::Close(close) => self.handle_close(close),
@@ -143,7 +160,7 @@ impl Connection {
         self.portals.remove("");
         let commands = self.session.parse_commands(text).await?;
         if commands.is_empty() {
-            self.session.commit_implicit_transaction().await?;
+            self.session.finish_pipeline().await?;
             self.writer.queue_message(Backend::EmptyQueryResponse(EmptyQueryResponse::new()))?;
         }
         for (index, command) in commands.iter().enumerate() {
@@ -174,16 +191,34 @@ impl Connection {
             self.close_expired_portals();
         }
         self.queue_notices()?;
-        match outcome? {
+        let is_extended = self.reader.last_type == b'E';
+        let (transfer, is_last) = match outcome? {
             Outcome::Complete(result) => {
                 if result.closes_all_portals() {
                     self.portals.clear();
                 }
-                Ok(result)
+                return Ok(result);
             }
-            Outcome::CopyIn(copy) => self.receive_copy(&copy, is_last).await,
-            Outcome::CopyOut(copy) => self.send_copy(copy).await,
-        }
+            Outcome::CopyIn(copy) if is_extended => {
+                // A `Sync` during the transfer is ignored. One that follows it commits before
+                // `CommandComplete`, after which some clients read no error.
+                self.session.expect_further_statements();
+                let transfer = async {
+                    let row_count = self.receive_copy(&copy).await?;
+                    self.session.wait_for_copy_data(self.reader.wait_for_message()).await??;
+                    Ok(row_count)
+                };
+                (transfer.await, self.reader.is_sync_next())
+            }
+            Outcome::CopyIn(copy) => (self.receive_copy(&copy).await, is_last),
+            Outcome::CopyOut(copy) => (self.send_copy(copy).await, is_last),
+        };
+        let result = match transfer {
+            Err(Failure::Statement(error)) => Err(error),
+            transfer => Ok(transfer?),
+        };
+        let row_count = self.session.finish_copy(result, is_last).await?;
+        Ok(StatementResult::from_tag(format!("COPY {row_count}")))
     }
 
     pub async fn send_rows(
@@ -196,13 +231,11 @@ impl Connection {
         let fields: Vec<_> = columns
             .map(|(index, column)| (column.data_type.clone(), get_format(formats, index)))
             .collect();
-        let mut body = Vec::new();
-        for row in range {
-            body.clear();
-            encode_tuple(&rows.batch, row, &fields, &rows.time_zone, &mut body);
-            self.writer.write_data(MESSAGE_TYPE_BYTE_DATA_ROW, &body).await?;
-        }
-        Ok(())
+        let zone = rows.time_zone.clone();
+        let encode_row = move |batch: &Batch, row, body: &mut Vec<u8>| {
+            encode_tuple(batch, row, &fields, &zone, body)
+        };
+        self.writer.write_rows(MESSAGE_TYPE_BYTE_DATA_ROW, &rows.batch, range, encode_row).await
     }
 
     fn queue_notices(&mut self) -> io::Result<()> {

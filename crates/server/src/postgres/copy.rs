@@ -1,10 +1,13 @@
 //! The data transfer of `COPY FROM STDIN` and `COPY TO STDOUT`.
 
-use cutwise_engine::{CopyOut, StatementResult};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cutwise_engine::{CopyOut, InputFormat, estimate_decoding_memory};
 use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect};
 use cutwise_runtime::run_compute;
 use cutwise_sql::{CopyFormat, CopyIn, CopyOptions};
-use cutwise_types::{Error, SqlState};
+use cutwise_types::{Batch, DataType, Error, SqlState};
 use futures::TryStreamExt;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA,
@@ -16,48 +19,61 @@ use super::wire::{WireResult, create_protocol_error};
 
 /// The input that is decoded at once.
 const CHUNK_BYTES: usize = 1 << 20;
+const MEMORY_BYTES_PER_FIELD: usize = 48;
 
 impl Connection {
-    pub async fn receive_copy(
-        &mut self,
-        copy: &CopyIn,
-        is_last: bool,
-    ) -> WireResult<StatementResult> {
+    /// Returns the number of rows.
+    pub async fn receive_copy(&mut self, copy: &CopyIn) -> WireResult<usize> {
         let columns = copy.list_input_columns();
         let response = create_response(CopyInResponse::new, &copy.options, columns.len());
         self.writer.queue_message(Backend::CopyInResponse(response))?;
         self.writer.flush().await?;
 
+        let mut data_types = Vec::from_iter(columns.iter().map(|column| column.data_type.clone()));
+        data_types.sort_by_key(DataType::get_oid);
+        data_types.dedup_by_key(|data_type| data_type.get_oid());
         let mut decoder = CopyDecoder::new(
             convert_options(&copy.options),
             copy.options.has_header,
             columns,
             self.session.get_time_zone(),
         );
-        let mut row_count = 0;
+        let (mut row_count, mut unread_data, mut incomplete_row_bytes) = (0, Bytes::new(), 0);
         loop {
-            let (chunk, is_end) = self.read_copy_chunk().await?;
-            let batch;
+            let (chunk, is_end) = self.read_copy_chunk(&mut unread_data).await?;
+            let (options, data_types) = (copy.options.clone(), data_types.clone());
+            let ((value_bytes, field_bytes), chunk) = run_compute(move || {
+                Ok((estimate_chunk_memory(&chunk, &options, &data_types), chunk))
+            })
+            .await?;
+            let decode = move || Ok((decoder.decode_chunk(&chunk, is_end)?, decoder));
+            let batch: Batch;
             (batch, decoder) =
-                run_compute(move || Ok((decoder.decode_chunk(&chunk, is_end)?, decoder))).await?;
+                self.session.decode_input(incomplete_row_bytes + value_bytes, decode).await?;
+            // The decoder keeps an incomplete row, and splits it again with each chunk.
+            incomplete_row_bytes =
+                value_bytes + if batch.is_empty() { incomplete_row_bytes + field_bytes } else { 0 };
             row_count += batch.row_count;
             self.session.copy_rows(copy, batch).await?;
             if is_end {
                 break;
             }
         }
-        if is_last {
-            self.session.commit_implicit_transaction().await?;
-        }
-        Ok(StatementResult::from_tag(format!("COPY {row_count}")))
+        Ok(row_count)
     }
 
-    /// Returns the next data, and whether it is the last.
-    async fn read_copy_chunk(&mut self) -> WireResult<(Vec<u8>, bool)> {
+    /// Returns the next data, and whether it is the last. `unread_data` is the rest of a message.
+    async fn read_copy_chunk(&mut self, unread_data: &mut Bytes) -> WireResult<(Vec<u8>, bool)> {
         let mut chunk = Vec::new();
-        while chunk.len() < CHUNK_BYTES {
+        loop {
+            chunk.extend_from_slice(
+                &unread_data.split_to(unread_data.len().min(CHUNK_BYTES - chunk.len())),
+            );
+            if chunk.len() == CHUNK_BYTES {
+                return Ok((chunk, false));
+            }
             match self.session.wait_for_copy_data(self.reader.read_message()).await?? {
-                Frontend::CopyData(message) => chunk.extend_from_slice(&message.data),
+                Frontend::CopyData(message) => *unread_data = message.data,
                 Frontend::CopyDone(_) => return Ok((chunk, true)),
                 Frontend::CopyFail(failure) => {
                     let message = format!("COPY from stdin failed: {}", failure.message);
@@ -70,15 +86,15 @@ impl Connection {
                 }
             }
         }
-        Ok((chunk, false))
     }
 
-    pub async fn send_copy(&mut self, copy: CopyOut) -> WireResult<StatementResult> {
+    /// Returns the number of rows.
+    pub async fn send_copy(&mut self, copy: CopyOut) -> WireResult<usize> {
         let CopyOut { columns, ref options, time_zone, mut batches } = copy;
         let response = create_response(CopyOutResponse::new, options, columns.len());
         self.writer.queue_message(Backend::CopyOutResponse(response))?;
         let data_types = columns.iter().map(|column| column.data_type.clone());
-        let encoder = CopyEncoder::new(convert_options(options), data_types, time_zone);
+        let encoder = Arc::new(CopyEncoder::new(convert_options(options), data_types, time_zone));
         let names =
             options.has_header.then(|| columns.iter().map(|column| column.name.as_str()).collect());
         let mut data = Vec::new();
@@ -89,16 +105,22 @@ impl Connection {
         }
         let mut row_count = 0;
         while let Some(batch) = batches.try_next().await? {
-            for row in 0..batch.row_count {
-                encoder.encode_row(&batch, row, &mut data);
-                self.write_copy_data(&mut data).await?;
-            }
+            let (encoder, header) = (encoder.clone(), std::mem::take(&mut data));
+            let encode_row = move |batch: &Batch, row, body: &mut Vec<u8>| {
+                if row == 0 {
+                    body.extend_from_slice(&header);
+                }
+                encoder.encode_row(batch, row, body);
+            };
+            self.writer
+                .write_rows(MESSAGE_TYPE_BYTE_COPY_DATA, &batch, 0..batch.row_count, encode_row)
+                .await?;
             row_count += batch.row_count;
         }
         encoder.encode_trailer(&mut data);
         self.write_copy_data(&mut data).await?;
         self.writer.queue_message(Backend::CopyDone(CopyDone::new()))?;
-        Ok(StatementResult::from_tag(format!("COPY {row_count}")))
+        Ok(row_count)
     }
 
     /// Sends `data` unless it is empty, and clears it.
@@ -109,6 +131,21 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Returns the memory of the values of `chunk`, and that of its fields if they are all in one row.
+fn estimate_chunk_memory(
+    chunk: &[u8],
+    options: &CopyOptions,
+    data_types: &[DataType],
+) -> (usize, usize) {
+    let (format, field_count) = match options.format {
+        CopyFormat::Binary => (InputFormat::Binary, 0),
+        _ => (InputFormat::Text, chunk.iter().filter(|&&byte| byte == options.delimiter).count()),
+    };
+    let estimates =
+        data_types.iter().map(|data_type| estimate_decoding_memory(chunk, format, data_type));
+    (estimates.max().unwrap_or_default(), MEMORY_BYTES_PER_FIELD * field_count)
 }
 
 fn create_response<T>(

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cutwise_engine::{Command, PreparedStatement, StatementResult};
+use cutwise_engine::{
+    Command, InputFormat, PreparedStatement, SharedReservation, StatementResult,
+    estimate_decoding_memory,
+};
 use cutwise_formats::{ValueFormat, decode_binary_value, decode_text_value};
+use cutwise_runtime::check_cancellation;
 use cutwise_sql::{Description, Parameter};
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -20,6 +24,7 @@ use super::portal::Portal;
 use super::wire::{WireResult, create_protocol_error, get_format};
 
 const MAX_PORTAL_COUNT: usize = 64;
+const MAX_UNRESERVED_BYTES: usize = 4096;
 const UNKNOWN_OID: u32 = 705;
 
 impl Connection {
@@ -31,7 +36,7 @@ impl Connection {
         Ok(self.writer.queue_message(Backend::ParseComplete(ParseComplete::new()))?)
     }
 
-    pub fn handle_bind(&mut self, message: Bind) -> WireResult {
+    pub async fn handle_bind(&mut self, message: Bind) -> WireResult {
         let statement = self.get_statement(&message.statement_name.unwrap_or_default())?;
         if !statement.command.as_ref().is_some_and(Command::ends_transaction) {
             self.session.check_transaction_status()?;
@@ -45,14 +50,11 @@ impl Connection {
             )));
         }
         let formats = decode_formats(&message.parameter_format_codes, Some(parameter_types.len()))?;
-        let (mut parameters, zone) = (Vec::new(), self.session.get_time_zone());
-        for (index, (bytes, data_type)) in
-            message.parameters.into_iter().zip(parameter_types).enumerate()
-        {
-            let value = decode_parameter(bytes, get_format(&formats, index), data_type, &zone)
-                .map_err(|error| error.add_context(format_args!("parameter ${}", index + 1)))?;
-            parameters.push(Parameter { value, data_type: data_type.clone() });
-        }
+        let decoding =
+            self.decode_parameters(message.parameters, formats, parameter_types.clone()).await;
+        let (parameters, _reservation) = decoding.map_err(|error| {
+            self.session.record_parameter_error(statement.command.as_ref(), error)
+        })?;
         let result_formats =
             decode_formats(&message.result_column_format_codes, columns.as_ref().map(Vec::len))?;
         if let Some(name) = &message.portal_name {
@@ -69,9 +71,48 @@ impl Connection {
             result: None,
             sent_row_count: 0,
             savepoint_id,
+            _reservation,
         };
         self.portals.insert(name, portal);
         Ok(self.writer.queue_message(Backend::BindComplete(BindComplete::new()))?)
+    }
+
+    /// Also returns the reservation of the memory of large values.
+    async fn decode_parameters(
+        &mut self,
+        values: Vec<Option<Bytes>>,
+        formats: Vec<ValueFormat>,
+        data_types: Vec<DataType>,
+    ) -> Result<(Vec<Parameter>, Option<SharedReservation>)> {
+        let estimate_memory = |(index, bytes): (usize, &Option<Bytes>)| {
+            let format = match get_format(&formats, index) {
+                ValueFormat::Text => InputFormat::Text,
+                ValueFormat::Binary => InputFormat::Binary,
+            };
+            estimate_decoding_memory(
+                bytes.as_deref().unwrap_or_default(),
+                format,
+                &data_types[index],
+            )
+        };
+        let memory_bytes = values.iter().enumerate().map(estimate_memory).sum();
+        let zone = self.session.get_time_zone();
+        let decode = move |(index, (bytes, data_type))| {
+            check_cancellation()?;
+            let value = decode_parameter(bytes, get_format(&formats, index), &data_type, &zone)
+                .map_err(|error| error.add_context(format_args!("parameter ${}", index + 1)))?;
+            Ok(Parameter { value, data_type })
+        };
+        self.session.start_statement_timer()?;
+        let decode_all =
+            move || values.into_iter().zip(data_types).enumerate().map(decode).collect();
+        let parameters: Vec<Parameter> =
+            self.session.decode_input(memory_bytes, decode_all).await?;
+        let byte_count: usize =
+            parameters.iter().map(|parameter| parameter.value.estimate_bytes()).sum();
+        let reservation =
+            (byte_count > MAX_UNRESERVED_BYTES).then(|| self.session.reserve_memory(byte_count));
+        Ok((parameters, reservation.transpose()?))
     }
 
     pub fn handle_describe(&mut self, message: Describe) -> WireResult {
@@ -97,6 +138,7 @@ impl Connection {
     pub async fn handle_execute(&mut self, message: Execute) -> WireResult {
         let name = message.name.unwrap_or_default();
         if self.portals.get(&name).is_some_and(|portal| portal.result.is_some()) {
+            self.session.check_login()?;
             self.session.check_transaction_status()?;
         }
         let mut portal = self.portals.remove(&name).ok_or_else(|| create_portal_error(&name))?;

@@ -9,6 +9,7 @@ mod connection;
 mod copy;
 mod extended;
 mod listener;
+mod message_layout;
 mod portal;
 mod startup;
 mod wire;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cutwise_engine::{Outcome, PreparedStatement, StatementResult, TransactionStatus};
+use cutwise_engine::{
+    Outcome, PreparedStatement, SharedReservation, StatementResult, TransactionStatus,
+};
 use cutwise_formats::ValueFormat;
 use cutwise_sql::Parameter;
 use cutwise_types::Result;
@@ -19,6 +21,8 @@ pub struct Portal {
     pub sent_row_count: usize,
     /// The id of the session's latest savepoint at `Bind`.
     pub savepoint_id: u64,
+    /// The memory of `parameters`.
+    pub _reservation: Option<SharedReservation>,
 }
 
 impl Connection {

@@ -55,7 +55,7 @@ pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<O
         }
         Ok(None) => timeout_at(deadline, handshake.writer.close()).await?.map(|()| None),
         Err(Failure::Connection(error)) => Err(error),
-        Err(Failure::Statement(error)) => {
+        Err(Failure::Statement(error) | Failure::Session(error)) => {
             // The login limiter logs a wrong password.
             if error.state != SqlState::INVALID_PASSWORD {
                 tracing::warn!(%address, error = error.message, "rejected a client");
@@ -98,9 +98,7 @@ impl Handshake<'_> {
         check_encryption(address, is_encrypted)?;
         let mut parameters = self.negotiate_version(startup)?;
         let user = truncate_name(&parameters.remove("user").unwrap_or_default()).to_owned();
-        // A password that changes from here on invalidates the session.
-        let mut session = self.server.node.open_session(&user);
-        self.authenticate_user(address, &user, is_encrypted).await?;
+        let mut session = self.authenticate_user(address, &user, is_encrypted).await?;
         self.reader.context.authentication_in_progress = false;
 
         check_database(parameters.remove("database"), &user)?;
@@ -134,7 +132,7 @@ impl Handshake<'_> {
         address: IpAddr,
         user: &str,
         is_encrypted: bool,
-    ) -> WireResult {
+    ) -> WireResult<Session> {
         let (mut authenticator, mut mechanisms) =
             (ScramServerAuth::new(), vec![SCRAM_SHA_256_METHOD.into()]);
         if is_encrypted {
@@ -150,10 +148,10 @@ impl Handshake<'_> {
         check_mechanism(&response.auth_method, &client_first)?;
         let verifier = self.server.node.get_verifier(user);
         let secret = ScramSecret::Verifier {
-            salt: verifier.salt,
+            salt: verifier.salt.clone(),
             iterations: verifier.iteration_count as usize,
-            stored_key: verifier.stored_key,
-            server_key: verifier.server_key,
+            stored_key: verifier.stored_key.clone(),
+            server_key: verifier.server_key.clone(),
         };
         let (server_first, exchange) = authenticator
             .on_client_first_message_with_secret(&client_first, secret)
@@ -169,7 +167,8 @@ impl Handshake<'_> {
         self.writer.queue_message(Backend::Authentication(Authentication::SASLFinal(
             server_final?.into(),
         )))?;
-        Ok(self.writer.queue_message(Backend::Authentication(Authentication::Ok))?)
+        self.writer.queue_message(Backend::Authentication(Authentication::Ok))?;
+        Ok(self.server.node.open_authenticated_session(user, verifier))
     }
 
     async fn send_challenge(

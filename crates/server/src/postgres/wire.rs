@@ -1,12 +1,15 @@
 //! Buffered, size-limited message I/O on a client socket.
 
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use cutwise_formats::ValueFormat;
-use cutwise_sql::OutputColumn;
-use cutwise_types::{Error, SqlState};
+use cutwise_runtime::run_compute_unless;
+use cutwise_sql::{Description, OutputColumn};
+use cutwise_types::{Batch, Error, SqlState};
 use pgwire::error::PgWireError;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{CommandComplete, ErrorResponse, NoticeResponse};
@@ -16,14 +19,21 @@ use pgwire::messages::{
 use pgwire::tokio::server::MaybeTls;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
+use super::message_layout::is_well_formed;
+
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const BUFFER_BYTES: usize = 64 << 10;
 const MIN_READ_BYTES: usize = 8 << 10;
+/// Encoding a smaller batch costs less than the switch to another thread.
+const MAX_INLINE_BYTES: usize = 32 << 10;
+const ENCODED_CHUNK_BYTES: usize = 256 << 10;
 
 /// Why a message could not be handled.
 pub enum Failure {
     /// The client is told, and the session continues.
     Statement(Error),
+    /// The client is told, and the session ends.
+    Session(Error),
     Connection(io::Error),
 }
 
@@ -84,7 +94,16 @@ impl MessageReader {
             if !self.context.authentication_in_progress {
                 self.check_next_message().await?;
             }
-            if let Some(message) = Frontend::decode(&mut self.buffer, &self.context)? {
+            let message = Frontend::decode(&mut self.buffer, &self.context).map_err(|error| {
+                match self.context.authentication_in_progress {
+                    true => error.into(),
+                    false => Failure::Session(Error::new(
+                        SqlState::PROTOCOL_VIOLATION,
+                        error.to_string(),
+                    )),
+                }
+            });
+            if let Some(message) = message? {
                 return Ok(message);
             }
             self.fill_buffer().await?;
@@ -94,6 +113,11 @@ impl MessageReader {
     /// Whether a `Sync` message has already arrived and is next.
     pub fn is_sync_next(&self) -> bool {
         self.buffer.first() == Some(&b'S')
+    }
+
+    /// Returns when the next message has begun to arrive.
+    pub async fn wait_for_message(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() { self.fill_buffer().await } else { Ok(()) }
     }
 
     /// Returns when the client has closed the connection. Keeps what it reads.
@@ -106,7 +130,7 @@ impl MessageReader {
         std::future::pending().await
     }
 
-    /// Discards a message that is too large, or whose SQL `pgwire` would decode lossily.
+    /// Discards a message that is too large, or that `pgwire` would decode lossily.
     async fn check_next_message(&mut self) -> WireResult {
         let Some((&[message_type, length @ ..], body)) = self.buffer.split_first_chunk::<5>()
         else {
@@ -117,14 +141,17 @@ impl MessageReader {
         let has_invalid_text = |body: &[u8]| {
             body.splitn(3, |&byte| byte == 0).take(2).any(|text| std::str::from_utf8(text).is_err())
         };
+        let body = length.checked_sub(4).and_then(|body_length| body.get(..body_length));
         let error = if length > MAX_MESSAGE_BYTES {
             let message = format!(
                 "a message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES} bytes"
             );
             Error::new(SqlState::LIMIT_EXCEEDED, message)
-        } else if matches!(message_type, b'Q' | b'P')
-            && body.get(..length.saturating_sub(4)).is_some_and(has_invalid_text)
-        {
+        } else if body.is_some_and(|body| !is_well_formed(message_type, body)) {
+            let message =
+                format!("invalid format of a message of type '{}'", message_type.escape_ascii());
+            Error::new(SqlState::PROTOCOL_VIOLATION, message)
+        } else if matches!(message_type, b'Q' | b'P') && body.is_some_and(has_invalid_text) {
             Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, "the statement is not UTF-8 text")
         } else {
             return Ok(());
@@ -163,10 +190,43 @@ impl MessageWriter {
 
     /// Queues a `DataRow` or `CopyData` message without allocating, and sends a full buffer.
     pub async fn write_data(&mut self, message_type: u8, body: &[u8]) -> io::Result<()> {
-        self.buffer.put_u8(message_type);
-        self.buffer.put_i32((4 + body.len()).try_into().map_err(io::Error::other)?);
-        self.buffer.put_slice(body);
+        append_message(&mut self.buffer, message_type, body)?;
         self.flush_if_full().await
+    }
+
+    /// Sends a message for each of the `rows` of `batch`, with the body that `encode_row` writes.
+    /// Large batches are encoded on another thread, because a single value can take seconds.
+    pub async fn write_rows(
+        &mut self,
+        message_type: u8,
+        batch: &Batch,
+        mut rows: Range<usize>,
+        encode_row: impl Fn(&Batch, usize, &mut Vec<u8>) + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        let is_short =
+            batch.row_count <= MAX_INLINE_BYTES && batch.estimate_bytes() <= MAX_INLINE_BYTES;
+        let encode_row = Arc::new(encode_row);
+        while !rows.is_empty() {
+            let (batch, encode_row) = (batch.clone(), encode_row.clone());
+            let encode_rows = move || -> io::Result<_> {
+                let (mut messages, mut body) = (BytesMut::new(), Vec::new());
+                while messages.len() < ENCODED_CHUNK_BYTES
+                    && let Some(row) = rows.next()
+                {
+                    body.clear();
+                    encode_row(&batch, row, &mut body);
+                    append_message(&mut messages, message_type, &body)?;
+                }
+                Ok((messages, rows))
+            };
+            let messages;
+            (messages, rows) = run_compute_unless(is_short, || Ok(encode_rows()))
+                .await
+                .map_err(io::Error::other)??;
+            self.buffer.unsplit(messages);
+            self.flush_if_full().await?;
+        }
+        Ok(())
     }
 
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
@@ -183,6 +243,9 @@ impl MessageWriter {
             limit_send_time(self.send_timeout, self.socket.write_all(chunk)).await?;
         }
         self.buffer.clear();
+        if self.buffer.capacity() > 2 * BUFFER_BYTES {
+            self.buffer = BytesMut::new();
+        }
         limit_send_time(self.send_timeout, self.socket.flush()).await
     }
 
@@ -207,7 +270,11 @@ impl MessageWriter {
 
     /// `severity` is `ERROR`, or `FATAL` if the connection will be closed.
     pub async fn send_error(&mut self, severity: &str, error: &Error) -> io::Result<()> {
-        let fields = list_report_fields(severity, error.state.as_str(), &error.message);
+        let mut fields = list_report_fields(severity, error.state.as_str(), &error.message);
+        if error.message == Description::CHANGED_RESULT_MESSAGE {
+            // asyncpg and JDBC prepare the statement again only after an error of this routine.
+            fields.push((b'R', "RevalidateCachedQuery".into()));
+        }
         self.queue_message(Backend::ErrorResponse(ErrorResponse::new(fields)))?;
         self.flush().await
     }
@@ -234,6 +301,13 @@ impl MessageWriter {
         let fields = columns.iter().enumerate().map(describe_column).collect();
         self.queue_message(Backend::RowDescription(RowDescription::new(fields)))
     }
+}
+
+fn append_message(buffer: &mut BytesMut, message_type: u8, body: &[u8]) -> io::Result<()> {
+    buffer.put_u8(message_type);
+    buffer.put_i32((4 + body.len()).try_into().map_err(io::Error::other)?);
+    buffer.put_slice(body);
+    Ok(())
 }
 
 /// Ends the connection of a client that stops reading, which frees the memory of its results.

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use cutwise_types::truncate_text;
-use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, TokenWithSpan};
-
-use super::tokens::get_keyword;
 
 const MAX_CHARACTER_COUNT: usize = 4096;
 /// Ends a summary that was cut before a password.
@@ -28,14 +25,11 @@ impl<'a> Summarizer<'a> {
         &mut self,
         tokens: impl DoubleEndedIterator<Item = &'t TokenWithSpan> + Clone,
     ) -> Arc<str> {
-        let password = tokens.clone().find(|token| get_keyword(token) == Keyword::PASSWORD);
-        let (Some(first), Some(last)) =
-            (tokens.clone().next(), password.or(tokens.clone().next_back()))
-        else {
+        let (Some(first), Some(last)) = (tokens.clone().next(), tokens.clone().next_back()) else {
             return "".into();
         };
         self.advance_to(first.span.start);
-        format_summary(self.advance_to(last.span.end), password.is_some())
+        summarize_invalid_text(self.advance_to(last.span.end))
     }
 
     /// Returns the text between the current location and `target`.
@@ -56,11 +50,14 @@ impl<'a> Summarizer<'a> {
     }
 }
 
-/// Summarizes a request that could not be parsed.
+/// Summarizes `text`, which need not be valid SQL. The keyword `PASSWORD` also counts in a string,
+/// such as a template of `format`. Its value may then be in any literal, so none is kept.
 pub fn summarize_invalid_text(text: &str) -> Arc<str> {
     const KEYWORD: &str = "password";
-    match truncate_text(text, MAX_CHARACTER_COUNT).to_ascii_lowercase().find(KEYWORD) {
-        Some(offset) => format_summary(&text[..offset + KEYWORD.len()], true),
+    let prefix = truncate_text(text, MAX_CHARACTER_COUNT).to_ascii_lowercase();
+    let mut keyword_ends = prefix.match_indices(KEYWORD).map(|(offset, _)| offset + KEYWORD.len());
+    match keyword_ends.find(|&end| !prefix[end..].starts_with('_')) {
+        Some(end) => format_summary(&text[..prefix[..end].find(['\'', '$']).unwrap_or(end)], true),
         None => format_summary(text, false),
     }
 }
