@@ -8,7 +8,7 @@
 
 **Fix.** The text is searched, and cut at its first literal or after the keyword. Both logs get the same redacted error.
 
-**Cost.** Harmless statements with the word are cut too.
+**Cost.** Harmless statements with the word are cut too, unless it ends their only literal.
 
 **Test.** `requests::query_log_has_neither_quoted_passwords_nor_long_messages` in `crates/engine`, which failed before
 the fix.

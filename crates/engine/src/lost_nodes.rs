@@ -48,7 +48,7 @@ impl Session {
         changes.extend(homes.iter().flat_map(|&home| {
             [RecoveryChange::SetLost(true).apply_to(home), CatalogChange::BeginSeal { home }]
         }));
-        let catalog = node.catalog.propose(CatalogChange::Batch(changes)).await?;
+        let catalog = self.propose_cluster_change(CatalogChange::Batch(changes)).await?;
 
         let surveys = homes.iter().map(|&home| wait_for_seal(node, &catalog, home, lost_nodes));
         let (mut changes, mut fragments) = (Vec::new(), Vec::new());
@@ -60,7 +60,7 @@ impl Session {
             fragments.extend(survivors.risk.map(|risk| EndangeredFragment { home, risk }));
         }
         changes.extend(self.accept_risks(&catalog, fragments, is_forced)?);
-        let version = node.catalog.propose(CatalogChange::Batch(changes)).await?.version;
+        let version = self.propose_cluster_change(CatalogChange::Batch(changes)).await?.version;
         run_catalog_barrier(node, version).await;
         self.notices.extend(wait_for_neighbours(node, &catalog, &homes).await);
         Ok(StatementResult::from_tag("ALTER CLUSTER"))

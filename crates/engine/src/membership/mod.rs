@@ -45,7 +45,7 @@ impl Session {
         {
             return Err(Error::unsupported("ALTER CLUSTER in a transaction"));
         }
-        let node = &self.node;
+        let node = &self.node.clone();
         let previous = node.catalog.refresh().await?;
         let current = previous.topology.clone();
         let parse = move || current.apply_file(&Topology::parse_json(&json)?.to_file());
@@ -75,7 +75,7 @@ impl Session {
             true => prepare_forced_removal(node, &previous, &removed_nodes).await?,
             false => prepare_removal(node, &previous, &removed_nodes).await?,
         }
-        let next = node.catalog.propose(change).await?;
+        let next = self.propose_cluster_change(change).await?;
         // Afterwards no reachable node leaves a new node out of its queries.
         run_catalog_barrier(node, next.version).await;
         let joining_nodes = next.topology.list_nodes();

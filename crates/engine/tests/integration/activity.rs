@@ -13,11 +13,11 @@ use crate::harness::{
 #[tokio::test(start_paused = true)]
 async fn every_node_lists_each_statement_with_its_own_text_and_error() {
     check_on_new_cluster(
-        "2: SELECT count(*) FROM counters; SELECT 'é password_hint' FROM regions /* end */ => []
+        "2: SELECT count(*) FROM counters; SELECT 'é password' FROM regions /* end */ => []
          1: SELECT * FROM counters FOR UPDATE => 0A000
          3: SELEC 1 => 42601
          3: CREATE ROLE viewer PASSWORD 'secret => 42601
-         0: SELECT node, query FROM cutwise.cluster_queries WHERE sqlstate IS NULL ORDER BY id => [s002|SELECT count(*) FROM counters, s002|SELECT 'é password_hint' FROM regions]
+         0: SELECT node, query FROM cutwise.cluster_queries WHERE sqlstate IS NULL ORDER BY id => [s002|SELECT count(*) FROM counters, s002|SELECT 'é password' FROM regions]
          0: SELECT node, sqlstate, query FROM cutwise.cluster_queries WHERE error !~ 'secret' ORDER BY node, id => [s001|0A000|SELECT * FROM counters FOR UPDATE, s003|42601|SELEC 1, s003|42601|CREATE ROLE viewer PASSWORD <redacted>]
          2: BEGIN => BEGIN
          0: SELECT node, state, pid = pg_backend_pid() FROM pg_stat_activity ORDER BY 1 => [s000|active|t, s001|idle|f, s002|idle in transaction|f, s003|idle|f]",

@@ -1,11 +1,15 @@
 //! What holds across the statements of one request, and across the executions of one statement.
 
+use std::time::Duration;
+
 use cutwise_engine::Outcome;
 use cutwise_types::{NodeId, SqlState};
 use futures::TryStreamExt;
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::harness::{check_on_new_cluster, check_script, run_statement, start_cluster};
+use crate::membership::start_ring;
 
 #[tokio::test(start_paused = true)]
 async fn request_does_not_commit_before_its_export_has_succeeded() {
@@ -108,6 +112,8 @@ async fn query_log_has_neither_quoted_passwords_nor_long_messages() {
         "SELECT format('CREATE ROLE %I PASSWORD %L', 'analyst', 'secret')::int",
         "WITH input AS (SELECT 'secret' AS word) SELECT format('PASSWORD %L', word)::int FROM input",
         "SELECT $$ALTER ROLE analyst password 'secret'$$::int",
+        "SELECT concat_ws(' ', 'ALTER ROLE analyst PASSWORD', 'secret')::int",
+        "ALTER ROLE missing PASSWORD'secret password'",
         "SELECT repeat('x', 1000000)::int",
         "SELECT repeat('x', 1000000 + count(*)::int)::int FROM counters",
     ] {
@@ -117,7 +123,7 @@ async fn query_log_has_neither_quoted_passwords_nor_long_messages() {
     let texts =
         queries.into_iter().map(|query| format!("{} {:?}", query.origin.sql, query.outcome));
     let defects = Vec::from_iter(texts.map(|text| (text.contains("secret"), text.len() > 100_000)));
-    assert_eq!(defects, [(false, false); 5]);
+    assert_eq!(defects, [(false, false); 7]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,4 +151,34 @@ async fn transaction_commands_have_the_results_of_postgresql() {
          0: SHOW transaction_isolation => [read committed]",
     )
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_change_that_is_cancelled_after_its_commit_has_an_unknown_outcome() {
+    for is_declaration in [false, true] {
+        let cluster = start_ring().await;
+        let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.clone();
+        let text = if is_declaration {
+            cluster.crash_node(NodeId(3));
+            "ALTER CLUSTER DECLARE LOST 's003'".into()
+        } else {
+            let mut file = catalog.get_snapshot().topology.to_file();
+            file.links[0].bandwidth_bps = 1_000_000.into();
+            format!("ALTER CLUSTER SET TOPOLOGY '{}'", file.to_json())
+        };
+        sleep(Duration::from_secs(10)).await;
+        let (mut session, previous) = (cluster.open_session(NodeId(0)), catalog.get_snapshot());
+        let cancel_handle = session.get_cancel_handle();
+        let mut snapshots = catalog.watch_snapshot();
+        let cancel = async {
+            let commit = snapshots.wait_for(|next| {
+                next.topology_version > previous.topology_version
+                    || !next.recovery.lost_nodes.is_empty()
+            });
+            drop(commit.await);
+            cancel_handle.cancel_statement();
+        };
+        let (result, ()) = tokio::join!(run_statement(&mut session, &text), cancel);
+        assert!(result.starts_with("40003") && result.contains("user request"), "{result}");
+    }
 }

@@ -29,7 +29,14 @@ impl<'a> Summarizer<'a> {
             return "".into();
         };
         self.advance_to(first.span.start);
-        summarize_invalid_text(self.advance_to(last.span.end))
+        let text = self.advance_to(last.span.end);
+        // A keyword that ends the statement's only literal has no value.
+        let is_last_word = |end: usize| {
+            text[end..].starts_with('\'')
+                && text.matches(['\'', '$']).count() == 2
+                && text[..end].contains('\'')
+        };
+        redact_text(text, find_keyword_ends(text).find(|&end| !is_last_word(end)))
     }
 
     /// Returns the text between the current location and `target`.
@@ -50,14 +57,23 @@ impl<'a> Summarizer<'a> {
     }
 }
 
-/// Summarizes `text`, which need not be valid SQL. The keyword `PASSWORD` also counts in a string,
-/// such as a template of `format`. Its value may then be in any literal, so none is kept.
+/// Summarizes a request that could not be parsed.
 pub fn summarize_invalid_text(text: &str) -> Arc<str> {
-    const KEYWORD: &str = "password";
-    let prefix = truncate_text(text, MAX_CHARACTER_COUNT).to_ascii_lowercase();
-    let mut keyword_ends = prefix.match_indices(KEYWORD).map(|(offset, _)| offset + KEYWORD.len());
-    match keyword_ends.find(|&end| !prefix[end..].starts_with('_')) {
-        Some(end) => format_summary(&text[..prefix[..end].find(['\'', '$']).unwrap_or(end)], true),
+    redact_text(text, find_keyword_ends(truncate_text(text, MAX_CHARACTER_COUNT)).next())
+}
+
+/// The keyword `PASSWORD` also counts in a string, such as a template of `format`.
+fn find_keyword_ends(text: &str) -> impl Iterator<Item = usize> {
+    const KEYWORD: &[u8] = b"password";
+    let windows = text.as_bytes().windows(KEYWORD.len()).zip(KEYWORD.len()..);
+    let ends = windows.filter(|(word, _)| word.eq_ignore_ascii_case(KEYWORD)).map(|(_, end)| end);
+    ends.filter(|&end| !text[end..].starts_with('_'))
+}
+
+/// The password may be in any literal, also one before the keyword, so none is kept.
+fn redact_text(text: &str, keyword_end: Option<usize>) -> Arc<str> {
+    match keyword_end {
+        Some(end) => format_summary(&text[..text[..end].find(['\'', '$']).unwrap_or(end)], true),
         None => format_summary(text, false),
     }
 }
