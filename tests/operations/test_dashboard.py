@@ -6,6 +6,7 @@ CUTWISE_NODE_COUNT sets the size of the mesh, and CUTWISE_SCREENSHOT names a fil
 import os
 import re
 import shutil
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlparse
@@ -48,8 +49,45 @@ def test_dashboard_shows_the_mesh_and_a_query(start_cluster, browser):
     assert errors == []
     assert [url for url in urls if not url.startswith(base_url)] == []
 
+    check_truncated_suggestions(page)
+    check_query_of_a_dead_node(cluster, page)
+    check_paused_node(cluster, page)
+
+    find_queries(page, "12 rows").click()
+    expect(page.locator("#map .tree").first).to_be_visible()
     cluster.stop_node(0)
     expect(page.locator("#connection-error")).to_contain_text("out of date")
+    find_queries(page, "22P02").click()
+    expect(page.locator("#detail-error")).to_contain_text(MARKUP)
+    expect(page.locator("#map .tree")).to_have_count(0)
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.locator("#detail-error").scroll_into_view_if_needed()
+    expect(page.locator("#connection-error")).to_be_in_viewport(ratio=1)
+
+
+def check_truncated_suggestions(page):
+    page.fill("#node-search", "s")
+    expect(page.locator("#suggestions")).to_contain_text(f"and {NODE_COUNT - 12} more")
+    page.fill("#node-search", "")
+
+
+def check_query_of_a_dead_node(cluster, page):
+    cluster.run_sql(
+        -2, "SELECT 'last' FROM feeders WHERE cutwise_node = current_node()"
+    )
+    expect(find_queries(page, "'last'")).to_have_count(1)
+    cluster.stop_node(-2)
+    find_queries(page, "'last'").click()
+    expect(page.locator("#detail-note")).to_contain_text("did not answer")
+
+
+def check_paused_node(cluster, page):
+    os.kill(cluster.nodes[0]["pid"], signal.SIGSTOP)
+    try:
+        expect(page.locator("#connection-error")).to_contain_text("slow to answer")
+    finally:
+        os.kill(cluster.nodes[0]["pid"], signal.SIGCONT)
+    expect(page.locator("#connection-error")).to_be_hidden()
 
 
 def check_query_details(cluster, page):

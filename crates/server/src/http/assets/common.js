@@ -15,7 +15,9 @@ export function createElement(tag, properties, ...children) {
 export async function fetchJson(path) {
   // `fetch` rejects a URL with a password, which a relative one would inherit from the page.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch((error) => {
+    throw new Error(error.name === "TimeoutError" ? `the node has not answered for ${REQUEST_TIMEOUT_MS / 1000} s` : "the node is unreachable");
+  });
   if (!response.ok) {
     throw new Error(`${path} returned status ${response.status}`);
   }

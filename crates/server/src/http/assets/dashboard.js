@@ -6,6 +6,8 @@ import { NodePanel } from "./node_panel.js";
 import { QueryList } from "./query_list.js";
 
 const POLL_INTERVAL_MS = 2000;
+/** A slower poll continues, but the page shows a warning. */
+const WARNING_DELAY_MS = 5000;
 
 const map = new MeshMap(getElement("map"));
 const nodePanel = new NodePanel(map);
@@ -33,7 +35,9 @@ getElement("reset-view").addEventListener("click", () => map.resetView());
 
 while (true) {
   if (!document.hidden) {
+    const warning = setTimeout(() => showConnectionError(new Error("the node is slow to answer")), WARNING_DELAY_MS);
     await refreshPage().catch(showConnectionError);
+    clearTimeout(warning);
   }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

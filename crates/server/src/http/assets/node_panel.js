@@ -34,12 +34,18 @@ export class NodePanel {
       };
       return createElement("button", { onclick }, node.name);
     });
+    if (!match && matches.length > suggestions.length) {
+      suggestions.push(`and ${formatNumber(matches.length - suggestions.length)} more`);
+    }
     getElement("suggestions").replaceChildren(...(text && !matches.length ? [`No node matches "${text}".`] : suggestions));
     this.#map.zoomToNode(match?.name);
     this.#selectNode(match?.index);
   }
 
   #selectNode(index) {
+    if (index !== this.#selectedIndex) {
+      getElement("node-links").replaceChildren();
+    }
     this.#selectedIndex = index;
     this.#map.markNodes(index === undefined ? [] : [index]);
     this.#refreshPanel().catch(showConnectionError);

@@ -5,7 +5,7 @@ import { createElement, formatCount, formatNumber, getElement } from "./common.j
 const MAX_LISTED_LINKS = 6;
 /** By SQLSTATE, as in docs/errors.md. */
 const REMEDIES = {
-  "0A000": "Rewrite the statement; docs/sql.md lists the supported SQL.",
+  "0A000": "Rewrite the statement or send it to another node, as the error says; docs/sql.md lists the supported SQL.",
   "40001": "Repeat the transaction.",
   "40003": "Check whether the write took effect, or repeat it with ON CONFLICT DO NOTHING.",
   "42501": "Ask an administrator to grant the privilege.",
@@ -20,8 +20,8 @@ export function describeOutcome(query) {
   return query.is_running ? "running" : (query.sqlstate ?? formatCount(query.row_count, "row"));
 }
 
-/** Hides the details if `query` is undefined. */
-export function showDetail(map, query) {
+/** Hides the details if `query` is undefined. Shows `note` if it has no plan. */
+export function showDetail(map, query, note) {
   map.drawTrees([]);
   map.drawCut([]);
   map.markNodes([]);
@@ -31,6 +31,7 @@ export function showDetail(map, query) {
     const attempts = query.attempt_count > 1 ? `, ${query.attempt_count} attempts` : "";
     getElement("detail-title").textContent = `Query ${query.id} on ${map.getNodeName(query.node)}: ${describeOutcome(query)}, ${formatNumber(query.duration_ms)} ms${attempts}`;
     getElement("detail-sql").textContent = query.sql;
+    getElement("detail-note").textContent = query.plan ? "" : note;
     getElement("detail-error").textContent = query.error ?? "";
     getElement("detail-remedy").textContent = query.is_running ? `To stop it: SELECT pg_cancel_backend(${query.pid})` : (REMEDIES[query.sqlstate] ?? "");
   }

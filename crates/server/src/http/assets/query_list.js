@@ -7,6 +7,16 @@ const MAX_QUERY_COUNT = 300;
 /** Covers the time that a request takes to reach the farthest node. */
 const AGE_MARGIN_SECONDS = 1;
 
+function describeMissingPlan(report, query) {
+  if (!report?.node_count) {
+    return "No plan: the query's node did not answer.";
+  }
+  if (!query) {
+    return "No plan: the query's node no longer has it.";
+  }
+  return query.is_running || query.error ? "" : "No plan: your role may not see it, or the node kept none.";
+}
+
 export class QueryList {
   #map;
   /** Each value has a `query` and its `button`. The key is the node and the id. */
@@ -57,7 +67,7 @@ export class QueryList {
     }
     if (!this.#rows.has(key)) {
       const row = { button: createElement("button", { ariaPressed: "false" }, ...["span", "span", "b", "code"].map((tag) => createElement(tag))) };
-      row.button.addEventListener("click", () => this.#selectRow(row === this.#selectedRow ? null : row).catch(showConnectionError));
+      row.button.addEventListener("click", () => this.#selectRow(row === this.#selectedRow ? null : row));
       this.#rows.set(key, row);
     }
     const [origin, outcome, duration, text] = Object.assign(this.#rows.get(key), { query }).button.children;
@@ -94,12 +104,19 @@ export class QueryList {
   }
 
   async #selectRow(row) {
+    const isNew = row !== this.#selectedRow;
     this.#selectedRow = row;
     this.#rows.forEach((other) => (other.button.ariaPressed = String(other === row)));
-    const report = row && (await fetchJson(`api/nodes/${row.query.node}/queries/${row.query.id}`));
+    if (isNew) {
+      showDetail(this.#map, row?.query, "Loading the plan.");
+    }
+    if (!row) {
+      return;
+    }
+    const report = await fetchJson(`api/nodes/${row.query.node}/queries/${row.query.id}`).catch(showConnectionError);
     if (this.#selectedRow === row) {
-      // The node may be unreachable, or may no longer have the query.
-      showDetail(this.#map, report?.queries.find((query) => query.start_ms === row.query.start_ms) ?? row?.query);
+      const query = report?.queries.find((query) => query.start_ms === row.query.start_ms);
+      showDetail(this.#map, query ?? row.query, describeMissingPlan(report, query));
     }
   }
 }
