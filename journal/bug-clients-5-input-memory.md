@@ -6,9 +6,11 @@
 
 **Cause.** Prepared statements, parameters and `COPY` messages reserved nothing.
 
-**Fix.** They reserve an estimate, and `COPY` messages are decoded in chunks of 1 MiB. The estimate does not see
-separators or exponents that a text `COPY` writes as octal or hexadecimal escapes.
+**Fix.** They reserve an estimate, and so does each message of over 64 KiB as soon as its length arrives. `COPY` messages are
+decoded in chunks of 1 MiB, and each field is charged after it is unescaped.
 
-**Cost.** Each `COPY` chunk is scanned for the estimate. Not timed.
+**Failed attempt.** An estimate from the raw chunk did not see separators or exponents that were written as escapes.
 
-**Test.** `test_client_input_counts_against_the_memory_limit` in `tests/operations/test_sessions.py`.
+**Cost.** Each `COPY` field is scanned for the estimate. Not timed. A message that exceeds the free memory gets `53200`.
+
+**Test.** The three `test_*_against_the_memory_limit` tests in `tests/operations/test_sessions.py`.

@@ -129,3 +129,25 @@ def test_log_has_refusals_of_parse_and_copy(cluster, tmp_path):
         connection, request + encode_message(b"f", b"\0")
     )
     wait_until(lambda: log_path.read_text().count("statement refused") == 2)
+
+
+def test_message_counts_against_the_memory_limit(cluster):
+    cluster.stop_node(0)
+    cluster.start_node(0, "--memory-limit-mib", "64")
+    connection = open_connection(cluster)
+    request = encode_message(b"C", b"P" + b"x" * (60 << 20) + b"\0")
+    assert b"53200" in exchange_messages(connection, request + encode_message(b"S"))
+    assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_escaped_separators_of_copy_count_against_the_memory_limit(cluster):
+    cluster.stop_node(0)
+    cluster.start_node(0, "--memory-limit-mib", "128")
+    connection = open_connection(cluster)
+    connection.execute("CREATE TEMP TABLE lists (ids int[])")
+    statement = "COPY lists FROM STDIN"
+    with (
+        pytest.raises(errors.OutOfMemory, match="COPY line 1"),
+        connection.cursor().copy(statement) as copy,
+    ):
+        copy.write("{1" + r"\0541" * 2_000_000 + "}\n")

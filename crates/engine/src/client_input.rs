@@ -1,10 +1,12 @@
 //! Decodes a client's parameters and `COPY` data within the memory limit and off the links' thread.
 
-use cutwise_runtime::run_compute_unless;
+use std::sync::Arc;
+
+use cutwise_runtime::{MemoryBudget, Reservation, run_compute_unless};
 use cutwise_types::{DataType, Result, Value};
 
 use crate::Session;
-use crate::activity::SharedReservation;
+use crate::activity::{SessionEntry, SharedReservation};
 use crate::session::run_until_interrupted;
 
 /// Decoding that needs less memory costs less than the switch to another thread.
@@ -19,25 +21,34 @@ pub enum InputFormat {
     Binary,
 }
 
+/// Charges memory to the node's limit and to one session.
+pub struct SessionMemory {
+    budget: MemoryBudget,
+    entry: Arc<SessionEntry>,
+}
+
+impl SessionMemory {
+    /// Charges `byte_count` until the result is dropped.
+    pub fn reserve(&self, byte_count: usize) -> Result<SharedReservation> {
+        Ok(self.entry.track_reservation(self.budget.reserve(byte_count)?))
+    }
+}
+
 impl Session {
-    /// Charges `byte_count` to the memory limit, and to this session, until the result is dropped.
-    pub fn reserve_memory(&self, byte_count: usize) -> Result<SharedReservation> {
-        Ok(self.entry.track_reservation(self.node.resources.memory.reserve(byte_count)?))
+    pub fn get_memory(&self) -> SessionMemory {
+        SessionMemory { budget: self.node.resources.memory.clone(), entry: self.entry.clone() }
     }
 
-    /// Runs `decode`, which needs `memory_bytes`, until the statement is interrupted.
+    /// Runs `decode` until the statement is interrupted. It gets a reservation of `memory_bytes`.
     pub async fn decode_input<T: Send + 'static>(
         &mut self,
         memory_bytes: usize,
-        decode: impl FnOnce() -> Result<T> + Send + 'static,
+        decode: impl FnOnce(&mut Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let is_short = memory_bytes <= MAX_INLINE_MEMORY_BYTES;
-        let reservation =
+        let mut reservation =
             self.node.resources.memory.reserve(if is_short { 0 } else { memory_bytes })?;
-        let decoding = run_compute_unless(is_short, move || {
-            let _reservation = reservation;
-            decode()
-        });
+        let decoding = run_compute_unless(is_short, move || decode(&mut reservation));
         run_until_interrupted(self.wait_for_interruption(), decoding).await
     }
 }

@@ -46,7 +46,7 @@ mod upsert;
 mod write_set;
 
 pub use activity::{ActivityFilter, ActivityReport, QueryReport, SharedReservation};
-pub use client_input::{InputFormat, estimate_decoding_memory};
+pub use client_input::{InputFormat, SessionMemory, estimate_decoding_memory};
 pub use command::Command;
 pub use cutwise_execution::AdmissionLimits;
 pub use export::CopyOut;

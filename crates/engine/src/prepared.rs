@@ -54,7 +54,7 @@ impl Session {
         }
         let byte_count = name.len() + command.as_ref().map_or(0, Command::get_unreserved_bytes);
         let _reservation =
-            (!name.is_empty()).then(|| self.reserve_memory(byte_count)).transpose()?;
+            (!name.is_empty()).then(|| self.get_memory().reserve(byte_count)).transpose()?;
         let (description, zone) = (Arc::new(description), self.get_time_zone());
         let command = command.map(|command| command.into_prepared(description.clone(), &zone));
         Arc::make_mut(&mut self.prepared_statements.0)

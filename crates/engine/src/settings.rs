@@ -238,8 +238,12 @@ impl Settings {
     }
 
     /// `SET` cannot assign this level, which only the start of a read-only transaction may choose.
-    pub fn set_repeatable_read(&mut self) {
-        Arc::make_mut(&mut self.overrides).insert(ISOLATION_LEVEL, "repeatable read".into());
+    pub fn set_repeatable_read(&mut self, is_repeatable_read: bool) {
+        let overrides = Arc::make_mut(&mut self.overrides);
+        match is_repeatable_read {
+            true => overrides.insert(ISOLATION_LEVEL, "repeatable read".into()),
+            false => overrides.remove(ISOLATION_LEVEL),
+        };
     }
 
     /// Returns the names and values of the settings that were set.

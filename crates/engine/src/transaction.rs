@@ -241,10 +241,11 @@ impl Session {
         modes: TransactionModes,
         is_session: bool,
     ) -> Result<StatementResult> {
+        let is_at_start = !self.transaction.has_snapshot && self.transaction.savepoints.is_empty();
         match modes.isolation_level {
             Some(IsolationLevel::RepeatableRead)
                 if !is_session
-                    && !self.transaction.has_snapshot
+                    && is_at_start
                     && modes.is_read_only.unwrap_or(self.is_read_only()) =>
             {
                 self.transaction.remaining_read_count = Some(1);
@@ -257,6 +258,16 @@ impl Session {
             }
             Some(IsolationLevel::Serializable) => {
                 return Err(Error::unsupported("isolation level SERIALIZABLE"));
+            }
+            Some(IsolationLevel::ReadCommitted)
+                if !is_session && self.transaction.remaining_read_count.is_some() =>
+            {
+                if !is_at_start {
+                    let message = "the isolation level must be set before any query or savepoint";
+                    return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+                }
+                self.transaction.remaining_read_count = None;
+                self.store_access_mode(true)?;
             }
             Some(IsolationLevel::ReadCommitted) | None => {}
         }
@@ -336,9 +347,7 @@ impl Session {
     fn store_access_mode(&mut self, is_read_only: bool) -> Result<()> {
         let current = &mut self.transaction.settings.current;
         let current = current.get_or_insert_with(|| self.committed_settings.clone());
-        if self.transaction.remaining_read_count.is_some() {
-            current.set_repeatable_read();
-        }
+        current.set_repeatable_read(self.transaction.remaining_read_count.is_some());
         current.set_value(READ_ONLY, format_boolean(is_read_only))
     }
 

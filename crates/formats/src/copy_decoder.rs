@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use cutwise_types::{Batch, Column, ColumnSchema, Error, Result, SqlState, TimeZone, Value};
+use cutwise_types::{
+    Batch, Column, ColumnSchema, DataType, Error, Result, SqlState, TimeZone, Value,
+};
 
 use crate::binary_value::{decode_binary_value, read_with_length};
 use crate::record::{CsvDialect, Record, create_record_limit_error, decode_text_value};
@@ -58,13 +60,24 @@ impl CopyDecoder {
 
     /// Returns the rows that `chunk` completes. `is_end` marks the last chunk.
     pub fn decode_chunk(&mut self, chunk: &[u8], is_end: bool) -> Result<Batch> {
+        self.decode_checked_chunk(chunk, is_end, &mut |_, _| Ok(()))
+    }
+
+    /// As [`Self::decode_chunk`], but calls `check_field` before it decodes each unescaped field.
+    pub fn decode_checked_chunk(
+        &mut self,
+        chunk: &[u8],
+        is_end: bool,
+        check_field: &mut impl FnMut(&[u8], &DataType) -> Result<()>,
+    ) -> Result<Batch> {
         let mut input = std::mem::take(&mut self.incomplete_row);
         input.extend_from_slice(chunk);
         let mut position = 0;
         while !self.has_ended {
-            let length = self.decode_row(&input[position..], is_end).map_err(|error| {
-                error.add_context(format_args!("COPY line {}", self.line_number))
-            })?;
+            let length =
+                self.decode_row(&input[position..], is_end, check_field).map_err(|error| {
+                    error.add_context(format_args!("COPY line {}", self.line_number))
+                })?;
             let Some(length) = length else {
                 input.drain(..position);
                 self.incomplete_row = std::mem::take(&mut input);
@@ -82,9 +95,14 @@ impl CopyDecoder {
         Ok(take_batch(&mut self.column_values))
     }
 
-    fn decode_row(&mut self, input: &[u8], is_end: bool) -> Result<Option<usize>> {
+    fn decode_row(
+        &mut self,
+        input: &[u8],
+        is_end: bool,
+        check_field: &mut impl FnMut(&[u8], &DataType) -> Result<()>,
+    ) -> Result<Option<usize>> {
         let (length, null_text, line_count) = match &self.encoding {
-            CopyEncoding::Binary => return self.decode_binary_row(input, is_end),
+            CopyEncoding::Binary => return self.decode_binary_row(input, is_end, check_field),
             CopyEncoding::Text { delimiter, null_text } => {
                 (self.record.split_text(input, *delimiter, null_text.as_bytes(), is_end)?, None, 1)
             }
@@ -108,6 +126,7 @@ impl CopyDecoder {
             check_field_count(self.record.get_field_count(), self.columns.len())?;
             for (index, field) in self.record.iter_fields().enumerate() {
                 let column = &self.columns[index];
+                check_field(field.bytes, &column.data_type)?;
                 let value = if !field.is_literal && null_text.is_none_or(|text| text == field.bytes)
                 {
                     Ok(Value::Null)
@@ -121,11 +140,16 @@ impl CopyDecoder {
         Ok(Some(length))
     }
 
-    fn decode_binary_row(&mut self, input: &[u8], is_end: bool) -> Result<Option<usize>> {
+    fn decode_binary_row(
+        &mut self,
+        input: &[u8],
+        is_end: bool,
+        check_field: &mut impl FnMut(&[u8], &DataType) -> Result<()>,
+    ) -> Result<Option<usize>> {
         let length = if self.expects_header {
             self.decode_binary_header(input)?
         } else {
-            self.decode_tuple(input)?
+            self.decode_tuple(input, check_field)?
         };
         match length {
             _ if length.unwrap_or(input.len()) > MAX_BINARY_ROW_BYTES => {
@@ -151,7 +175,11 @@ impl CopyDecoder {
         Ok((!self.expects_header).then_some(length))
     }
 
-    fn decode_tuple(&mut self, input: &[u8]) -> Result<Option<usize>> {
+    fn decode_tuple(
+        &mut self,
+        input: &[u8],
+        check_field: &mut impl FnMut(&[u8], &DataType) -> Result<()>,
+    ) -> Result<Option<usize>> {
         let mut remainder = input;
         let Ok(field_count) = remainder.try_get_u16() else { return Ok(None) };
         self.has_ended = field_count == u16::MAX;
@@ -162,6 +190,7 @@ impl CopyDecoder {
             let Some(fields) = fields else { return Ok(None) };
             for (index, bytes) in fields.into_iter().enumerate() {
                 let column = &self.columns[index];
+                check_field(bytes.unwrap_or_default(), &column.data_type)?;
                 let value = bytes
                     .map_or(Ok(Value::Null), |bytes| decode_binary_value(bytes, &column.data_type));
                 self.column_values[index].push(check_value(value, column)?);

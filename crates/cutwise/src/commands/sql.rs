@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Result, ensure};
-use cutwise_sql::ParsedStatement;
+use cutwise_sql::{ParsedStatement, Statement};
 use futures::TryStreamExt;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -41,12 +41,31 @@ pub fn run(arguments: Arguments) -> Result<()> {
         !statements.iter().any(ParsedStatement::is_copy),
         "cutwise sql does not support COPY, so no statement was run; use a SELECT with --format csv, cutwise load, or psql"
     );
+    ensure!(
+        !has_uncommitted_write(&statements),
+        "the last BEGIN has no COMMIT or ROLLBACK, so its changes would be discarded; no statement was run"
+    );
     let may_write = !statements.iter().all(ParsedStatement::is_query);
     run_async(async {
         let client = arguments.connection.connect().await?;
         let result = print_results(&client, &text, arguments.format).await;
         result.map_err(|error| if may_write { classify_commit_error(error) } else { error })
     })
+}
+
+/// Whether `statements` end inside a transaction block that may have changed something.
+fn has_uncommitted_write(statements: &[ParsedStatement]) -> bool {
+    use Statement::{Begin, Commit, Rollback, Set, SetTransaction, Show};
+    let (mut is_in_block, mut may_have_written) = (false, false);
+    for statement in statements {
+        match statement.get_command() {
+            Some(Begin(_)) => is_in_block = true,
+            Some(Commit | Rollback) => (is_in_block, may_have_written) = (false, false),
+            Some(Set { .. } | SetTransaction { .. } | Show(_)) => {}
+            _ => may_have_written |= !statement.is_query(),
+        }
+    }
+    is_in_block && may_have_written
 }
 
 pub async fn print_results(client: &Client, text: &str, format: OutputFormat) -> Result<()> {

@@ -83,6 +83,23 @@ fn sql_refuses_copy_before_it_sends_any_statement() {
 }
 
 #[test]
+fn sql_refuses_a_write_in_a_block_that_never_ends() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster();
+    let node = &cluster.nodes[0];
+    let delete = "DELETE FROM readings WHERE cutwise_node = 'a'";
+    for text in [
+        format!("BEGIN; {delete}"),
+        format!("{delete}; COMMIT; {delete}; BEGIN"),
+        format!("START TRANSACTION; {delete}; SAVEPOINT first; ROLLBACK TO first"),
+    ] {
+        assert_failure(node.run_sql(&text), "no statement was run");
+    }
+    node.run_sql(&format!("BEGIN; {delete}; ROLLBACK")).unwrap();
+    assert_eq!(node.run_sql("BEGIN READ ONLY; SELECT count(*) FROM readings").unwrap(), "2");
+}
+
+#[test]
 fn backup_ignores_the_default_scope_of_its_role() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster();

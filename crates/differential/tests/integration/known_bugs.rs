@@ -21,12 +21,6 @@ fn known_bug_negative_oid() {
 
 #[test]
 #[should_panic(expected = "42601")]
-fn known_bug_utf8_bytes_in_escape_string() {
-    assert_file_passes("utf8_bytes_in_escape_string");
-}
-
-#[test]
-#[should_panic(expected = "42601")]
 fn known_bug_join_nested_without_parentheses() {
     assert_file_passes("join_nested_without_parentheses");
 }

@@ -148,7 +148,13 @@ async fn transaction_commands_have_the_results_of_postgresql() {
          0: CREATE TEMP TABLE notes (id int) => CREATE TABLE
          0: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SHOW transaction_isolation => [repeatable read]
          0: INSERT INTO notes VALUES (1); UPDATE notes SET id = 2; COMMIT; TABLE notes => [2]
-         0: SHOW transaction_isolation => [read committed]",
+         0: SHOW transaction_isolation => [read committed]
+         0: BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION ISOLATION LEVEL READ COMMITTED => SET
+         0: TABLE regions; TABLE regions; SHOW transaction_isolation => [read committed]
+         0: COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; TABLE regions => []
+         0: SET TRANSACTION ISOLATION LEVEL READ COMMITTED => 25001
+         0: ROLLBACK; BEGIN; SAVEPOINT first => SAVEPOINT
+         0: SET TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY => 0A000",
     )
     .await;
 }
@@ -181,4 +187,17 @@ async fn cluster_change_that_is_cancelled_after_its_commit_has_an_unknown_outcom
         let (result, ()) = tokio::join!(run_statement(&mut session, &text), cancel);
         assert!(result.starts_with("40003") && result.contains("user request"), "{result}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_escapes_and_zones_have_accurate_errors() {
+    check_on_new_cluster(
+        r"0: SELECT U&'\0000' => 42601 invalid Unicode escape
+          0: SELECT E'\303' => 22021 not UTF-8
+          0: SELECT E'\000' => 22021 NUL
+          0: SELECT E'\ud83d' => 42601
+          0: SELECT E'\303\251', E'\303\251 => 42601 Column: 21
+          0: SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE => 0A000 number of hours",
+    )
+    .await;
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cutwise_engine::{CopyOut, InputFormat, estimate_decoding_memory};
 use cutwise_formats::{CopyDecoder, CopyEncoder, CopyEncoding, CsvDialect};
-use cutwise_runtime::run_compute;
+use cutwise_runtime::{Reservation, check_cancellation};
 use cutwise_sql::{CopyFormat, CopyIn, CopyOptions};
-use cutwise_types::{Batch, DataType, Error, SqlState};
+use cutwise_types::{Batch, Error, Result, SqlState, Value};
 use futures::TryStreamExt;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA,
@@ -20,6 +20,7 @@ use super::wire::{WireResult, create_protocol_error};
 /// The input that is decoded at once.
 const CHUNK_BYTES: usize = 1 << 20;
 const MEMORY_BYTES_PER_FIELD: usize = 48;
+const RESERVATION_STEP_BYTES: usize = 256 << 10;
 
 impl Connection {
     /// Returns the number of rows.
@@ -29,9 +30,6 @@ impl Connection {
         self.writer.queue_message(Backend::CopyInResponse(response))?;
         self.writer.flush().await?;
 
-        let mut data_types = Vec::from_iter(columns.iter().map(|column| column.data_type.clone()));
-        data_types.sort_by_key(DataType::get_oid);
-        data_types.dedup_by_key(|data_type| data_type.get_oid());
         let mut decoder = CopyDecoder::new(
             convert_options(&copy.options),
             copy.options.has_header,
@@ -41,18 +39,20 @@ impl Connection {
         let (mut row_count, mut unread_data, mut incomplete_row_bytes) = (0, Bytes::new(), 0);
         loop {
             let (chunk, is_end) = self.read_copy_chunk(&mut unread_data).await?;
-            let (options, data_types) = (copy.options.clone(), data_types.clone());
-            let ((value_bytes, field_bytes), chunk) = run_compute(move || {
-                Ok((estimate_chunk_memory(&chunk, &options, &data_types), chunk))
-            })
-            .await?;
-            let decode = move || Ok((decoder.decode_chunk(&chunk, is_end)?, decoder));
-            let batch: Batch;
-            (batch, decoder) =
-                self.session.decode_input(incomplete_row_bytes + value_bytes, decode).await?;
+            let (options, chunk_bytes) = (copy.options.clone(), chunk.len());
+            let decode = move |reservation: &mut Reservation| {
+                let splitting_bytes = estimate_splitting_memory(&chunk, &options);
+                let batch = decode_chunk(&mut decoder, &chunk, is_end, &options, reservation)?;
+                Ok((batch, splitting_bytes, decoder))
+            };
+            // A short chunk can have large values, so none is decoded on this thread.
+            let memory_bytes = incomplete_row_bytes + 2 * chunk_bytes + RESERVATION_STEP_BYTES;
+            let (batch, splitting_bytes);
+            (batch, splitting_bytes, decoder) =
+                self.session.decode_input(memory_bytes, decode).await?;
             // The decoder keeps an incomplete row, and splits it again with each chunk.
             incomplete_row_bytes =
-                value_bytes + if batch.is_empty() { incomplete_row_bytes + field_bytes } else { 0 };
+                if batch.is_empty() { incomplete_row_bytes + splitting_bytes } else { 0 };
             row_count += batch.row_count;
             self.session.copy_rows(copy, batch).await?;
             if is_end {
@@ -133,19 +133,34 @@ impl Connection {
     }
 }
 
-/// Returns the memory of the values of `chunk`, and that of its fields if they are all in one row.
-fn estimate_chunk_memory(
-    chunk: &[u8],
-    options: &CopyOptions,
-    data_types: &[DataType],
-) -> (usize, usize) {
-    let (format, field_count) = match options.format {
-        CopyFormat::Binary => (InputFormat::Binary, 0),
-        _ => (InputFormat::Text, chunk.iter().filter(|&&byte| byte == options.delimiter).count()),
+/// Returns the memory of the unescaped `chunk`, and of the bounds of its fields if they are in one row.
+fn estimate_splitting_memory(chunk: &[u8], options: &CopyOptions) -> usize {
+    let field_count = match options.format {
+        CopyFormat::Binary => 0,
+        _ => chunk.iter().filter(|&&byte| byte == options.delimiter).count(),
     };
-    let estimates =
-        data_types.iter().map(|data_type| estimate_decoding_memory(chunk, format, data_type));
-    (estimates.max().unwrap_or_default(), MEMORY_BYTES_PER_FIELD * field_count)
+    2 * chunk.len() + MEMORY_BYTES_PER_FIELD * field_count
+}
+
+/// Adds the memory of each value to `reservation` before it is decoded.
+fn decode_chunk(
+    decoder: &mut CopyDecoder,
+    chunk: &[u8],
+    is_end: bool,
+    options: &CopyOptions,
+    reservation: &mut Reservation,
+) -> Result<Batch> {
+    let is_binary = options.format == CopyFormat::Binary;
+    let format = if is_binary { InputFormat::Binary } else { InputFormat::Text };
+    let mut unreserved_bytes = 0;
+    decoder.decode_checked_chunk(chunk, is_end, &mut |bytes, data_type| {
+        unreserved_bytes += size_of::<Value>() + estimate_decoding_memory(bytes, format, data_type);
+        if unreserved_bytes >= RESERVATION_STEP_BYTES {
+            check_cancellation()?;
+            reservation.grow(std::mem::take(&mut unreserved_bytes))?;
+        }
+        Ok(())
+    })
 }
 
 fn create_response<T>(

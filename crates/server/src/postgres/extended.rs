@@ -8,7 +8,7 @@ use cutwise_engine::{
     estimate_decoding_memory,
 };
 use cutwise_formats::{ValueFormat, decode_binary_value, decode_text_value};
-use cutwise_runtime::check_cancellation;
+use cutwise_runtime::{Reservation, check_cancellation};
 use cutwise_sql::{Description, Parameter};
 use cutwise_types::{DataType, Error, Result, SqlState, TimeZone, Value};
 use pgwire::messages::PgWireBackendMessage as Backend;
@@ -104,14 +104,15 @@ impl Connection {
             Ok(Parameter { value, data_type })
         };
         self.session.start_statement_timer()?;
-        let decode_all =
-            move || values.into_iter().zip(data_types).enumerate().map(decode).collect();
+        let decode_all = move |_: &mut Reservation| {
+            values.into_iter().zip(data_types).enumerate().map(decode).collect()
+        };
         let parameters: Vec<Parameter> =
             self.session.decode_input(memory_bytes, decode_all).await?;
         let byte_count: usize =
             parameters.iter().map(|parameter| parameter.value.estimate_bytes()).sum();
-        let reservation =
-            (byte_count > MAX_UNRESERVED_BYTES).then(|| self.session.reserve_memory(byte_count));
+        let reservation = (byte_count > MAX_UNRESERVED_BYTES)
+            .then(|| self.session.get_memory().reserve(byte_count));
         Ok((parameters, reservation.transpose()?))
     }
 

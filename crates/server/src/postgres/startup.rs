@@ -43,7 +43,8 @@ pub async fn open_connection(socket: TcpStream, server: &Server) -> io::Result<O
     let mut handshake = Handshake { reader, writer, server, failure_delay: Duration::ZERO };
     match timeout_at(deadline, handshake.open_session(address, is_encrypted)).await? {
         Ok(Some((session, permit))) => {
-            let Handshake { reader, mut writer, .. } = handshake;
+            let Handshake { mut reader, mut writer, .. } = handshake;
+            reader.memory = Some(session.get_memory());
             session.set_client_address(address);
             let registration = server.cancel_registry.register_session(&session);
             let (process_id, secret) = registration.key;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
+use cutwise_engine::{SessionMemory, SharedReservation};
 use cutwise_formats::ValueFormat;
 use cutwise_runtime::run_compute_unless;
 use cutwise_sql::{Description, OutputColumn};
@@ -67,6 +68,14 @@ pub struct MessageReader {
     pub context: DecodeContext,
     /// The type byte of the last message, also if it was rejected.
     pub last_type: u8,
+    /// Is set after the login.
+    pub memory: Option<SessionMemory>,
+    /// The memory of the message that is arriving, if it is large.
+    reservation: Option<SharedReservation>,
+    /// That of the last message, until the next one is requested.
+    last_reservation: Option<SharedReservation>,
+    /// The remainder of a rejected message.
+    discarded_byte_count: usize,
 }
 
 pub struct MessageWriter {
@@ -83,13 +92,25 @@ pub fn split_socket(socket: MaybeTls, buffer: BytesMut) -> (MessageReader, Messa
     context.awaiting_frontend_ssl = false;
     context.authentication_in_progress = true;
     (
-        MessageReader { socket: read_half, buffer, context, last_type: 0 },
+        MessageReader {
+            socket: read_half,
+            buffer,
+            context,
+            last_type: 0,
+            memory: None,
+            reservation: None,
+            last_reservation: None,
+            discarded_byte_count: 0,
+        },
         MessageWriter { socket: write_half, send_timeout: Duration::MAX, buffer: BytesMut::new() },
     )
 }
 
 impl MessageReader {
+    /// May be dropped at any point without losing the start of the next message.
     pub async fn read_message(&mut self) -> WireResult<Frontend> {
+        self.last_reservation = None;
+        self.discard_bytes().await?;
         loop {
             if !self.context.authentication_in_progress {
                 self.check_next_message().await?;
@@ -104,6 +125,7 @@ impl MessageReader {
                 }
             });
             if let Some(message) = message? {
+                self.last_reservation = self.reservation.take();
                 return Ok(message);
             }
             self.fill_buffer().await?;
@@ -130,7 +152,7 @@ impl MessageReader {
         std::future::pending().await
     }
 
-    /// Discards a message that is too large, or that `pgwire` would decode lossily.
+    /// Discards a message that is too large, that the memory limit has no room for, or that `pgwire` would decode lossily.
     async fn check_next_message(&mut self) -> WireResult {
         let Some((&[message_type, length @ ..], body)) = self.buffer.split_first_chunk::<5>()
         else {
@@ -153,20 +175,34 @@ impl MessageReader {
             Error::new(SqlState::PROTOCOL_VIOLATION, message)
         } else if matches!(message_type, b'Q' | b'P') && body.is_some_and(has_invalid_text) {
             Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, "the statement is not UTF-8 text")
+        } else if let Err(error) = self.reserve_message(1 + length) {
+            error
         } else {
             return Ok(());
         };
-        self.discard_bytes(1 + length).await?;
+        (self.discarded_byte_count, self.reservation) = (1 + length, None);
+        self.discard_bytes().await?;
         Err(error.into())
     }
 
-    async fn discard_bytes(&mut self, mut byte_count: usize) -> io::Result<()> {
-        while byte_count > self.buffer.len() {
-            byte_count -= self.buffer.len();
+    fn reserve_message(&mut self, byte_count: usize) -> Result<(), Error> {
+        if let Some(memory) = &self.memory
+            && byte_count > BUFFER_BYTES
+            && self.reservation.is_none()
+        {
+            self.reservation = Some(memory.reserve(byte_count)?);
+            self.buffer.reserve(byte_count.saturating_sub(self.buffer.len()) + MIN_READ_BYTES);
+        }
+        Ok(())
+    }
+
+    async fn discard_bytes(&mut self) -> io::Result<()> {
+        while self.discarded_byte_count > self.buffer.len() {
+            self.discarded_byte_count -= self.buffer.len();
             self.buffer.clear();
             self.fill_buffer().await?;
         }
-        self.buffer.advance(byte_count);
+        self.buffer.advance(std::mem::take(&mut self.discarded_byte_count));
         Ok(())
     }
 

@@ -7,10 +7,17 @@ use sqlparser::tokenizer::Token;
 
 use super::access::parse_access_statement;
 use super::{
-    ParseResult, consume_any_words, consume_words, is_at_statement_end, parse_name,
-    parse_option_value, parse_optional_list,
+    ParseResult, ParsedStatement, Syntax, consume_any_words, consume_words, is_at_statement_end,
+    parse_name, parse_option_value, parse_optional_list,
 };
 use crate::{IsolationLevel, Statement, TransactionModes};
+
+impl ParsedStatement {
+    /// Returns the statement if it is a session, transaction or access command.
+    pub fn get_command(&self) -> Option<&Statement> {
+        if let Syntax::Command(command) = &*self.syntax { Some(command) } else { None }
+    }
+}
 
 /// Returns `None`, and consumes nothing, if the next statement is not a command.
 pub(super) fn parse_command(parser: &mut Parser) -> ParseResult<Option<Statement>> {
@@ -124,6 +131,12 @@ pub(super) fn parse_set(parser: &mut Parser) -> ParseResult<Statement> {
     let name = parse_setting_name(parser)?;
     if !consume_words(parser, "to") && !parser.consume_token(&Token::Eq) && name != "timezone" {
         parser.expected("TO or =", parser.peek_token())?
+    }
+    if name == "timezone" && consume_words(parser, "interval") {
+        return Err(Error::unsupported(
+            "SET TIME ZONE with an interval instead of a number of hours",
+        )
+        .into());
     }
     let value = if consume_words(parser, "default")
         || name == "timezone" && consume_words(parser, "local")

@@ -3,10 +3,10 @@
 use std::borrow::Cow;
 
 use cutwise_types::Error;
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError};
+use sqlparser::tokenizer::{Token, TokenWithSpan, TokenizerError};
 
 use super::MAX_STATEMENT_BYTES;
+use super::escape_strings::append_tokens;
 
 /// Tokenizes `text` again for each comment that starts inside an operator, with spaces in its place
 /// so that the locations of the tokens do not change. Fails if that repeats too much work.
@@ -17,11 +17,10 @@ pub fn tokenize_around_comments(
     let mut text = Cow::Borrowed(text);
     for _ in 0..=pass_count {
         let mut tokens = Vec::new();
-        let result = Tokenizer::new(&PostgreSqlDialect {}, &text)
-            .tokenize_with_location_into_buf(&mut tokens);
+        let result = append_tokens(&text, &mut tokens);
         let start = tokens.iter().find_map(|token| find_comment_start(&text, token));
         let range = start.and_then(|start| Some(start..start + measure_comment(&text[start..])?));
-        let Some(range) = range else { return Ok(result.map(|()| tokens)) };
+        let Some(range) = range else { return Ok(result?.map(|()| tokens)) };
         let spaces = text[range.clone()].replace(|character| character != '\n', " ");
         text.to_mut().replace_range(range, &spaces);
     }

@@ -6,6 +6,7 @@ mod command;
 mod comments;
 mod copy;
 mod cursor;
+mod escape_strings;
 mod limits;
 mod subquery_marker;
 mod summary;

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use cutwise_types::truncate_text;
 use sqlparser::tokenizer::{Location, TokenWithSpan};
 
+use super::escape_strings::advance_location;
+
 const MAX_CHARACTER_COUNT: usize = 4096;
 /// Ends a summary that was cut before a password.
 pub const REDACTION_MARKER: &str = " <redacted>";
@@ -45,11 +47,7 @@ impl<'a> Summarizer<'a> {
         while self.location < target
             && let Some(character) = characters.next()
         {
-            let Location { line, column } = self.location;
-            self.location = match character {
-                '\n' => Location::new(line + 1, 1),
-                _ => Location::new(line, column + 1),
-            };
+            self.location = advance_location(self.location, character);
         }
         let skipped = &self.remainder[..self.remainder.len() - characters.as_str().len()];
         self.remainder = characters.as_str();

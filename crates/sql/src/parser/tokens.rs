@@ -21,6 +21,7 @@ pub(super) fn tokenize_text(text: &str) -> ParseResult<Vec<TokenWithSpan>> {
     }
     let mut tokens = tokens.map_err(ParserError::from)?;
     reject_trailing_letters(&tokens)?;
+    reject_escaped_nul(&tokens)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     reject_continued_strings(&tokens)?;
     let tokens = parenthesize_negated_exists(correct_string_literals(tokens)?);
@@ -104,6 +105,15 @@ fn reject_trailing_letters(tokens: &[TokenWithSpan]) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// sqlparser accepts `U&'\0000'`, but no text may contain NUL.
+fn reject_escaped_nul(tokens: &[TokenWithSpan]) -> Result<(), Error> {
+    let has_nul = |token: &&TokenWithSpan| matches!(&token.token, Token::UnicodeStringLiteral(text) if text.contains('\0'));
+    tokens.iter().find(has_nul).map_or(Ok(()), |token| {
+        let message = format!("invalid Unicode escape value in the string{}", token.span.start);
+        Err(Error::new(SqlState::SYNTAX_ERROR, message))
+    })
 }
 
 /// sqlparser discards the precision in `INTERVAL (0) '1.6'`, and reads a frame offset that starts
