@@ -19,7 +19,7 @@ use crate::membership::read_wall_clock;
 
 pub const MICROSECONDS_PER_MINUTE: i64 = 60_000_000;
 /// The start of 2020. A clock before it was reset, and is ignored.
-const MIN_PLAUSIBLE_TIME: i64 = 1_577_836_800_000_000;
+pub const MIN_PLAUSIBLE_TIME: i64 = 1_577_836_800_000_000;
 const FILE_NAME: &str = "earlier-clocks.json";
 
 /// The latest reading of a clock that was over a minute behind this node's.

@@ -4,27 +4,37 @@
 //! is deleted only if it had expired at a time that other nodes' clocks have reached, under a
 //! retention that the voters confirm after that time. Otherwise expiry waits.
 
+mod steady_clock;
+
 use std::time::Duration;
 
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_types::{
-    DataType, Error, Result, Retention, TableSchema, Value, format_value, quote_identifier,
+    DataType, Error, Result, Retention, SqlState, TableSchema, Value, format_value,
+    quote_identifier,
 };
 
+use self::steady_clock::SteadyClock;
 use crate::expiry_clock::{ExpiryClock, MICROSECONDS_PER_MINUTE};
 use crate::{Node, Session};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
 pub async fn expire_rows_periodically(node: Node, clock: ExpiryClock) {
+    let mut steady_clock = SteadyClock::default();
+    node.catalog.wait_until_synchronized().await;
+    // The first reading precedes the first write. The loop logs its error.
+    let _ = steady_clock.read_time(&node).await;
     // The offset keeps the nodes from all scanning at the same instant.
     tokio::time::sleep(EXPIRY_INTERVAL * (node.config.seed % 1000) as u32 / 1000).await;
     loop {
+        let max_time = steady_clock.read_time(&node).await;
         let catalog = node.catalog.get_snapshot();
         for table in catalog.tables.values() {
             if let Some(retention) = &table.retention
                 && catalog.list_homes(table).contains(node.get_id())
-                && let Err(error) = expire_rows(&node, &clock, &catalog, table, retention).await
+                && let Err(error) =
+                    expire_rows(&node, &clock, max_time.clone(), &catalog, table, retention).await
             {
                 tracing::warn!(table = table.name, %error, "row expiry is postponed");
             }
@@ -44,12 +54,13 @@ pub fn may_lack_unit(Retention { period, .. }: &Retention) -> bool {
 async fn expire_rows(
     node: &Node,
     clock: &ExpiryClock,
+    max_time: Result<i64>,
     catalog: &CatalogSnapshot,
     table: &TableSchema,
     retention: &Retention,
 ) -> Result<()> {
     let period = format_value(&Value::Interval(retention.period), &DataType::Interval);
-    let initial_table = node.config.genesis.get_table(&table.name);
+    let initial_table = node.config.genesis.get_table_by_id(table.id);
     if may_lack_unit(retention)
         && !catalog.confirmed_retentions.contains(&table.id)
         && initial_table.is_none_or(|initial| initial.retention != table.retention)
@@ -63,13 +74,30 @@ async fn expire_rows(
         quote_identifier(&table.name),
         quote_identifier(&table.columns[retention.column].name),
     );
-    let mut session = Session::new(node.clone(), None);
-    session.run_sql("BEGIN").await?;
-    session.transaction.start_time = Some(clock.read_agreed_time(node, catalog).await?);
+    let time = max_time?.min(clock.read_agreed_time(node, catalog).await?);
+    let mut session = begin_expiry(node, table, time).await?;
     if session.run_sql(&deletion).await?.tag == "DELETE 0" {
         return Ok(());
     }
     node.catalog.refresh().await?;
-    session.transaction.expected_definition = Some(table.clone().into());
+    match session.run_sql("COMMIT").await {
+        Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {}
+        result => return result.map(drop),
+    }
+    // The voters have confirmed the retention for `time`, so the retry holds its lock without them.
+    let mut session = begin_expiry(node, table, time).await?;
+    let commands = session.parse_commands(deletion.clone()).await?;
+    let statement = session.bind_command(&commands[0], &[]).await?;
+    session.transaction.retry_locks = Some(node.table_locks.lock_for_retry(&statement).await);
+    session.run_sql(&deletion).await?;
     session.run_sql("COMMIT").await.map(drop)
+}
+
+/// Begins a transaction in which `now()` is `time`, and which commits only if `table` is unchanged.
+async fn begin_expiry(node: &Node, table: &TableSchema, time: i64) -> Result<Session> {
+    let mut session = Session::new(node.clone(), None);
+    session.run_sql("BEGIN").await?;
+    session.transaction.start_time = Some(time);
+    session.transaction.expected_definition = Some(table.clone().into());
+    Ok(session)
 }

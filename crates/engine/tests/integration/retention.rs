@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use cutwise_engine::TestCluster;
+use cutwise_storage::Disk;
 use cutwise_topology::Topology;
 use cutwise_types::{MICROSECONDS_PER_DAY, NodeId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{check_on_new_cluster, check_script};
 use crate::stale_catalogs::{partition_nodes, start_grid_with_leaf};
@@ -95,4 +96,67 @@ async fn stopped_voter_with_an_agreeing_clock_does_not_postpone_expiry() {
     check_script(&cluster, insert).await;
     sleep(3 * EXPIRY_TIME).await;
     check_script(&cluster, "9: SELECT id FROM events => []").await;
+}
+
+async fn start_triangle(schema: &str) -> TestCluster {
+    let topology = Topology::from_pairs(3, &[(0, 1), (1, 2), (0, 2)]).unwrap();
+    TestCluster::start(topology, schema, 1).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn jump_of_all_clocks_deletes_no_current_row_until_an_operator_confirms_it() {
+    for does_restart in [false, true] {
+        let cluster = start_triangle(SCHEMA).await;
+        let insert = "INSERT INTO events VALUES (1, now()), (2, now() - INTERVAL '89 days 23:59')";
+        cluster.run_sql(NodeId(1), insert).await.unwrap();
+        for node in (0..3).map(NodeId) {
+            cluster.shift_wall_clock(node, 365 * MICROSECONDS_PER_DAY);
+            if does_restart {
+                cluster.start_node(node).await.unwrap();
+            }
+        }
+        sleep(3 * EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+        cluster.get_disk(NodeId(1)).remove_file("expiry-time").unwrap();
+        sleep(EXPIRY_TIME).await;
+        check_script(&cluster, "1: SELECT id FROM events => []").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "SELECT id FROM events => [1]")]
+async fn known_bug_small_jump_of_all_clocks_during_a_blackout_expires_rows_early() {
+    let cluster = start_triangle(SCHEMA).await;
+    let insert = "INSERT INTO events VALUES (1, now() - INTERVAL '89 days')";
+    cluster.run_sql(NodeId(1), insert).await.unwrap();
+    for node in (0..3).map(NodeId) {
+        cluster.shift_wall_clock(node, 2 * MICROSECONDS_PER_DAY);
+        cluster.start_node(node).await.unwrap();
+    }
+    sleep(2 * EXPIRY_TIME).await;
+    check_script(&cluster, "1: SELECT id FROM events => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn renamed_initial_table_with_a_short_retention_expires() {
+    let cluster = start_triangle(&SCHEMA.replace("90 days", "30 minutes")).await;
+    let script = "
+        0: ALTER TABLE events RENAME TO alarms => ALTER TABLE
+        0: INSERT INTO alarms VALUES (1, now()), (2, now() - INTERVAL '1 hour') => INSERT 0 2";
+    check_script(&cluster, script).await;
+    sleep(EXPIRY_TIME).await;
+    check_script(&cluster, "0: SELECT id FROM alarms => [1]").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn updates_of_an_expired_row_do_not_postpone_expiry() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    let insert = "INSERT INTO events VALUES (1, '2020-01-01'), (2, '2020-01-01')";
+    cluster.run_sql(NodeId(4), insert).await.unwrap();
+    let update = "UPDATE events SET id = 1 WHERE id = 1 AND cutwise_node = current_node()";
+    let start_time = Instant::now();
+    while cluster.run_sql(NodeId(4), update).await.unwrap().tag == "UPDATE 1" {
+        assert!(start_time.elapsed() < EXPIRY_TIME, "the rows have not expired");
+    }
+    check_script(&cluster, "4: SELECT id FROM events => []").await;
 }
