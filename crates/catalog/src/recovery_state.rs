@@ -30,6 +30,9 @@ pub struct RecoveryState {
     /// The ids that lost catalog changes may have assigned.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub(crate) skipped_table_ids: Vec<Range<TableId>>,
+    /// The homes whose fragments have been readable. Such a home never starts as a new one.
+    #[serde(deserialize_with = "crate::file::decode_since_version_4")]
+    pub initialized_homes: NodeSet,
 }
 
 /// A change of a candidate list that no old candidate has confirmed in the home's log.
@@ -88,6 +91,8 @@ pub enum RecoveryChange {
     AcknowledgeLoss,
     /// Creates a table for diverged rows of the node.
     CreateDivergedTable(TableSchema),
+    /// The node has seen that the fragments of these homes are readable.
+    AddInitializedHomes(NodeSet),
 }
 
 impl RecoveryChange {
@@ -204,6 +209,9 @@ impl CatalogSnapshot {
                     let earlier_loss = PossibleLoss { fork_incarnation: 0, ..expected.clone() };
                     self.recovery.possible_losses.insert(node, earlier_loss);
                 }
+            }
+            RecoveryChange::AddInitializedHomes(ref homes) => {
+                self.recovery.initialized_homes.extend(homes.iter())
             }
             RecoveryChange::AcknowledgeLoss => {
                 self.recovery

@@ -19,6 +19,9 @@ pub struct StoreConfiguration {
     /// from a restored disk and have wrong seals.
     pub quorum_read: Option<QuorumRead>,
     pub voters: NodeSet,
+    /// Whether the catalog records that this node's fragment has been readable. `None` if it does not,
+    /// and the voters have not confirmed that to this process.
+    pub was_readable: Option<bool>,
     /// Whether no catalog change can be committed without this node.
     pub is_in_every_quorum: bool,
     /// The ordered replica candidates of each home, indexed by node. A changed list takes effect

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::fragment::table::count_stored_bytes;
 use crate::local::LocalCopy;
 use crate::local::log_writer::list_used_segments;
+use crate::replica::solicit_probe;
 
 /// Covers the catalog's files and the entries that were admitted before the disk filled.
 const BASE_RESERVE_BYTES: u64 = 256 << 10;
@@ -104,7 +105,9 @@ pub(crate) async fn manage_space(store: Store) {
         }
         match (previous, remainder) {
             (None, Some(_)) => {
-                tracing::error!("{}", create_full_disk_error(context, [context.node]))
+                tracing::error!("{}", create_full_disk_error(context, [context.node]));
+                let replicas = copies.iter().filter(|copy| copy.home != context.node);
+                replicas.for_each(|copy| solicit_probe(context, copy.home));
             }
             (Some(_), None) => tracing::info!("the disk has free space again"),
             _ => {}

@@ -340,6 +340,9 @@ impl Store {
         let load = |home| {
             let mut state = self.create_empty_state(home);
             load_copy(&mut state, &**disk, home)?;
+            if home == self.shared.context.node {
+                home::acceptance::discard_stale_acceptance(&**disk, &state);
+            }
             Ok((home, state))
         };
         let names = disk.list_files()?;

@@ -36,6 +36,9 @@ pub(crate) struct CopyReport {
     pub is_complete: bool,
     pub missing_row_count: u64,
     pub integrity: Integrity,
+    /// Whether the disk cannot be an older copy: it has reconciled in this process, or had when the
+    /// current seal began.
+    pub is_current: bool,
     /// On a home that has lost entries, the candidates that may have the only copy of one.
     pub required_candidates: NodeSet,
 }
@@ -69,6 +72,8 @@ impl CopyReport {
             is_complete: state.count_undurable_rows() == 0 && state.log.error.is_none(),
             missing_row_count: state.fragment.count_missing_rows(),
             integrity: state.log.condition.integrity,
+            is_current: state.is_reconciled()
+                || seal_version.is_some() && seal_version == state.log.get_evidence().seal_version,
             required_candidates: match home == context.node {
                 true => list_required_candidates(context, &state),
                 false => NodeSet::new(),

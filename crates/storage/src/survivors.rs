@@ -110,9 +110,14 @@ pub(crate) async fn find_surviving_copies(
             watermark: watermarks.max().unwrap_or_default(),
             lacks_rows: lacks_rows(&reports, position),
         };
+        let is_corroborated = seal.position == Some(position)
+            || is_corroborated(&reports, &confirming, &witnesses.intersection(&survivors));
         let has_all_writes = match holder {
             Some(holder)
-                if risk.candidates.is_empty() && risk.watermark <= position && !risk.lacks_rows =>
+                if is_corroborated
+                    && risk.candidates.is_empty()
+                    && risk.watermark <= position
+                    && !risk.lacks_rows =>
             {
                 has_single_history(context, home, &reports, listed, holder).await?
             }
@@ -126,6 +131,20 @@ pub(crate) async fn find_surviving_copies(
             seal_version: seal_versions.min().unwrap_or(seal.version),
         });
     }
+}
+
+/// Whether a second disk would show that one of the `confirming` candidates runs on an older copy.
+/// Any one of the `witnesses` may be the only one that has recorded the last write.
+fn is_corroborated(
+    reports: &BTreeMap<NodeId, CopyReport>,
+    confirming: &NodeSet,
+    witnesses: &NodeSet,
+) -> bool {
+    let mut candidate_reports = confirming.iter().filter_map(|node| reports.get(&node));
+    confirming.len() > 1
+        || candidate_reports.all(|report| report.is_current)
+        || witnesses.iter().all(|node| reports.contains_key(&node))
+            && witnesses.iter().any(|node| reports[&node].watermark.incarnation > 0)
 }
 
 /// Returns the nodes that may have confirmed an entry after `position`, where the log names the

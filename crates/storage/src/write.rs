@@ -11,13 +11,14 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 use crate::bulk::MAX_INLINE_BYTES;
-use crate::context::Context;
+use crate::context::{Context, create_refusal};
 use crate::fragment::Fragment;
 use crate::fragment::entry::{Change, Entry, ResolvedRows, RowsReference, TableChange};
 use crate::fragment::keys::check_primary_key;
 use crate::fragment::row_ids::RowIdSet;
 use crate::fragment::table::Table;
 use crate::home::reader::read_latest_fragment;
+use crate::home::witness::record_confirmed_write;
 use crate::home::{check_space, check_writable, wait_for_candidate, wait_until_writable};
 use crate::local::LocalCopy;
 use crate::local::fences::Fences;
@@ -115,9 +116,10 @@ impl WriteGuard {
     /// Appends one log entry and releases the lock. Deletions apply before insertions.
     ///
     /// After an error nothing is applied: 23505 for a duplicate primary key, 40001 if a row to
-    /// delete is no longer live, 57P03 without a reachable replica.
+    /// delete is no longer live, 57P03 without a reachable replica, or if a duplicate may be a row
+    /// that is not confirmed in time.
     pub async fn append(self) -> Result<PendingWrite> {
-        let Self { context, copy, lock: _lock, mut read_tables, mut writes } =
+        let Self { context, copy, lock, mut read_tables, mut writes } =
             self.stage_large_insertions().await?;
         read_tables.extend(writes.keys());
         writes.retain(|_, write| !write.is_empty());
@@ -131,7 +133,18 @@ impl WriteGuard {
             for table in checked_tables {
                 create_snapshot(&context, copy.home, &fragment, table)?;
             }
-            run_compute(move || Ok((create_entry(&writes, &fragment)?, writes))).await?
+            let position = fragment.position;
+            match run_compute(move || Ok::<_, Error>((create_entry(&writes, &fragment)?, writes)))
+                .await
+            {
+                Err(error) if error.state == SqlState::UNIQUE_VIOLATION => {
+                    drop(lock);
+                    let tables = read_tables.into_iter().collect();
+                    let read_entries = PendingWrite { context, copy, position, tables };
+                    return Err(read_entries.confirm_key_violation(error).await);
+                }
+                result => result?,
+            }
         };
         let position = copy.update_state(|state| -> Result<Position> {
             if writes.is_empty() {
@@ -291,7 +304,8 @@ impl PendingWrite {
                     Err(format!("no replica ({names}) confirmed it in time"))
                 },
             )?;
-            self.wait_for_fences().await;
+            let report = record_confirmed_write(&self.context, &self.copy, self.position);
+            tokio::join!(biased; self.wait_for_fences(), report);
             Ok(())
         };
         let result = tokio::select! {
@@ -305,6 +319,18 @@ impl PendingWrite {
                 format!("the outcome of the write is unknown: {cause}"),
             )
         })
+    }
+
+    /// Returns `error` once the entries that the key check read are acknowledged. Until then, no query
+    /// sees the row that has the key, and a crash may lose it.
+    async fn confirm_key_violation(self, error: Error) -> Error {
+        match self.wait_for_acknowledgement().await {
+            Ok(()) => error,
+            Err(_) => create_refusal(
+                "the write was not applied: its primary key check depends on an earlier write \
+                 whose outcome is still unknown",
+            ),
+        }
     }
 
     fn get_timeout(&self) -> Duration {

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::RETRY_INTERVAL;
+use super::first_start::confirm_first_start;
 use crate::Node;
 
 /// Returns the configuration of a node that has not yet compared `catalog` with its neighbours'.
@@ -27,6 +28,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         is_synchronized: false,
         quorum_read: None,
         voters: catalog.voters.clone(),
+        was_readable: None,
         is_in_every_quorum: false,
         candidates: catalog.candidates.clone(),
         seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
@@ -41,7 +43,13 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
 
 pub(super) async fn run_store_configuration(node: &Node) {
     let (sender, receiver) = watch::channel(None);
-    tokio::join!(biased; configure_store(node, receiver), run_quorum_reads(node, &sender));
+    let (start_sender, start_receiver) = watch::channel(false);
+    tokio::join!(
+        biased;
+        configure_store(node, receiver, start_receiver),
+        run_quorum_reads(node, &sender),
+        confirm_first_start(node, &start_sender),
+    );
 }
 
 /// Only nodes next to an outage need one, which spares the voters a request from each node.
@@ -63,13 +71,18 @@ async fn run_quorum_reads(node: &Node, quorum_read: &watch::Sender<Option<Quorum
     }
 }
 
-async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<QuorumRead>>) {
+async fn configure_store(
+    node: &Node,
+    mut quorum_reads: watch::Receiver<Option<QuorumRead>>,
+    mut start_confirmations: watch::Receiver<bool>,
+) {
     node.catalog.wait_until_synchronized().await;
     let mut snapshots = node.catalog.watch_snapshot();
     let mut stored_versions = node.catalog.watch_stored_version();
     loop {
         // Read before the snapshot, which must be at least as recent as the quorum read.
         let quorum_read = *quorum_reads.borrow_and_update();
+        let is_start_confirmed = *start_confirmations.borrow_and_update();
         let stored_version = *stored_versions.borrow_and_update();
         let catalog = snapshots.borrow_and_update().clone();
         let seals = catalog.seals.iter().map(|(&home, seal)| {
@@ -77,7 +90,9 @@ async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<Q
             let are_reads_revoked = catalog.are_reads_revoked(home);
             (home, SealState { version, position: seal.position, are_reads_revoked })
         });
+        let was_readable = catalog.recovery.initialized_homes.contains(node.get_id());
         node.store.set_configuration(StoreConfiguration {
+            was_readable: (was_readable || is_start_confirmed).then_some(was_readable),
             is_synchronized: true,
             quorum_read,
             is_in_every_quorum: catalog.voters.len() <= 2 && catalog.voters.contains(node.get_id()),
@@ -89,6 +104,7 @@ async fn configure_store(node: &Node, mut quorum_reads: watch::Receiver<Option<Q
             change = snapshots.changed() => change,
             change = stored_versions.changed() => change,
             change = quorum_reads.changed() => change,
+            change = start_confirmations.changed() => change,
         };
         if change.is_err() {
             return;

@@ -9,6 +9,7 @@
 mod candidates;
 mod configuration;
 mod disk_state;
+mod first_start;
 mod handover;
 mod seals;
 
@@ -44,7 +45,13 @@ pub(crate) async fn run_replica_controller(node: Node) {
         revocation: None,
         last_surveys: Mutex::default(),
     };
-    tokio::join!(biased; run_store_configuration(&node), controller.run_steps(), disk_state::publish_disk_state(&node));
+    tokio::join!(
+        biased;
+        run_store_configuration(&node),
+        controller.run_steps(),
+        disk_state::publish_disk_state(&node),
+        first_start::record_initialized_homes(&node),
+    );
 }
 
 struct Controller {

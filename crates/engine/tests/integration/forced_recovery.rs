@@ -214,6 +214,8 @@ async fn home_refuses_after_its_disk_and_that_of_a_candidate_are_both_replaced()
     set_partition(&cluster, &[CENTRE, FIRST]);
     let insert = "INSERT INTO events SELECT 3 FROM generate_series(1, 100000)";
     cluster.run_sql(CENTRE, insert).await.unwrap();
+    // The blocked links fail, which discards the reports to the witnesses.
+    sleep(3 * SECOND).await;
     crash_both_copies(&cluster).await;
     let image = cluster.get_disk(FIRST).take_image();
     replace_node(&cluster, FIRST).await;
@@ -303,4 +305,106 @@ async fn empty_home_that_has_dropped_a_candidate_refuses_without_a_witness() {
     replace_node(&cluster, SECOND_CANDIDATE).await;
     replace_node(&cluster, home).await;
     check_script(&cluster, &format!("0: {INSERT} => 57P03 lost acknowledged writes")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_leaf_without_a_witness_does_not_start_as_a_new_node() {
+    let witnesses = [NodeId(5), NodeId(7)];
+    for erased_nodes in [vec![LEAF, LEAF_NEIGHBOUR], [[LEAF, LEAF_NEIGHBOUR], witnesses].concat()] {
+        let cluster = start_grid().await;
+        set_partition(&cluster, &erased_nodes);
+        let images = erased_nodes.iter().map(|&node| (node, DiskImage::default()));
+        restart_on_images(&cluster, images.collect()).await;
+        check_script(&cluster, &format!("9: {INSERT} => 57P03 catalog voters")).await;
+        cluster.network.heal_all();
+        sleep(30 * SECOND).await;
+        check_script(&cluster, &format!("9: {INSERT} => 57P03 lost acknowledged writes")).await;
+    }
+}
+
+fn take_images(cluster: &TestCluster, nodes: &[NodeId]) -> Vec<(NodeId, DiskImage)> {
+    nodes.iter().map(|&node| (node, cluster.get_disk(node).take_image())).collect()
+}
+
+/// Stops all the nodes before it starts any.
+async fn restart_on_images(cluster: &TestCluster, images: Vec<(NodeId, DiskImage)>) {
+    images.iter().for_each(|&(node, _)| cluster.crash_node(node));
+    for (node, image) in images {
+        cluster.get_disk(node).restore_image(image);
+        cluster.start_node(node).await.unwrap();
+        sleep(SECOND).await;
+    }
+    sleep(30 * SECOND).await;
+}
+
+/// Rolls back both disks of a write of `LEAF`, directly after its acknowledgement.
+async fn check_rollback_is_detected(is_cut_off: bool) {
+    let cluster = start_grid().await;
+    if is_cut_off {
+        set_partition(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
+    }
+    cluster.run_sql(LEAF, INSERT).await.unwrap();
+    let images = take_images(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
+    cluster.run_sql(LEAF, INSERT).await.unwrap();
+    cluster.crash_node(LEAF_NEIGHBOUR);
+    sleep(5 * SECOND).await;
+    cluster.network.heal_all();
+    restart_on_images(&cluster, images).await;
+    let error = cluster.run_sql(LEAF, INSERT).await.expect_err("the rollback is undetected");
+    assert!(error.message.contains("has lost acknowledged writes"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn witness_knows_of_each_acknowledged_write_of_a_leaf() {
+    check_rollback_is_detected(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rollback is undetected")]
+async fn known_bug_rollback_of_both_disks_hides_a_write_of_a_cut_off_pair() {
+    check_rollback_is_detected(true).await;
+}
+
+/// After a blackout `LEAF` stays off, and its replica runs on a disk that lacks the last write.
+async fn check_old_replica_needs_force(cluster: TestCluster, erased_nodes: &[NodeId]) {
+    cluster.run_sql(LEAF, INSERT).await.unwrap();
+    let mut images = take_images(&cluster, &[LEAF_NEIGHBOUR]);
+    images.extend(erased_nodes.iter().map(|&node| (node, DiskImage::default())));
+    cluster.run_sql(LEAF, INSERT).await.unwrap();
+    run_blackout(&cluster, &[LEAF, LEAF_NEIGHBOUR]).await;
+    cluster.network.heal_all();
+    restart_on_images(&cluster, images).await;
+    check_script(&cluster, "7: ALTER CLUSTER DECLARE LOST 's009' => 2BP01 node s009").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_of_the_only_replica_of_a_lost_leaf_needs_force() {
+    check_old_replica_needs_force(start_grid().await, &[]).await;
+    check_old_replica_needs_force(start_grid().await, &[NodeId(5), NodeId(7)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: ALTER CLUSTER")]
+async fn known_bug_old_replica_hides_a_write_of_a_cut_off_pair_from_an_unforced_recovery() {
+    let cluster = start_grid().await;
+    set_partition(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
+    check_old_replica_needs_force(cluster, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn acceptance_file_that_precedes_a_loss_does_not_accept_it() {
+    let cluster = start_grid().await;
+    cluster.get_disk(LEAF).replace_file("accept-data-loss", &[]).unwrap();
+    let images = take_images(&cluster, &[LEAF, LEAF_NEIGHBOUR]);
+    cluster.run_sql(LEAF, INSERT).await.unwrap();
+    sleep(10 * SECOND).await;
+    let unused_file = cluster.get_disk(LEAF).read_file("accept-data-loss");
+    restart_on_images(&cluster, images).await;
+    check_script(&cluster, &format!("9: {INSERT} => 57P03 has lost acknowledged writes")).await;
+    assert_eq!(unused_file, Ok(None));
+
+    cluster.crash_node(LEAF);
+    cluster.get_disk(LEAF).replace_file("accept-data-loss", &[]).unwrap();
+    cluster.start_node(LEAF).await.unwrap();
+    retry_statement(&cluster, LEAF, INSERT).await;
 }

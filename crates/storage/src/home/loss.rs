@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use cutwise_runtime::run_blocking;
 use cutwise_types::{NodeId, NodeSet, Position, PossibleLoss, Result};
 
+use super::acceptance::{ACCEPTANCE_FILE, take_acceptance_file};
 use crate::context::{Context, create_refusal};
 use crate::divergence::request_lineage;
 use crate::local::LocalCopy;
@@ -16,9 +16,6 @@ use crate::local::log_format::Integrity;
 use crate::local::state::CopyState;
 use crate::replica::pull_entries;
 use crate::survey::{CopyReport, list_unverified_nodes};
-
-/// An operator creates this file in the home's data directory.
-const ACCEPTANCE_FILE: &str = "accept-data-loss";
 
 pub(super) enum Verdict {
     /// The home may start an incarnation of at least this number.
@@ -47,7 +44,8 @@ impl LossCheck {
             let result =
                 check_absent_candidates(context, &state, |node| !candidates.contains(&node))
                     .and_then(|()| check_watermark(context, &state))
-                    .and_then(|()| check_damaged_candidates(context, &state));
+                    .and_then(|()| check_damaged_candidates(context, &state))
+                    .and_then(|()| check_first_start(context, &state));
             (result, state.get_last_position())
         };
         // The file is removed in any case, so that it cannot accept a later loss.
@@ -144,6 +142,26 @@ fn check_damaged_candidates(context: &Context, state: &CopyState) -> Result<()> 
     )))
 }
 
+/// A new fragment and one that has lost every copy look alike. Only the catalog tells them apart.
+fn check_first_start(context: &Context, state: &CopyState) -> Result<()> {
+    if state.get_last_position() != Position::default() {
+        return Ok(());
+    }
+    let name = context.format_names([context.node]);
+    match context.get_configuration().was_readable {
+        Some(false) => Ok(()),
+        Some(true) => Err(create_refusal(format!(
+            "node {name} may have lost acknowledged writes: it has run before, but its disk and \
+             those of its replicas have none of its log; restore the data directory of one, or \
+             create the file {ACCEPTANCE_FILE} in its data directory"
+        ))),
+        None => Err(create_refusal(format!(
+            "node {name} has no rows on any disk, and waits for a majority of the catalog voters \
+             to confirm that it is new"
+        ))),
+    }
+}
+
 /// Pulls the most advanced complete copy that continues this one, and returns whether there was one.
 async fn adopt_later_copy(
     context: &Context,
@@ -185,14 +203,4 @@ fn check_watermark(context: &Context, state: &CopyState) -> Result<()> {
         watermark.sequence,
         position.sequence
     )))
-}
-
-/// Removes the file and returns whether it existed.
-async fn take_acceptance_file(context: &Context) -> Result<bool> {
-    let disk = context.disk.clone();
-    run_blocking(move || match disk.read_file(ACCEPTANCE_FILE)? {
-        Some(_) => disk.remove_file(ACCEPTANCE_FILE).map(|()| true),
-        None => Ok(false),
-    })
-    .await
 }

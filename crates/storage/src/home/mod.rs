@@ -1,5 +1,6 @@
 //! The home's side of replication: its incarnations, its candidate list and write admission.
 
+pub(crate) mod acceptance;
 pub(crate) mod loss;
 pub(crate) mod reader;
 mod recovery;
@@ -78,6 +79,7 @@ async fn run_incarnation(context: &Context, copy: &LocalCopy, write_lock: &Mutex
         run_replicators(context, copy),
         follow_candidate_list(context, copy, write_lock),
         witness::report_watermarks(context, copy),
+        acceptance::discard_unused_acceptances(context),
     );
 }
 

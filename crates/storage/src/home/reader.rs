@@ -121,8 +121,10 @@ pub(crate) async fn publish_readability(
         is_readable.send_replace(published);
         published = !published;
         let has_changed = |state: &CopyState| {
-            ((state.is_reconciled() && state.fragment.count_missing_rows() == 0) == published)
-                .into()
+            // The catalog records a readable home, which must then have its first entry on two disks.
+            let is_logged = state.log.synced_sequence > 0 || state.log.error.is_some();
+            let is_complete = state.is_reconciled() && state.fragment.count_missing_rows() == 0;
+            ((is_logged && is_complete) == published).into()
         };
         copy.wait_until::<()>(has_changed).await;
     }

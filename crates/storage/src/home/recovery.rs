@@ -9,7 +9,7 @@ use std::time::Duration;
 use cutwise_transport::Class;
 use cutwise_types::{Error, NodeId, NodeSet, Result};
 use futures::future::try_join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::loss::{LossCheck, Verdict, check_lost_candidates};
 use super::witness::{check_for_unknown_handover, poll_witnesses};
@@ -23,6 +23,8 @@ use crate::read_lease::compute_revocation_delay;
 use crate::replica::{pull_entries, pull_from_any_copy};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A new home waits this long for the voters before it names them as the cause of its refusals.
+const FIRST_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the current candidate list and the least number of the next incarnation, once this copy
 /// has every entry that they have.
@@ -77,6 +79,11 @@ async fn check_copy(
     candidates: &[NodeId],
     loss_check: &mut LossCheck,
 ) -> Result<Verdict> {
+    let confirmation = copy.wait_until(|state| {
+        let is_known = context.get_configuration().was_readable.is_some();
+        (is_known || state.get_last_position() != Position::default()).into()
+    });
+    let _ = timeout_at(context.start_time + FIRST_START_TIMEOUT, confirmation).await;
     let reports = poll_witnesses(context, copy, candidates).await;
     check_for_unknown_handover(context, copy, &reports)?;
     loss_check.assess_copy(context, copy, candidates, &reports).await

@@ -9,34 +9,82 @@ use std::time::Duration;
 
 use cutwise_transport::Class;
 use cutwise_types::{NodeId, NodeSet, Result};
-use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout_at};
+use futures::future::{join_all, select_ok};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Position;
 use crate::context::{CALL_TIMEOUT, Context, create_refusal};
 use crate::local::LocalCopy;
-use crate::local::log_format::Integrity;
 use crate::local::state::CopyState;
 use crate::protocol::Request;
 use crate::recovery_hint::format_recovery_hint;
 use crate::survey::CopyReport;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(4);
-/// How long after its start a process may still lack the route to a running witness.
+/// How long a home that has reached its candidates may still lack the route to a running witness.
 const ROUTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A home that finds no entry on any copy waits longer, because it may have lost everything.
 const EMPTY_LOG_ROUTE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WITNESSES_PER_CANDIDATE: usize = 2;
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A write is reported to this many witnesses, so that the failure of one does not delay it.
+const WRITE_WITNESS_COUNT: usize = 2;
+/// A write is acknowledged without a witness after this time.
+const WRITE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Unless a second candidate receives the confirmed entry at `position`, has a witness record it. A
+/// home that reaches no witness must still take writes, so this cannot fail.
+pub(crate) async fn record_confirmed_write(
+    context: &Context,
+    copy: &LocalCopy,
+    position: Position,
+) {
+    let witnesses: Vec<_> = {
+        let state = copy.read_state();
+        let peers = state.get_home().peers.iter();
+        if peers.filter(|peer| peer.is_connected && !peer.is_disk_full).count() > 1 {
+            return;
+        }
+        let witnesses = list_witnesses(context, copy.home, &state.fragment.candidates);
+        witnesses
+            .iter()
+            .filter(|&node| context.is_reachable(node))
+            .take(WRITE_WITNESS_COUNT)
+            .collect()
+    };
+    let report = async {
+        let mut witnessed_position = copy.witnessed_position.lock().await;
+        if witnesses.is_empty() || *witnessed_position >= position {
+            return;
+        }
+        let latest = find_reportable_position(&copy.read_state()).unwrap_or(position);
+        let reports: Vec<_> =
+            witnesses.iter().map(|&node| Box::pin(send_report(context, node, latest))).collect();
+        if select_ok(reports).await.is_ok() {
+            *witnessed_position = latest;
+        }
+    };
+    let _ = timeout(WRITE_REPORT_TIMEOUT, report).await;
+}
+
+/// Returns the last confirmed entry, unless the loss of one disk could still lose it.
+fn find_reportable_position(state: &CopyState) -> Option<Position> {
+    let position = state.fragment.position;
+    (state.is_reconciled() && position.sequence <= state.log.synced_sequence).then_some(position)
+}
+
+async fn send_report(context: &Context, witness: NodeId, position: Position) -> Result<()> {
+    let request = Request::RecordWatermark(position);
+    context.call_peer(witness, context.node, request, Class::Write, CALL_TIMEOUT).await
+}
 
 /// The first reachable witness receives each new position. Every other receives one, so that any of
 /// them can tell a home that has lost all its copies from a new home.
 pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
     let mut reported_positions: BTreeMap<NodeId, Position> = BTreeMap::new();
     loop {
-        sleep(REPORT_INTERVAL).await;
         let find_new_reports = |state: &CopyState| {
-            let position = state.fragment.position;
+            let position = find_reportable_position(state)?;
             let needs_report = |&(index, node): &(usize, NodeId)| {
                 reported_positions
                     .get(&node)
@@ -46,18 +94,15 @@ pub(super) async fn report_watermarks(context: &Context, copy: &LocalCopy) {
             let reachable = witnesses.iter().filter(|&node| context.is_reachable(node));
             let receivers: Vec<_> =
                 reachable.enumerate().filter(needs_report).map(|(_, node)| node).collect();
-            let is_durable =
-                state.is_reconciled() && position.sequence <= state.log.synced_sequence;
-            (is_durable && !receivers.is_empty()).then_some((receivers, position))
+            (!receivers.is_empty()).then_some((receivers, position))
         };
         let (receivers, position) = copy.wait_until(|state| find_new_reports(state).into()).await;
-        let send_report = |witness| async move {
-            let request = Request::RecordWatermark(position);
-            let reply = context.call_peer(witness, copy.home, request, Class::Write, CALL_TIMEOUT);
-            reply.await.ok().map(|()| (witness, position))
+        let report_position = |witness| async move {
+            send_report(context, witness, position).await.ok().map(|()| (witness, position))
         };
-        let reports: Vec<_> = receivers.into_iter().map(send_report).collect();
+        let reports: Vec<_> = receivers.into_iter().map(report_position).collect();
         reported_positions.extend(join_all(reports).await.into_iter().flatten());
+        sleep(REPORT_INTERVAL).await;
     }
 }
 
@@ -70,10 +115,10 @@ pub(super) async fn poll_witnesses(
 ) -> BTreeMap<NodeId, CopyReport> {
     let position = copy.read_state().get_last_position();
     // The only route to a witness may lead through a candidate that has just started.
-    let deadline = match copy.read_state().log.condition.integrity {
-        _ if position == Position::default() => Instant::now() + EMPTY_LOG_ROUTE_TIMEOUT,
-        Integrity::Intact => context.start_time + ROUTE_TIMEOUT,
-        Integrity::Damaged | Integrity::Unused => Instant::now() + ROUTE_TIMEOUT,
+    let deadline = match copy.read_state().is_reconciled() {
+        true => Instant::now(),
+        false if position == Position::default() => Instant::now() + EMPTY_LOG_ROUTE_TIMEOUT,
+        false => Instant::now() + ROUTE_TIMEOUT,
     };
     let mut witnesses = list_witnesses(context, context.node, candidates);
     if let Some(loss) = context.get_configuration().find_open_loss(context.node, position) {

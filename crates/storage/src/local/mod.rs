@@ -16,7 +16,7 @@ pub(crate) mod state;
 
 use std::ops::Deref;
 
-use cutwise_types::{NodeId, Result};
+use cutwise_types::{NodeId, Position, Result};
 
 use crate::monitor::{Monitor, Readiness};
 use fences::Fences;
@@ -31,6 +31,9 @@ pub(crate) struct LocalCopy {
     /// Separate from `state`, so that a query wakes only the writes that wait for it. A fence is
     /// added while the state is locked, so that no entry falls between the pin and the fence.
     pub fences: Monitor<Fences>,
+    /// On the home, the last position that a witness has recorded for a write. It is locked during a
+    /// report, so that concurrent writes share the next one.
+    pub witnessed_position: tokio::sync::Mutex<Position>,
     state: Monitor<CopyState>,
 }
 
@@ -42,6 +45,7 @@ impl LocalCopy {
             segments,
             id_sets: IdSets::default(),
             fences: Monitor::new(fences),
+            witnessed_position: Default::default(),
             state: Monitor::new(state),
         }
     }

@@ -86,10 +86,14 @@ async fn request_session(context: &Context, copy: &LocalCopy) {
         };
         sleep(MAX_RETRY_DELAY / 2).await;
         copy.wait_until::<()>(needs_session).await;
-        let payload = encode_message(&(copy.home, Request::SolicitSession));
-        // The next iteration retries if the home is unreachable.
-        let _ = context.mesh.send(copy.home, Service::STORAGE, Class::Write, payload);
+        solicit_probe(context, copy.home);
     }
+}
+
+/// Asks `home` for a request, whose reply has this node's state. An unreachable home is not asked.
+pub(crate) fn solicit_probe(context: &Context, home: NodeId) {
+    let payload = encode_message(&(home, Request::SolicitSession));
+    let _ = context.mesh.send(home, Service::STORAGE, Class::Write, payload);
 }
 
 /// Pulls the entries up to a seal, so that every candidate can serve the fragment alone.

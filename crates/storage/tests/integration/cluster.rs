@@ -132,6 +132,7 @@ impl Cluster {
                 is_synchronized: true,
                 quorum_read: None,
                 voters: topology.list_nodes(),
+                was_readable: Some(false),
                 is_in_every_quorum: false,
                 handovers: BTreeMap::new(),
                 lost_nodes: Default::default(),

@@ -125,3 +125,15 @@ async fn space_of_deleted_rows_and_dropped_tables_is_reclaimed() {
     assert_eq!(names, ["fragment-0.log", "fragment-1.log"]);
     assert_state(cluster.read_home(HOME).await, SqlState::UNDEFINED_TABLE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn key_of_an_unconfirmed_row_is_not_reported_as_a_duplicate() {
+    let cluster = Cluster::start(2).await;
+    cluster.network.set_blocked(HOME, FIRST, true);
+    let _unconfirmed = cluster.append_keys(TABLE, 7..8).await.unwrap();
+    assert_state(cluster.insert_keys(7..8).await, SqlState::UNAVAILABLE);
+    cluster.assert_keys(HOME, []).await;
+    cluster.network.heal_all();
+    sleep_milliseconds(5000).await;
+    assert_state(cluster.insert_keys(7..8).await, SqlState::UNIQUE_VIOLATION);
+}

@@ -1,0 +1,55 @@
+//! The file with which an operator accepts a loss of writes. It must not accept a later loss.
+
+use std::time::Duration;
+
+use cutwise_disk::Disk;
+use cutwise_runtime::run_blocking;
+use cutwise_types::Result;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::local::log_format::Integrity;
+use crate::local::state::CopyState;
+
+/// An operator creates this file in the home's data directory.
+pub(super) const ACCEPTANCE_FILE: &str = "accept-data-loss";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Removes the file and returns whether it existed.
+pub(super) async fn take_acceptance_file(context: &Context) -> Result<bool> {
+    let disk = context.disk.clone();
+    run_blocking(move || remove_acceptance_file(&*disk)).await
+}
+
+/// Removes the file at a start, unless the loaded log of the home already shows a loss. Blocking.
+pub(crate) fn discard_stale_acceptance(disk: &dyn Disk, state: &CopyState) {
+    if state.log.condition.integrity != Integrity::Damaged
+        && state.log.get_evidence().watermark <= state.get_last_position()
+    {
+        log_unused_file(remove_acceptance_file(disk));
+    }
+}
+
+/// Keeps removing the file while the home has no loss to accept.
+pub(super) async fn discard_unused_acceptances(context: &Context) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        log_unused_file(take_acceptance_file(context).await);
+    }
+}
+
+/// A file that cannot be removed accepts nothing, so an error in `removal` needs no report.
+fn log_unused_file(removal: Result<bool>) {
+    if removal == Ok(true) {
+        tracing::warn!(
+            "removed the file {ACCEPTANCE_FILE}, because this node has reported no loss"
+        );
+    }
+}
+
+fn remove_acceptance_file(disk: &dyn Disk) -> Result<bool> {
+    match disk.read_file(ACCEPTANCE_FILE)? {
+        Some(_) => disk.remove_file(ACCEPTANCE_FILE).map(|()| true),
+        None => Ok(false),
+    }
+}
