@@ -1,11 +1,11 @@
-# A leftover `accept-data-loss` file accepts a later loss
+# A leftover `accept-data-loss` file accepted a later loss
 
-Found on 7d8482e by the independent operations tester, a model. Open, and without a test.
+Suspected from reading by the independent procedures tester, and reproduced on 7d8482e by the independent operations tester, both models.
 
-- **Kind:** wrong answer, with no notice. **Takes:** a plausible mistake, and later two damaged disks. **Promises:** D10, R7 ("The running node removes it").
-- **Trigger:** create the file on a reconciled home, as by running `touch` twice, or on the replica as well as the home. Insert 20 rows. Later, one byte of
-  the log is corrupted on the leaf and on its only replica, and both restart.
-- **Expected:** `57P03` and `lost acknowledged writes`, as in the control. **Actual:** `count(*)` is 9, with no notice, and the home has forked its log. 2 of 2 runs; the control passes.
-- **Cause:** `take_acceptance_file` (crates/storage/src/home/loss.rs) runs only in `assess_copy`, and accepts a file that is older than the refusal. Its comment
-  says that the file "cannot accept a later loss".
-- **Same mistake (from reading):** `LossCheck::is_accepted` stays true across `Verdict::Repeat`, whatever loss is found next.
+- **Symptom:** The file was created on a healthy home. Later the logs of a leaf and of its only replica were corrupted. `count(*)` was 9 of 20
+  rows, with no notice.
+- **Cause:** Only a starting home read the file, so it stayed, also in backups, and accepted the next loss.
+- **Fix:** A reconciled home removes the file within a second. A starting home removes it unless its directory has no log, or its log already
+  shows a loss. So an operator can still stop a refusing node, create the file and start the node.
+- **Cost:** One failed `open` a second.
+- **Test:** `acceptance_file_that_precedes_a_loss_does_not_accept_it`.

@@ -61,9 +61,10 @@ async fn expire_rows(
 ) -> Result<()> {
     let period = format_value(&Value::Interval(retention.period), &DataType::Interval);
     let initial_table = node.config.genesis.get_table_by_id(table.id);
+    let initial_period = initial_table.and_then(|table| Some(table.retention.as_ref()?.period));
     if may_lack_unit(retention)
         && !catalog.confirmed_retentions.contains(&table.id)
-        && initial_table.is_none_or(|initial| initial.retention != table.retention)
+        && initial_period != Some(retention.period)
     {
         return Err(Error::invalid_parameter(format!(
             "retention {period} may have been given without a unit; set it again with ALTER TABLE"

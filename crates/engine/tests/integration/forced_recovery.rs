@@ -1,5 +1,7 @@
 //! Recoveries after which acknowledged writes may be missing.
 
+use std::time::Duration;
+
 use cutwise_engine::TestCluster;
 use cutwise_storage::{Disk, DiskImage};
 use cutwise_types::NodeId;
@@ -210,18 +212,23 @@ async fn recovery_during_a_partition_needs_force_and_no_drop_frees_the_later_wri
 
 #[tokio::test(start_paused = true)]
 async fn home_refuses_after_its_disk_and_that_of_a_candidate_are_both_replaced() {
+    // The blocked links deliver the reports of the writes to the witnesses when they heal.
+    check_both_disks_replaced(Duration::ZERO, "has lost acknowledged").await;
+    // The blocked links fail first, which discards those reports.
+    check_both_disks_replaced(3 * SECOND, "may have lost acknowledged").await;
+}
+
+async fn check_both_disks_replaced(added_partition_time: Duration, expected_message: &str) {
     let cluster = start_grid().await;
     set_partition(&cluster, &[CENTRE, FIRST]);
     let insert = "INSERT INTO events SELECT 3 FROM generate_series(1, 100000)";
     cluster.run_sql(CENTRE, insert).await.unwrap();
-    // The blocked links fail, which discards the reports to the witnesses.
-    sleep(3 * SECOND).await;
+    sleep(added_partition_time).await;
     crash_both_copies(&cluster).await;
     let image = cluster.get_disk(FIRST).take_image();
     replace_node(&cluster, FIRST).await;
     replace_node(&cluster, CENTRE).await;
-    let script =
-        format!("4: {INSERT} => 57P03 may have lost acknowledged\n7: {COUNT} => 57P03 s004");
+    let script = format!("4: {INSERT} => 57P03 {expected_message}\n7: {COUNT} => 57P03 s004");
     check_script(&cluster, &script).await;
 
     cluster.get_disk(CENTRE).replace_file("accept-data-loss", &[]).unwrap();
