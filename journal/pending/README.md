@@ -1,4 +1,4 @@
 # Fixes that are not applied
 
 These patches have not passed CI, and the product lacks their fixes. Apply one with `git am -3`, and then delete it.
-`membership.patch` also has tests that journal entries already name. `reproductions.txt` has scripts for the `bug-core-*` and `bug-tools-*` entries.
+`reproductions.txt` has scripts for the `bug-core-*` and `bug-tools-*` entries.

@@ -1,6 +1,7 @@
 //! The handle through which a node reads and changes the catalog.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cutwise_disk::Disk;
@@ -19,6 +20,7 @@ use crate::flooding::Flooder;
 use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
 use crate::identity::{StoredIdentity, check_owner, establish_identity};
+use crate::interruptions::InterruptionMonitor;
 use crate::seed_record::{SEED_FILE, SeedRecord};
 use crate::{CatalogChange, CatalogSnapshot};
 
@@ -48,6 +50,7 @@ pub struct CatalogConfig {
 pub struct Catalog {
     history: Arc<History>,
     client: Arc<ConsensusClient>,
+    interruptions: Arc<InterruptionMonitor>,
     is_synchronized: watch::Receiver<bool>,
     stored_version: watch::Receiver<u64>,
 }
@@ -102,7 +105,15 @@ impl Catalog {
         spawn_task(&shutdown, log_missing_catalog(history.clone()));
         let (synchronized_sender, is_synchronized) = watch::channel(false);
         let client = Arc::new(ConsensusClient::new(history.clone(), seed));
-        let catalog = Self { history: history.clone(), client, is_synchronized, stored_version };
+        let interruptions = Arc::new(InterruptionMonitor::new(history.clone()));
+        spawn_task(&shutdown, interruptions.clone().run());
+        let catalog = Self {
+            history: history.clone(),
+            client,
+            interruptions,
+            is_synchronized,
+            stored_version,
+        };
 
         let flooding = Flooder::new(history.clone()).run(synchronized_sender);
         spawn_task(&shutdown, flooding);
@@ -164,6 +175,25 @@ impl Catalog {
     /// Completes if the cluster's catalog would misread the seeded rows. The node then never serves.
     pub async fn wait_for_seed_error(&self) -> Error {
         self.history.wait_for_seed_error().await
+    }
+
+    /// Refreshes the snapshot once after a start, a pause or a partition, if a majority of the voters
+    /// is reachable. Call it before checking a password.
+    pub async fn refresh_after_interruption(&self) {
+        self.interruptions.refresh_catalog(self).await;
+    }
+
+    /// As [`Self::refresh_after_interruption`], but only after a pause. Call it before each statement.
+    pub async fn refresh_after_pause(&self) {
+        self.interruptions.refresh_catalog_after_pause(self).await;
+    }
+
+    /// Whether this node is a voter that does not vote yet, although it reaches enough others to recover.
+    pub fn is_recovering_vote(&self) -> bool {
+        let voters = &self.get_snapshot().voters;
+        voters.contains(self.history.mesh.get_node())
+            && !self.history.is_voting.load(Ordering::Relaxed)
+            && 2 * self.history.list_reachable_voters().len().saturating_sub(1) >= voters.len()
     }
 
     async fn wait_for_neighbours(&self) {

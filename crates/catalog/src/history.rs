@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use cutwise_runtime::encode_message;
 use cutwise_transport::{Class, ClusterIdentity, Mesh, Service, TopologyUpdate};
-use cutwise_types::{Error, NodeId};
+use cutwise_types::{Error, NodeId, NodeSet};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -50,6 +51,8 @@ pub(crate) fn choose_class(payload: &Bytes) -> Class {
 
 pub(crate) struct History {
     pub mesh: Mesh,
+    /// Whether this node runs Raft.
+    pub is_voting: AtomicBool,
     genesis: CatalogSnapshot,
     snapshot: watch::Sender<Arc<CatalogSnapshot>>,
     /// Invariant: the last change produced `snapshot`, which changes only under this lock.
@@ -72,6 +75,7 @@ impl History {
     ) -> Self {
         let history = Self {
             mesh,
+            is_voting: AtomicBool::new(false),
             snapshot: watch::Sender::new(Arc::new(genesis.clone())),
             genesis,
             recent_changes: Mutex::default(),
@@ -107,6 +111,10 @@ impl History {
 
     pub fn get_snapshot(&self) -> Arc<CatalogSnapshot> {
         self.snapshot.borrow().clone()
+    }
+
+    pub fn list_reachable_voters(&self) -> NodeSet {
+        self.get_snapshot().voters.intersection(self.mesh.get_link_state().get_reachable_nodes())
     }
 
     pub fn watch_snapshot(&self) -> watch::Receiver<Arc<CatalogSnapshot>> {

@@ -40,6 +40,13 @@ pub async fn load_stored_catalog(disk: &Arc<dyn Disk>) -> Result<Option<CatalogS
     CatalogFile::new(disk.clone(), SNAPSHOT_FILE, CancellationToken::new()).read_value().await
 }
 
+/// Returns the cluster identifier on `disk`, and writes nothing.
+pub async fn load_stored_cluster_id(disk: &Arc<dyn Disk>) -> Result<Option<ClusterId>> {
+    let file = CatalogFile::new(disk.clone(), IDENTITY_FILE, CancellationToken::new());
+    let stored: Option<StoredIdentity> = file.read_value().await?;
+    Ok(stored.and_then(|stored| stored.identity.get_id()))
+}
+
 /// Fails if the voters of another cluster than `adopted_id` drew the identifier that `disk` has. A
 /// derived identifier proves nothing, because it changes with a password.
 pub async fn check_adoption(
@@ -47,11 +54,9 @@ pub async fn check_adoption(
     genesis: &CatalogSnapshot,
     adopted_id: ClusterId,
 ) -> Result<()> {
-    let file = CatalogFile::new(disk.clone(), IDENTITY_FILE, CancellationToken::new());
-    let stored: Option<StoredIdentity> = file.read_value().await?;
     let catalog = load_stored_catalog(disk).await?;
     let derived_id = catalog.and_then(|catalog| derive_identity(&catalog, genesis).get_id());
-    match stored.and_then(|stored| stored.identity.get_id()) {
+    match load_stored_cluster_id(disk).await? {
         Some(id) if id != adopted_id && Some(id) != derived_id => {
             let message = format!(
                 "the data directory belongs to another installation, cluster {id}, so cluster \

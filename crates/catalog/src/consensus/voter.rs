@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,7 @@ struct RaftGuard<'a>(&'a Voter);
 
 impl Drop for RaftGuard<'_> {
     fn drop(&mut self) {
+        self.0.history.is_voting.store(false, Ordering::Relaxed);
         if let Some((raft, _)) = self.0.raft.lock().take()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
@@ -155,6 +157,7 @@ impl Voter {
         }
         *self.raft.lock() = Some((raft.clone(), store));
         let _guard = RaftGuard(self);
+        history.is_voting.store(true, Ordering::Relaxed);
         let mut spread_version = 0;
         loop {
             let voters = history.get_snapshot().voters.clone();

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use cutwise_catalog::CatalogSnapshot;
+use cutwise_catalog::{CatalogSnapshot, load_stored_catalog, load_stored_cluster_id};
 use cutwise_disk::write_private_file;
 use cutwise_formats::FileOptions;
 use cutwise_storage::{Disk, FileSystemDisk};
-use cutwise_topology::Topology;
+use cutwise_topology::{Topology, TopologyFile};
+use cutwise_transport::credentials::get_node_directory;
 use tokio_util::sync::CancellationToken;
 
 use crate::configuration::{CREDENTIALS_DIRECTORY, ClusterDefinition, SCHEMA_FILE, TOPOLOGY_FILE};
@@ -21,6 +22,8 @@ const LOG_DIRECTORY: &str = "cluster-logs";
 const CONFIGURATION_DIRECTORY: &str = "cluster-config";
 /// The name of the configuration directory until the load is complete.
 const INCOMPLETE_DIRECTORY: &str = "cluster-config.incomplete";
+/// The nodes' topology file once the topology differs from the loaded one.
+const CHANGED_TOPOLOGY_FILE: &str = "changed-topology.json";
 
 pub struct ClusterDirectory {
     path: PathBuf,
@@ -58,6 +61,42 @@ impl ClusterDirectory {
         self.path.join(LOG_DIRECTORY).join(format!("{node_name}.log"))
     }
 
+    /// Returns the topology of the newest stored catalog, if it has been changed since the load. A
+    /// data directory that cannot be read is left for its node to report.
+    pub async fn read_changed_topology(&self) -> Result<Option<TopologyFile>> {
+        let (mut newest_version, mut newest_file) = (1, None);
+        let credentials = self.get_configuration_path().join(CREDENTIALS_DIRECTORY);
+        for path in list_directory(&self.path)? {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if !get_node_directory(&credentials, &name).is_dir() {
+                continue;
+            }
+            let Ok(disk) = FileSystemDisk::open(&path) else { continue };
+            let disk: Arc<dyn Disk> = Arc::new(disk);
+            if let Ok(Some(catalog)) = load_stored_catalog(&disk).await
+                && catalog.topology_version > newest_version
+            {
+                let cluster_id = load_stored_cluster_id(&disk).await?.map(|id| id.to_string());
+                newest_file = Some(TopologyFile { cluster_id, ..catalog.topology.to_file() });
+                newest_version = catalog.topology_version;
+            }
+        }
+        Ok(newest_file)
+    }
+
+    /// Returns the path of the nodes' topology file. Gives added nodes their credentials. Blocking.
+    pub fn prepare_topology_file(
+        &self,
+        changed_topology: Option<&TopologyFile>,
+    ) -> Result<PathBuf> {
+        let configuration = self.get_configuration_path();
+        let Some(file) = changed_topology else { return Ok(configuration.join(TOPOLOGY_FILE)) };
+        create_credentials(&configuration.join(CREDENTIALS_DIRECTORY), &file.build_topology()?)?;
+        let path = configuration.join(CHANGED_TOPOLOGY_FILE);
+        write_private_file(&path, &file.to_json())?;
+        Ok(path)
+    }
+
     /// Writes the configuration and the nodes' disks, unless an earlier run has. Blocking.
     pub fn load_bundle_once(
         &self,
@@ -65,10 +104,11 @@ impl ClusterDirectory {
         file_options: FileOptions,
         definition: &ClusterDefinition,
         catalog: &CatalogSnapshot,
+        current_topology: &Topology,
         interruption: &CancellationToken,
     ) -> Result<()> {
         if self.get_configuration_path().exists() {
-            return self.check_loaded_definition(definition);
+            return self.check_loaded_definition(definition, current_topology);
         }
         self.remove_incomplete_load()?;
         for path in self.list_data_paths(&definition.topology) {
@@ -117,11 +157,17 @@ impl ClusterDirectory {
         Ok(File::open(&self.path)?.sync_all()?)
     }
 
-    fn check_loaded_definition(&self, definition: &ClusterDefinition) -> Result<()> {
+    fn check_loaded_definition(
+        &self,
+        definition: &ClusterDefinition,
+        current_topology: &Topology,
+    ) -> Result<()> {
         let loaded = ClusterDefinition::read_directory(&self.get_configuration_path())?;
         let path = self.path.display();
+        let applied_topology = current_topology.apply_file(&definition.topology.to_file())?;
         ensure!(
-            loaded.topology.to_json() == definition.topology.to_json(),
+            loaded.topology.to_json() == definition.topology.to_json()
+                || applied_topology == *current_topology,
             "{path} was loaded with another topology; use a new --data-dir"
         );
         if loaded.schema_sql != definition.schema_sql {

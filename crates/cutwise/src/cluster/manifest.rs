@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::directory::ClusterDirectory;
 use crate::addresses::ListenAddresses;
-use crate::configuration::{CREDENTIALS_DIRECTORY, TOPOLOGY_FILE};
+use crate::configuration::CREDENTIALS_DIRECTORY;
 use crate::credentials::{OPERATOR_ROLE, read_password};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,10 +33,11 @@ impl Manifest {
     pub(super) fn build(
         directory: &ClusterDirectory,
         topology: &Topology,
+        topology_path: PathBuf,
         base_port: u16,
     ) -> Result<Self> {
         let executable = convert_path(std::env::current_exe()?)?;
-        let topology_path = convert_path(directory.get_configuration_path().join(TOPOLOGY_FILE))?;
+        let topology_path = convert_path(topology_path)?;
         let password =
             read_password(&directory.get_configuration_path().join(CREDENTIALS_DIRECTORY))?;
         let describe_node = |node| {

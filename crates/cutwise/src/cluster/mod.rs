@@ -48,25 +48,31 @@ impl LocalCluster {
         crate::pages::map_code_with_huge_pages();
         let definition = ClusterDefinition::read_directory(bundle)?;
         let catalog = definition.create_genesis(Vec::new())?;
-        let topology = catalog.topology.clone();
         let directory = Arc::new(ClusterDirectory::open(data_directory)?);
+        let changed_topology = directory.read_changed_topology().await?;
+        let topology = match &changed_topology {
+            Some(file) => Arc::new(file.build_topology()?),
+            None => catalog.topology.clone(),
+        };
         let port_reservations = reserve_ports(&topology, base_port)?;
         tokio::task::spawn_blocking({
-            let (directory, bundle, interruption) =
-                (directory.clone(), bundle.to_owned(), interruption.clone());
+            let (directory, bundle, topology, interruption) =
+                (directory.clone(), bundle.to_owned(), topology.clone(), interruption.clone());
             move || {
                 directory.load_bundle_once(
                     &bundle,
                     file_options,
                     &definition,
                     &catalog,
+                    &topology,
                     &interruption,
                 )
             }
         })
         .await??;
 
-        let mut manifest = Manifest::build(&directory, &topology, base_port)?;
+        let topology_path = directory.prepare_topology_file(changed_topology.as_ref())?;
+        let mut manifest = Manifest::build(&directory, &topology, topology_path, base_port)?;
         let manifest_path = directory.get_manifest_path();
         let mut supervisor = Supervisor::default();
         let startup = async {

@@ -10,7 +10,7 @@ use crate::process::run_async;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
-    /// Print the current topology. A node that joins the cluster starts from this output.
+    /// Print the current topology. An added or replaced node starts from this output.
     Show(ConnectionArguments),
     /// Add and remove nodes and links, and change addresses and rates, to match a file.
     Apply {

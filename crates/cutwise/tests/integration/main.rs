@@ -7,6 +7,7 @@ mod connections;
 mod credentials;
 mod harness;
 mod lifecycle;
+mod node_files;
 mod outcomes;
 mod protocol;
 mod wire_format;

@@ -155,3 +155,18 @@ async fn replaced_node_does_not_join_the_installation_of_a_foreign_neighbour() {
     let catalog = cluster.get_node(NodeId(2)).unwrap().catalog.get_snapshot();
     assert_eq!(Vec::from_iter(catalog.tables.keys()), ["kept"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new installation has the old tables")]
+async fn known_bug_reinstallation_with_the_same_credentials_adopts_a_remaining_disk() {
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    let emptied_nodes = [0, 2, 3].map(NodeId);
+    emptied_nodes.iter().for_each(|&node| replace_disk(&cluster, node, DiskImage::default()));
+    for node in [NODE].into_iter().chain(emptied_nodes) {
+        cluster.start_node(node).await.unwrap();
+    }
+    sleep(Duration::from_secs(10)).await;
+    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
+    assert!(catalog.tables.is_empty(), "the new installation has the old tables");
+}

@@ -170,3 +170,65 @@ async fn force_removes_no_nodes_that_may_still_take_writes() {
     apply_links(&cluster, &RING, "FORCE").await.unwrap();
     check_script(&cluster, "0: SELECT count(*) FROM events => [0]").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_node_learns_of_a_dropped_role_before_a_login() {
+    let cluster = start_ring().await;
+    cluster.run_sql(NodeId(0), "CREATE ROLE analyst PASSWORD 'a passphrase'").await.unwrap();
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog;
+    catalog.refresh_after_interruption().await;
+    cluster.get_pause_switch(NodeId(3)).set_paused(true);
+    sleep(3 * SECOND).await;
+    cluster.run_sql(NodeId(0), "DROP ROLE analyst").await.unwrap();
+    cluster.get_pause_switch(NodeId(3)).set_paused(false);
+    assert!(catalog.get_snapshot().roles.contains_key("analyst"));
+    catalog.refresh_after_interruption().await;
+    assert!(!catalog.get_snapshot().roles.contains_key("analyst"));
+
+    cluster.network.isolate_node(NodeId(3));
+    sleep(5 * SECOND).await;
+    let login = timeout(SECOND / 10, catalog.refresh_after_interruption());
+    login.await.expect("a cut-off node delays no login");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voters_can_vote_once_they_report_so() {
+    let cluster = start_ring().await;
+    for index in [1, 2] {
+        cluster.start_node(NodeId(index)).await.unwrap();
+        let node = cluster.get_node(NodeId(index)).unwrap();
+        let mut link_states = node.mesh.watch_link_state();
+        drop(link_states.wait_for(|state| state.get_reachable_nodes().len() > 3).await);
+        assert!(node.catalog.is_recovering_vote());
+        while node.catalog.is_recovering_vote() {
+            sleep(SECOND / 1000).await;
+        }
+    }
+    (4..6).for_each(|index| cluster.crash_node(NodeId(index)));
+    check_script(&cluster, "0: CREATE TABLE notes (id INTEGER) => CREATE TABLE").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the dropped role can log in")]
+async fn known_bug_cut_off_node_keeps_a_dropped_role() {
+    let cluster = start_ring().await;
+    cluster.run_sql(NodeId(0), "CREATE ROLE analyst PASSWORD 'a passphrase'").await.unwrap();
+    cluster.network.isolate_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    cluster.run_sql(NodeId(0), "DROP ROLE analyst").await.unwrap();
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog;
+    catalog.refresh_after_interruption().await;
+    assert!(!catalog.get_snapshot().roles.contains_key("analyst"), "the dropped role can log in");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "SELECT id FROM events => [a]")]
+async fn known_bug_running_nodes_that_are_declared_lost_take_unread_writes() {
+    let cluster = start_extended_ring(8, &[(3, 6), (6, 7)]).await;
+    sleep(5 * SECOND).await;
+    block_link(&cluster, 3, 6);
+    sleep(10 * SECOND).await;
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's006,s007' FORCE").await.unwrap();
+    cluster.run_sql(NodeId(7), "INSERT INTO events VALUES ('a')").await.unwrap();
+    check_script(&cluster, "0: SELECT id FROM events => [a]").await;
+}

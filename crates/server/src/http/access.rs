@@ -42,6 +42,7 @@ pub async fn authenticate_request(
     if let Some((user, password)) = request.authorization.as_deref().and_then(parse_credentials) {
         // After a restart from an old disk, the catalog may have a password that was changed since.
         node.catalog.wait_until_synchronized().await;
+        node.catalog.refresh_after_interruption().await;
         let verifier = node.get_verifier(&user);
         let is_valid = run_blocking(move || verify_password(&verifier, &password)).await;
         match limiter.check_login(peer.address, &user, is_valid) {

@@ -54,6 +54,8 @@ fn check_readiness(node: &Node) -> Response {
         "the node has not caught up with its replicas"
     } else if !replicas.is_empty() && !replicas.iter().any(|replica| replica.is_connected) {
         "no replica is reachable, so writes are refused"
+    } else if node.catalog.is_recovering_vote() {
+        "the node has not caught up with the other catalog voters"
     } else {
         return Response::from_status(StatusCode::OK, "ok");
     };

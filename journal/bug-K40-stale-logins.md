@@ -1,0 +1,11 @@
+# A resumed or cut-off node accepted old passwords (partly open)
+
+- **Found by:** Earlier reviews by models; it was a documented exception.
+- **Symptom:** A password that had just been replaced logged in on a node that resumed from a pause.
+- **Cause:** Logins read the local catalog at once.
+- **Fix:** A node notices its start, a gap of 1 s in its clock, and the loss of the voters. The next login then reads the catalog
+  version from the voters, if a majority is reachable. A read at every login was rejected for its round trip.
+- **Cost and limits:** That login waits up to 2 s for links and 5 s for the voters. A node that stays cut off must keep working,
+  and keeps its roles. Open sessions get the change by the flood.
+- **Test:** `a_resumed_node_learns_of_a_dropped_role_before_a_login`; `known_bug_cut_off_node_keeps_a_dropped_role`, expected to
+  fail.
