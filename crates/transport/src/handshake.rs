@@ -1,4 +1,5 @@
-//! Establishes sessions. The end with the lower index dials, and both ends exchange a greeting.
+//! Establishes sessions. The end with the lower index dials. Both ends send a greeting, then a report of
+//! their process, and then whether the other's process has been replaced.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::identity::merge_identity;
 use crate::mesh::Shared;
+use crate::process_registry::ProcessReport;
 use crate::topology_probe::{PROBE_MAGIC, answer_probe};
 use crate::{ClusterIdentity, Connection, Mesh};
 
@@ -51,9 +53,9 @@ pub(crate) async fn dial_peer(
     loop {
         let attempt = async {
             let mut connection = shared.connector.connect(peer).await?;
-            send_greeting(&shared, &mut connection).await?;
+            let greeting_uptime = send_greeting(&shared, &mut connection).await?;
             let magic = connection.stream.read_u32_le().await?.to_le_bytes();
-            read_greeting(&shared, connection, magic).await
+            read_greeting(&shared, connection, magic, greeting_uptime).await
         };
         // A short timeout bounds the kernel's backoff for a connection request that got no answer.
         let error = match timeout(MIN_DIAL_TIMEOUT + 8 * hop_time, attempt).await {
@@ -86,9 +88,9 @@ pub(crate) async fn greet_peer(
         if magic == PROBE_MAGIC {
             return answer_probe(&Mesh { shared }, connection).await.map(|()| None);
         }
-        greeting?;
-        let peer = connection.peer;
-        let result = timeout(HANDSHAKE_TIMEOUT, read_greeting(&shared, connection, magic)).await?;
+        let (peer, greeting_uptime) = (connection.peer, greeting?);
+        let exchange = read_greeting(&shared, connection, magic, greeting_uptime);
+        let result = timeout(HANDSHAKE_TIMEOUT, exchange).await?;
         log_refusal(&shared, peer, result.as_ref().err());
         result.map(Some)
     };
@@ -110,10 +112,20 @@ fn refuse_peer<T>(message: String) -> io::Result<T> {
     Err(io::Error::new(io::ErrorKind::InvalidData, message))
 }
 
-async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Result<()> {
+fn check_own_process(shared: &Shared) -> io::Result<()> {
     if shared.is_removed.load(Ordering::Relaxed) {
         return refuse_peer("this node was removed from the cluster".to_owned());
     }
+    if shared.is_replaced.load(Ordering::Relaxed) {
+        return refuse_peer("a later process has run as this node".to_owned());
+    }
+    Ok(())
+}
+
+/// Returns the uptime of this process before the greeting.
+async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Result<Duration> {
+    check_own_process(shared)?;
+    let uptime = shared.processes.get_uptime();
     let (node, peer, stream) = (shared.node.0, connection.peer.0, &mut connection.stream);
     let sequence = {
         let router = shared.router.lock();
@@ -132,14 +144,15 @@ async fn send_greeting(shared: &Shared, connection: &mut Connection) -> io::Resu
         [&MAGIC, header.as_flattened(), &sequence.to_le_bytes(), &identity, ports.as_flattened()]
             .concat();
     stream.write_all(&greeting).await?;
-    stream.flush().await
+    stream.flush().await.map(|()| uptime)
 }
 
-/// Reads the rest of a greeting that began with `magic`.
+/// Reads the rest of a greeting that began with `magic`, and completes the handshake.
 async fn read_greeting(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut connection: Connection,
     magic: [u8; 4],
+    greeting_uptime: Duration,
 ) -> io::Result<EstablishedConnection> {
     let (node, peer, stream) = (shared.node.0, connection.peer.0, &mut connection.stream);
     if magic != MAGIC {
@@ -164,5 +177,34 @@ async fn read_greeting(
         .or_else(|error| refuse_peer(error.message))?;
     let (remote_port, local_port) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
     let is_proxied = [local_port, remote_port] != stream.get_ports();
+    compare_processes(shared, &mut connection, greeting_uptime).await?;
     Ok(EstablishedConnection { connection, observed_sequence, is_proxied })
+}
+
+/// Fails if either end is a process that a later one has replaced. The peer's report follows this
+/// node's greeting, so `greeting_uptime` bounds its age.
+async fn compare_processes(
+    shared: &Arc<Shared>,
+    connection: &mut Connection,
+    greeting_uptime: Duration,
+) -> io::Result<()> {
+    let (processes, stream) = (&shared.processes, &mut connection.stream);
+    stream.write_all(&processes.create_report().to_bytes()).await?;
+    stream.flush().await?;
+    let report = ProcessReport::read_from(stream).await?;
+    let is_peer_replaced = processes.is_replaced(connection.peer, report);
+    stream.write_u8(is_peer_replaced.into()).await?;
+    stream.flush().await?;
+    if stream.read_u8().await? != 0 {
+        Mesh { shared: shared.clone() }.mark_replaced();
+    }
+    check_own_process(shared)?;
+    // The later process may have completed its handshake meanwhile.
+    if is_peer_replaced || processes.is_replaced(connection.peer, report) {
+        return refuse_peer(
+            "the peer is an earlier process of a node that has been replaced; stop it".to_owned(),
+        );
+    }
+    processes.record_process(connection.peer, report, greeting_uptime);
+    Ok(())
 }

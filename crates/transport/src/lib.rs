@@ -21,6 +21,7 @@ mod memory;
 mod mesh;
 mod message;
 mod path_monitor;
+mod process_registry;
 mod rate_estimator;
 mod readiness;
 mod reassembly;

@@ -20,6 +20,7 @@ use crate::delivery::PendingCall;
 use crate::driver::Driver;
 use crate::frame::Envelope;
 use crate::link::Link;
+use crate::process_registry::ProcessRegistry;
 use crate::router::{OutgoingMessage, Router};
 use crate::topology_probe::{TopologyUpdate, probe_down_links};
 use crate::{
@@ -61,6 +62,9 @@ pub(crate) struct Shared {
     pub topology_update: Mutex<Option<TopologyUpdate>>,
     /// Set when a former neighbour reports this node's removal. No link opens afterwards.
     pub is_removed: AtomicBool,
+    /// Set when a later process is known to have run as this node. No link opens afterwards.
+    pub is_replaced: AtomicBool,
+    pub processes: ProcessRegistry,
     link_state: watch::Receiver<Arc<LinkState>>,
     next_call_id: AtomicU64,
 }
@@ -98,6 +102,8 @@ impl Mesh {
             driver_waker: Arc::default(),
             topology_update: Mutex::default(),
             is_removed: AtomicBool::new(false),
+            is_replaced: AtomicBool::new(false),
+            processes: ProcessRegistry::new(config.seed),
             next_call_id: AtomicU64::new(config.derive_first_identifier()),
             connector: config.connector,
         });
@@ -119,6 +125,13 @@ impl Mesh {
     pub fn set_topology(&self, topology: Arc<Topology>) {
         self.shared.connector.set_topology(&topology);
         self.update_router(|router, now| router.set_topology(topology, now));
+    }
+
+    pub(crate) fn close_all_sessions(&self, cause: &str) {
+        let neighbours = self.get_topology().get_neighbours(self.get_node()).to_vec();
+        self.update_router(|router, now| {
+            neighbours.iter().for_each(|&node| router.close_session(node, cause, now))
+        });
     }
 
     /// Queues a message. Fails with 57P03 without a live path, with 53000 or 53200 if the first

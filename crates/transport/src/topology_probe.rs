@@ -2,7 +2,7 @@
 //!
 //! Both ends of a link that stays down open a short connection to each other. If the caller has the
 //! newer topology, it delivers that, so a node learns of a link that was added while it was cut off.
-//! If the caller has been removed, it learns only that.
+//! If the caller has been removed or replaced, it learns only that.
 
 use std::io;
 use std::sync::Arc;
@@ -10,12 +10,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cutwise_runtime::Stopwatch;
 use cutwise_types::{NodeId, NodeSet};
 use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{GREETING_BYTES, MAGIC, PROBE_VERSION};
+use crate::process_registry::ProcessReport;
 use crate::{Class, ClusterIdentity, Connection, MAX_MESSAGE_BYTES, Mesh, Service};
 
 pub(crate) const PROBE_MAGIC: [u8; 4] = *b"CUTP";
@@ -26,6 +28,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLY_NO_UPDATE: u8 = 0;
 const REPLY_SEND_UPDATE: u8 = 1;
 const REPLY_REMOVED: u8 = 2;
+const REPLY_REPLACED: u8 = 3;
 
 /// Describes the mesh's topology to nodes that have an older one.
 #[derive(Clone)]
@@ -56,11 +59,15 @@ impl Mesh {
 }
 
 pub(crate) async fn probe_down_links(mesh: Mesh) {
-    while !mesh.shared.is_removed.load(Ordering::Relaxed) {
-        let earlier_neighbours = mesh.list_down_neighbours();
+    while !mesh.shared.is_removed.load(Ordering::Relaxed) && !mesh.is_replaced() {
+        let (earlier_neighbours, stopwatch) = (mesh.list_down_neighbours(), Stopwatch::start());
         sleep(PROBE_INTERVAL).await;
         let Some(update) = mesh.shared.topology_update.lock().clone() else { continue };
-        let neighbours = mesh.list_down_neighbours().intersection(&earlier_neighbours);
+        // A process that was paused may have been replaced, and then no neighbour dials it.
+        let neighbours = match stopwatch.get_elapsed_time() > 2 * PROBE_INTERVAL {
+            true => mesh.shared.router.lock().links.keys().copied().collect(),
+            false => mesh.list_down_neighbours().intersection(&earlier_neighbours),
+        };
         // The dialler of the link reports why it is down.
         join_all(neighbours.iter().map(|neighbour| send_probe(&mesh, neighbour, &update))).await;
     }
@@ -71,7 +78,8 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
         let mut stream = mesh.shared.connector.connect(neighbour).await?.stream;
         let header = [PROBE_VERSION, mesh.get_node().0, neighbour.0].map(u16::to_le_bytes);
         let (version, identity) = (update.version.to_le_bytes(), mesh.get_identity().to_bytes());
-        let request = [&PROBE_MAGIC, header.as_flattened(), &version, &identity].concat();
+        let process = mesh.shared.processes.create_report().to_bytes();
+        let request = [&PROBE_MAGIC, header.as_flattened(), &version, &identity, &process].concat();
         stream.write_all(&request).await?;
         stream.flush().await?;
         // A node that knows the link greets before it reads.
@@ -86,12 +94,10 @@ async fn send_probe(mesh: &Mesh, neighbour: NodeId, update: &TopologyUpdate) -> 
     if reply == REPLY_REMOVED && !mesh.shared.is_removed.swap(true, Ordering::Relaxed) {
         tracing::warn!("this node was removed from the cluster, and serves no table");
         // A neighbour that was removed too could otherwise confirm writes on this node.
-        let neighbours = mesh.get_topology().get_neighbours(mesh.get_node()).to_vec();
-        mesh.update_router(|router, now| {
-            neighbours
-                .iter()
-                .for_each(|&node| router.close_session(node, "this node was removed", now))
-        });
+        mesh.close_all_sessions("this node was removed");
+    }
+    if reply == REPLY_REPLACED {
+        mesh.mark_replaced();
     }
     if reply != REPLY_SEND_UPDATE {
         return Ok(());
@@ -118,7 +124,9 @@ pub(crate) async fn answer_probe(mesh: &Mesh, connection: Connection) -> io::Res
         let (caller, target) = (stream.read_u16_le().await?, stream.read_u16_le().await?);
         let version = stream.read_u64_le().await?;
         let identity = ClusterIdentity::read_from(&mut stream).await?;
+        let process = ProcessReport::read_from(&mut stream).await?;
         let reply = match target == mesh.get_node().0 && mesh.accept_identity(peer, identity) {
+            true if mesh.shared.processes.is_replaced(peer, process) => REPLY_REPLACED,
             true => choose_reply(mesh, peer, NodeId(caller), version),
             false => REPLY_NO_UPDATE,
         };
