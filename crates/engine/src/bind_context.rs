@@ -87,10 +87,8 @@ impl BindContext for SessionContext {
     fn get_relation(&self, schema: Option<&str>, name: &str) -> Result<Option<CatalogRelation>> {
         if let Some(node) = &self.node
             && self.catalog.tables.contains_key(name)
-            && node.mesh.is_removed()
         {
-            let message = format!("node {} was removed from the cluster", node.get_name());
-            return Err(Error::new(SqlState::UNAVAILABLE, message));
+            node.check_membership()?;
         }
         Ok(match schema {
             None => {

@@ -50,6 +50,7 @@ impl Session {
         if !command.ends_transaction() {
             self.check_transaction_status()?;
         }
+        self.node.catalog.refresh_after_pause().await;
         let bind = Arc::new(bind);
         let mut is_catalog_current = false;
         loop {

@@ -144,6 +144,15 @@ impl TestCluster {
         self.get_pause_switch(node).set_paused(false);
     }
 
+    /// Gives `node` a new machine with an empty disk, and does not start it. Returns the process on the
+    /// old machine, which lasts until the guard is dropped.
+    pub fn replace_machine(&self, node: NodeId) -> Option<(Node, DropGuard)> {
+        self.access_machine(node, |machine| {
+            (machine.disk, machine.pause_switch) = Default::default();
+            machine.process.take()
+        })
+    }
+
     /// Pauses the tasks of `node` as SIGSTOP does. A session's statements run on the caller's task, so
     /// the caller subjects them to the switch.
     pub fn get_pause_switch(&self, node: NodeId) -> PauseSwitch {

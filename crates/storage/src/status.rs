@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use cutwise_types::{NodeId, TableId};
 
-use crate::Position;
 use crate::context::Context;
 use crate::fragment::table::{Table, count_stored_bytes};
 use crate::home::find_handover_position;
 use crate::home::state::HomePhase;
 use crate::local::LocalCopy;
-use crate::local::state::Role;
+use crate::local::state::{CopyState, Role};
+use crate::{Position, Store};
 
 #[derive(Clone, Debug)]
 pub struct CopyStatus {
@@ -40,6 +40,8 @@ pub struct TableStatus {
 pub struct ReplicaStatus {
     pub node: NodeId,
     pub is_connected: bool,
+    /// The last entry that it has acknowledged.
+    pub position: Position,
     pub lag_entry_count: u64,
     pub missing_row_count: u64,
 }
@@ -89,12 +91,10 @@ impl CopyStatus {
         let replicas = peers.iter().map(|peer| ReplicaStatus {
             node: peer.node,
             is_connected: peer.is_connected,
+            position: peer.acknowledged,
             lag_entry_count: last_sequence.saturating_sub(peer.acknowledged.sequence),
             // A candidate may lack every row until it has reported otherwise.
-            missing_row_count: match peer.acknowledged == Position::default() {
-                true => state.fragment.tables.values().map(|table| table.count_live_rows()).sum(),
-                false => peer.missing_row_count,
-            },
+            missing_row_count: peer.missing_row_count.unwrap_or_else(|| count_live_rows(&state)),
         });
         Self {
             home: copy.home,
@@ -106,6 +106,43 @@ impl CopyStatus {
             replicas: replicas.collect(),
         }
     }
+}
+
+impl Store {
+    /// Lists the homes that cannot report their replica on this node, because they are unreachable or
+    /// unreadable. Each has the number of rows that are not yet on this node and on another candidate.
+    pub fn list_unreported_replicas(&self) -> Vec<(NodeId, u64)> {
+        let context = self.get_context();
+        let (configuration, link_state) =
+            (context.get_configuration(), context.mesh.get_link_state());
+        let is_unreported = |&home: &NodeId| {
+            configuration.get_candidates(home).contains(&context.node)
+                && (!context.is_reachable(home) || link_state.get_unreadable_nodes().contains(home))
+        };
+        let count_missing_rows = |home| {
+            let mut candidates = configuration.get_candidates(home).iter();
+            let has_partner =
+                candidates.any(|&node| node != context.node && context.is_reachable(node));
+            let copy = self.open_copy(home);
+            let state = copy.read_state();
+            let is_current = match configuration.seals.get(&home).and_then(|seal| seal.position) {
+                Some(position) => state.fragment.position >= position,
+                None => state.is_reconciled(),
+            };
+            match is_current {
+                true if has_partner => state.count_undurable_rows(),
+                true => count_live_rows(&state),
+                // The copy does not know how many rows the fragment has.
+                false => count_live_rows(&state).max(1),
+            }
+        };
+        let homes = link_state.get_topology().list_nodes();
+        homes.iter().filter(is_unreported).map(|home| (home, count_missing_rows(home))).collect()
+    }
+}
+
+fn count_live_rows(state: &CopyState) -> u64 {
+    state.fragment.tables.values().map(|table| table.count_live_rows()).sum()
 }
 
 fn describe_table(id: TableId, table: &Table) -> TableStatus {

@@ -16,7 +16,7 @@ pub(crate) async fn finish_joining(
     new_node: NodeId,
 ) -> Result<()> {
     let exempt_nodes = NodeSet::single(new_node);
-    list_coordinators(node, catalog, &exempt_nodes)?;
+    // The node may have seeded rows, so queries read it even while another node is unreachable.
     if catalog.unstarted_nodes.contains(new_node) {
         node.store.pin(new_node, &[], None).await?;
         node.catalog.propose(CatalogChange::MarkStarted { node: new_node }).await?;

@@ -33,6 +33,18 @@ pub(super) enum Request {
 }
 
 impl Node {
+    /// Fails if this process serves no table, because its node was removed or has a later process.
+    pub fn check_membership(&self) -> Result<()> {
+        let cause = if self.mesh.is_replaced() {
+            "has been replaced, and this is its earlier process"
+        } else if self.mesh.is_removed() {
+            "was removed from the cluster"
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(SqlState::UNAVAILABLE, format!("node {} {cause}", self.get_name())))
+    }
+
     /// Takes the write lock of the own fragment. Fails while the node is joining or leaving.
     pub(crate) async fn begin_write(&self) -> Result<WriteGuard> {
         let id = self.get_id();
@@ -44,6 +56,7 @@ impl Node {
                 let message = format!("node {} is being removed from the cluster", self.get_name());
                 return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
+            self.check_membership()?;
             if guard.is_err() || !catalog.is_joining(id) {
                 return guard;
             }

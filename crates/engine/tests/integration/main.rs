@@ -27,6 +27,7 @@ mod overload;
 mod privileges;
 mod range_joins;
 mod readable_nodes;
+mod replacements;
 mod replica_changes;
 mod requests;
 mod retention;

@@ -168,10 +168,29 @@ async fn insert_that_waits_for_a_sealed_node_does_not_go_to_a_dropped_table() {
 async fn insert_that_a_sealed_node_logs_as_it_resumes_is_not_acknowledged_into_a_dropped_table() {
     let cluster = start_grid_with_leaf(SCHEMA).await;
     check_script(&cluster, "2: INSERT INTO events VALUES (1) => INSERT 0 1").await;
+    // The insert is bound before the pause, and waits for the write lock.
+    let guard = cluster.get_node(NodeId(2)).unwrap().store.begin_write().await.unwrap();
+    let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => 40003 was dropped");
+    let mut insert = std::pin::pin!(insert);
+    tokio::time::timeout(SECOND / 100, &mut insert).await.unwrap_err();
+    recreate_table_during_pause(&cluster).await;
+    drop(guard);
+    tokio::join!(insert, async { cluster.get_pause_switch(NodeId(2)).set_paused(false) });
+}
+
+async fn recreate_table_during_pause(cluster: &TestCluster) {
     cluster.get_pause_switch(NodeId(2)).set_paused(true);
     sleep(10 * SECOND).await;
     let script = "0: DROP TABLE events; CREATE TABLE events (id INTEGER) => CREATE TABLE";
-    check_script(&cluster, script).await;
-    let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => 40003 was dropped");
+    check_script(cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_statement_of_a_resumed_node_uses_the_current_definition() {
+    let cluster = start_grid_with_leaf(SCHEMA).await;
+    recreate_table_during_pause(&cluster).await;
+    let script = "2: INSERT INTO events VALUES (2) => INSERT 0 1
+                  0: SELECT id FROM events => [2]";
+    let insert = check_script(&cluster, script);
     tokio::join!(insert, async { cluster.get_pause_switch(NodeId(2)).set_paused(false) });
 }

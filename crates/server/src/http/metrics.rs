@@ -29,9 +29,20 @@ impl<'a, T> NodeSeries<'a, T> {
         items: Vec<T>,
         get_node: fn(&T) -> NodeId,
     ) -> Self {
+        Self { registry, items: Vec::new() }.add_items(node, label, items, get_node)
+    }
+
+    fn add_items(
+        mut self,
+        node: &Node,
+        label: &'static str,
+        items: Vec<T>,
+        get_node: fn(&T) -> NodeId,
+    ) -> Self {
         let topology = node.mesh.get_topology();
         let add_labels = |item| ([(label, topology.get_name(get_node(&item)).to_owned())], item);
-        Self { registry, items: items.into_iter().map(add_labels).collect() }
+        self.items.extend(items.into_iter().map(add_labels));
+        self
     }
 
     fn add_counter(self, name: &str, help: &str, get_value: impl Fn(&T) -> u64) -> Self {
@@ -93,10 +104,14 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
     NodeSeries::new(registry, node, "home", node.store.list_copies(), |copy| copy.home)
         .add_gauge("fragment_rows", "Stored rows", sum_tables(|table| table.row_count))
         .add_gauge("fragment_bytes", "Stored bytes", sum_tables(|table| table.stored_bytes));
-    NodeSeries::new(registry, node, "peer", node.store.get_own_status().replicas, |peer| peer.node)
+    let replicas = node.store.get_own_status().replicas;
+    let missing_counts = replicas.iter().map(|peer| (peer.node, peer.missing_row_count)).collect();
+    NodeSeries::new(registry, node, "peer", replicas, |peer| peer.node)
         .add_gauge("replica_connected", "Whether it is connected", |peer| peer.is_connected.into())
-        .add_gauge("replica_lag_entries", "Unconfirmed log entries", |peer| peer.lag_entry_count)
-        .add_gauge("replica_missing_rows", "Rows not copied yet", |peer| peer.missing_row_count);
+        .add_gauge("replica_lag_entries", "Unconfirmed log entries", |peer| peer.lag_entry_count);
+    NodeSeries::<(NodeId, u64)>::new(registry, node, "peer", missing_counts, |&(peer, _)| peer)
+        .add_items(node, "home", node.store.list_unreported_replicas(), |&(home, _)| home)
+        .add_gauge("replica_missing_rows", "Rows not copied yet", |&(_, count)| count);
 }
 
 fn register_node_metrics(registry: &mut Registry, node: &Node) {

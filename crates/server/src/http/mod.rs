@@ -50,7 +50,14 @@ fn check_readiness(node: &Node) -> Response {
         return Response::from_status(StatusCode::SERVICE_UNAVAILABLE, cause);
     }
     let replicas = node.store.get_own_status().replicas;
-    let cause = if !*node.store.watch_readable().borrow() {
+    let catalog = node.catalog.get_snapshot();
+    let cause = if node.check_membership().is_err() {
+        "the node was removed, or has a later process"
+    } else if catalog.leaving_nodes.contains(node.get_id()) {
+        "the node is being removed, so writes are refused"
+    } else if catalog.is_joining(node.get_id()) {
+        "the node is not yet known to every other node, so writes are refused"
+    } else if !*node.store.watch_readable().borrow() {
         "the node has not caught up with its replicas"
     } else if !replicas.is_empty() && !replicas.iter().any(|replica| replica.is_connected) {
         "no replica is reachable, so writes are refused"

@@ -20,6 +20,7 @@ use super::inspect_candidates;
 use crate::Position;
 use crate::bulk::stage_segments;
 use crate::context::{Backoff, CALL_TIMEOUT, Context, create_refusal};
+use crate::divergence::request_lineage;
 use crate::local::LocalCopy;
 use crate::local::id_sets::{SetKey, request_set_download};
 use crate::local::state::CopyState;
@@ -107,6 +108,7 @@ impl Replicator<'_> {
         if !report.is_reconciled && !is_first && !self.are_other_candidates_unsealed().await {
             report = request_session(true).await?;
         }
+        self.check_for_later_process(report.position).await?;
         self.copy.update_state(|state| state.handle_session_start(self.node));
         Ok(Session {
             id,
@@ -115,6 +117,26 @@ impl Replicator<'_> {
             reply_time: Instant::now(),
             ping_position: Position::default(),
         })
+    }
+
+    /// Fails if another process has continued this one's incarnation up to `position` on the candidate.
+    /// The links exclude such a process, unless the neighbour has restarted since it met that one.
+    async fn check_for_later_process(&self, position: Position) -> Result<()> {
+        let own_lineage = {
+            let state = self.copy.read_state();
+            if !state.is_reconciled()
+                || position.incarnation <= state.get_last_position().incarnation
+            {
+                return Ok(());
+            }
+            state.fragment.describe_lineage()
+        };
+        let lineage = request_lineage(self.context, self.node, self.copy.home, position).await?;
+        if !lineage.descends_from(&own_lineage) {
+            return Ok(());
+        }
+        self.context.mesh.mark_replaced();
+        Err(create_refusal("a later process has continued the log of this node"))
     }
 
     async fn are_other_candidates_unsealed(&self) -> bool {
@@ -171,7 +193,7 @@ impl Replicator<'_> {
         } else if peer.is_disk_full && !lacks_entries {
             Some(session.reply_time + MAX_RETRY_DELAY)
         } else {
-            (lacks_entries || peer.missing_row_count > 0)
+            (lacks_entries || peer.missing_row_count > Some(0))
                 .then(|| session.reply_time + POLL_INTERVAL)
         }
     }

@@ -66,7 +66,8 @@ pub(crate) struct HomeState {
 pub(crate) struct Peer {
     pub node: NodeId,
     pub acknowledged: Position,
-    pub missing_row_count: u64,
+    /// `None` until the first reply of a session, because the peer may have lost its disk.
+    pub missing_row_count: Option<u64>,
     pub is_disk_full: bool,
     /// Whether the peer has a session.
     pub is_connected: bool,
@@ -89,7 +90,7 @@ impl Peer {
         Self {
             node,
             acknowledged: Position::default(),
-            missing_row_count: 0,
+            missing_row_count: None,
             is_disk_full: false,
             is_connected: false,
             last_error: None,
@@ -253,7 +254,10 @@ impl CopyState {
         if home.find_peer(node).is_some_and(|peer| peer.is_connected) {
             home.peers.iter_mut().for_each(|peer| peer.needs_probe = true);
         }
-        home.update_peer(node, |peer| (peer.is_connected, peer.last_error) = (false, Some(error)));
+        home.update_peer(node, |peer| {
+            (peer.is_connected, peer.last_error, peer.missing_row_count) =
+                (false, Some(error), None);
+        });
     }
 
     /// Ends the session of `node`, which confirms no entry until its download has finished.
@@ -292,7 +296,7 @@ impl CopyState {
         home.max_untracked_expiry = home.max_untracked_expiry.max(expiry);
         home.update_peer(node, |peer| {
             (peer.acknowledged, peer.untracked_expiry) = (position, expiry);
-            peer.missing_row_count = reply.missing_row_count;
+            peer.missing_row_count = Some(reply.missing_row_count);
             peer.is_disk_full = reply.is_disk_full;
         });
         self.advance_confirmation();
