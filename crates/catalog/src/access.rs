@@ -46,7 +46,7 @@ impl PredefinedRole {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessChange {
     /// `relations` is `None` for all tables and views that exist.
     SetPrivileges {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{MAX_CANDIDATE_COUNT, assign_missing_candidates};
 use crate::{AccessChange, CatalogSnapshot, RecoveryChange, Role, ScramVerifier, Seal, View};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogChange {
     /// The catalog assigns `schema.id`.
     CreateTable {
@@ -128,6 +128,15 @@ pub enum CatalogChange {
     },
     /// Follows a loss of changes. With a flooded snapshot, it applies only if that is newer.
     SkipLostChanges(Option<Arc<CatalogSnapshot>>),
+    TransactionStep {
+        id: u64,
+        step: crate::TransactionStep,
+    },
+    /// Records that `nodes` know of the relations that were dropped up to the catalog `version`.
+    ReleaseNames {
+        version: u64,
+        nodes: NodeSet,
+    },
 }
 
 /// Returns an error with `state` and `message` unless `condition` holds.
@@ -147,18 +156,21 @@ impl CatalogSnapshot {
     /// Returns the next version, or the error that `propose` would return. A change without effect
     /// keeps the version.
     pub fn apply_change(&self, change: &CatalogChange) -> Result<Self> {
-        let mut next = self.clone();
-        next.apply_in_place(change)?;
+        let mut next = self.preview_change(change)?;
+        next.check_prepared_transactions()?;
+        next.version += u64::from(next != *self);
+        Ok(next)
+    }
+
+    pub(crate) fn check_administrator_remains(&self, previous: &Self) -> Result<()> {
         let has_administrator =
             |snapshot: &Self| snapshot.roles.values().any(|role| !role.is_restricted);
         let message = "the cluster must keep at least one administrator".to_owned();
         require(
-            has_administrator(&next) || !has_administrator(self),
+            has_administrator(self) || !has_administrator(previous),
             SqlState::INVALID_PARAMETER,
             message,
-        )?;
-        next.version += u64::from(next != *self);
-        Ok(next)
+        )
     }
 
     pub(crate) fn apply_in_place(&mut self, change: &CatalogChange) -> Result<()> {
@@ -246,6 +258,11 @@ impl CatalogSnapshot {
                 }
                 Ok(())
             }
+            TransactionStep { id, step } => self.apply_transaction_step(*id, step),
+            ReleaseNames { version, nodes } => {
+                self.release_names(*version, nodes);
+                Ok(())
+            }
             ReleaseFragments { table_id, homes } => {
                 self.release_fragments(*table_id, homes);
                 Ok(())
@@ -275,7 +292,7 @@ impl CatalogSnapshot {
         }
     }
 
-    pub(crate) fn has_relation(&self, name: &str) -> bool {
+    pub fn has_relation(&self, name: &str) -> bool {
         self.tables.contains_key(name) || self.views.contains_key(name)
     }
 
@@ -327,7 +344,7 @@ impl CatalogSnapshot {
     }
 
     /// Returns the views that read the relation `name`, directly or through other views.
-    fn list_dependent_views(&self, name: &str) -> Vec<String> {
+    pub fn list_dependent_views(&self, name: &str) -> Vec<String> {
         let (mut dependents, mut pending) = (Vec::new(), vec![name.to_owned()]);
         while let Some(relation) = pending.pop() {
             for view in self.views.values().filter(|view| view.dependencies.contains(&relation)) {
@@ -386,6 +403,7 @@ impl CatalogSnapshot {
         self.leaving_nodes = NodeSet::new();
         self.unpin_removed_nodes(&topology.list_nodes())?;
         self.seals.retain(|&home, _| topology.contains(home));
+        self.prepared_transactions.retain(|_, prepared| topology.contains(prepared.coordinator));
         let added_nodes = topology.list_nodes().difference(&self.topology.list_nodes());
         self.topology = topology.clone();
         self.topology_version = self.version + 1;

@@ -27,7 +27,11 @@ impl CatalogSnapshot {
             self.dropped_tables.contains_key(&table.id).then(|| self.list_homes(table))
         };
         let tables = self.tables.values().map(|table| (table.id, list_remaining_homes(table)));
-        tables.chain(self.list_skipped_table_ids().map(|id| (id, None))).collect()
+        let transactions = self.prepared_transactions.values();
+        let reserved_ids = transactions.flat_map(|prepared| prepared.list_reserved_table_ids());
+        tables
+            .chain(self.list_skipped_table_ids().chain(reserved_ids).map(|id| (id, None)))
+            .collect()
     }
 
     /// Puts `table` back under a new name, after the transaction `transaction_id` has removed it.

@@ -50,6 +50,8 @@ impl CatalogSnapshot {
             unstarted_nodes: NodeSet::new(),
             leaving_nodes: NodeSet::new(),
             dropped_tables: BTreeMap::new(),
+            dropped_names: BTreeMap::new(),
+            prepared_transactions: BTreeMap::new(),
             confirmed_retentions: BTreeSet::new(),
         };
         for role in roles {

@@ -49,7 +49,7 @@ pub struct Handover {
 }
 
 /// Each change fails with 40001 if the state that it was made for has ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryChange {
     SetLost(bool),
     SetUnwritable(bool),

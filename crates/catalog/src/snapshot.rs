@@ -7,7 +7,7 @@ use cutwise_topology::Topology;
 use cutwise_types::{NodeId, NodeSet, Position, TableId, TableSchema, ViewEnvironment};
 use serde::{Deserialize, Serialize};
 
-use crate::AccessControl;
+use crate::{AccessControl, DroppedName, PreparedTransaction};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogSnapshot {
@@ -53,6 +53,11 @@ pub struct CatalogSnapshot {
     /// The hops that a new voter keeps from the others, if it can.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub voter_spacing: usize,
+    #[serde(deserialize_with = "crate::file::decode_since_version_4")]
+    pub prepared_transactions: BTreeMap<u64, PreparedTransaction>,
+    /// The free names that some nodes may still resolve to a dropped relation.
+    #[serde(deserialize_with = "crate::file::decode_since_version_4")]
+    pub dropped_names: BTreeMap<String, DroppedName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,7 @@
 //! Validates a primary key that is added to a table with rows.
 //!
-//! Other nodes write without the key until they have the new catalog, so the rows are checked
-//! twice: by the statement, and after its commit has reached every node.
+//! The rows are checked twice: by the statement, and by the commit while the table is locked.
 
-use std::sync::Arc;
-
-use cutwise_catalog::CatalogChange;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, SqlState, TableSchema, Value, quote_identifier};
 
@@ -19,6 +15,7 @@ impl Session {
         table: &TableSchema,
         key: &[usize],
     ) -> Result<()> {
+        self.check_no_rows_can_return(table)?;
         let names =
             Vec::from_iter(key.iter().map(|&index| quote_identifier(&table.columns[index].name)));
         let (list, has_null) = (names.join(", "), names.join(" IS NULL OR ") + " IS NULL");
@@ -50,27 +47,24 @@ impl Session {
         ))
     }
 
-    /// Validates the committed primary keys of `table_names`, and removes each one that fails.
-    pub(crate) async fn confirm_primary_keys(&mut self, table_names: Vec<String>) -> Result<()> {
-        let (catalog, mut outcome) = (self.node.catalog.get_snapshot(), Ok(()));
-        for table in table_names.iter().filter_map(|name| catalog.get_table(name)) {
-            if !table.primary_key.is_empty()
-                && let Err(error) = self.validate_primary_key(table, &table.primary_key).await
-            {
-                let new =
-                    Arc::new(TableSchema { primary_key: Vec::new(), ..TableSchema::clone(table) });
-                let removal = self
-                    .node
-                    .catalog
-                    .propose(CatalogChange::ReplaceTable { old: table.clone(), new })
-                    .await;
-                let key_state = if removal.is_ok() { "was removed again" } else { "may not hold" };
-                let message =
-                    format!("the transaction committed, but its primary key {key_state}: {error}");
-                outcome = Err(Error::new(SqlState::OUTCOME_UNKNOWN, message));
+    /// Fails while a forced recovery may have left out rows of `table` that a disk can bring back.
+    /// A home that runs has either regained or discarded them.
+    fn check_no_rows_can_return(&self, table: &TableSchema) -> Result<()> {
+        let catalog = self.node.catalog.get_snapshot();
+        let Some(table) = catalog.get_table_by_id(table.id) else { return Ok(()) };
+        for home in catalog.list_homes(table).intersection(&catalog.recovery.lost_nodes).iter() {
+            let position = catalog.seals.get(&home).and_then(|seal| seal.position);
+            let loss = catalog.recovery.possible_losses.get(&home);
+            if loss.is_some_and(|loss| loss.is_open_at(position.unwrap_or_default())) {
+                let message = format!(
+                    "cannot add a primary key to \"{}\": the lost node {} may regain rows; start, \
+                     replace or remove it first",
+                    table.name,
+                    catalog.topology.get_name(home)
+                );
+                return Err(Error::new(SqlState::UNAVAILABLE, message));
             }
         }
-        self.transaction = Default::default();
-        outcome
+        Ok(())
     }
 }

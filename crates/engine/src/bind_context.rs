@@ -36,6 +36,8 @@ pub struct SessionContext {
     pub is_catalog_current: bool,
     /// The names of the views that the binder has resolved.
     pub bound_views: Arc<Mutex<BTreeSet<String>>>,
+    /// The names of the schema `public` that the binder has looked up.
+    pub resolved_names: Arc<Mutex<BTreeSet<String>>>,
     pub node_selection: Arc<NodeSelection>,
     /// What the binder has asked of `activity`.
     pub requested_activity: Arc<Mutex<ActivityFilter>>,
@@ -58,6 +60,7 @@ impl SessionContext {
             catalog,
             is_catalog_current: true,
             bound_views: Arc::default(),
+            resolved_names: Arc::default(),
             node_selection: Arc::default(),
             requested_activity: Arc::default(),
             activity: None,
@@ -74,6 +77,9 @@ impl SessionContext {
     }
 
     fn get_user_relation(&self, name: &str) -> Option<CatalogRelation> {
+        if !self.is_describing_view {
+            self.resolved_names.lock().insert(name.to_owned());
+        }
         let table = self.catalog.get_table(name).cloned().map(CatalogRelation::Table);
         table.or_else(|| {
             let view = self.catalog.views.get(name)?;
@@ -101,11 +107,8 @@ impl BindContext for SessionContext {
 
     fn check_privilege(&self, relation: &str, privilege: Privilege) -> Result<()> {
         let (catalog, user, privilege) = (&self.catalog, &self.user, privilege.get_name());
-        // A transaction's own copy of the catalog lacks later revocations.
-        let committed =
-            self.node.as_ref().map_or(catalog.clone(), |node| node.catalog.get_snapshot());
         let kind = match relation {
-            _ if self.is_administrator || committed.has_privilege(user, relation, privilege) => {
+            _ if self.is_administrator || catalog.has_privilege(user, relation, privilege) => {
                 return Ok(());
             }
             name if catalog.tables.contains_key(name) => "table",

@@ -40,7 +40,7 @@ impl Session {
     }
 
     /// Runs `bind`, and again on a newer catalog if a name is unknown: another node may have
-    /// acknowledged DDL that has not been flooded to this one yet.
+    /// acknowledged DDL that has not been flooded to this one yet. Waits for a name that is locked.
     pub(crate) async fn run_binder<T: Send + 'static>(
         &mut self,
         command: &Command,
@@ -55,6 +55,9 @@ impl Session {
         let mut is_catalog_current = false;
         loop {
             self.check_login()?;
+            if !command.ends_transaction() {
+                self.replay_ddl()?;
+            }
             let context = SessionContext {
                 is_catalog_current,
                 activity: activity.clone(),
@@ -62,21 +65,27 @@ impl Session {
             };
             self.bound_catalog = context.catalog.clone();
             self.bound_views = context.bound_views.clone();
+            let resolved_names = context.resolved_names.clone();
             self.node_selection = context.node_selection.clone();
             self.requested_activity = context.requested_activity.clone();
             let (bind, command, is_short) =
                 (bind.clone(), command.clone(), command.is_cheap_to_bind());
-            let error =
-                match run_compute_unless(is_short, move || bind(command.get_statement(), &context))
-                    .await
-                {
-                    Err(error)
-                        if !is_catalog_current && UNKNOWN_NAME_STATES.contains(&error.state) =>
-                    {
-                        error
-                    }
-                    result => return result,
-                };
+            let result =
+                run_compute_unless(is_short, move || bind(command.get_statement(), &context)).await;
+            let lock = resolved_names
+                .lock()
+                .iter()
+                .find_map(|name| self.find_name_lock(&self.bound_catalog, name));
+            if let Some(lock) = lock {
+                self.wait_for_name_lock(lock).await?;
+                continue;
+            }
+            let error = match result {
+                Err(error) if !is_catalog_current && UNKNOWN_NAME_STATES.contains(&error.state) => {
+                    error
+                }
+                result => return result,
+            };
             let refresh =
                 tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh());
             is_catalog_current = matches!(refresh.await, Ok(Ok(_)));
@@ -92,6 +101,7 @@ impl Session {
             catalog: self.get_catalog(),
             is_catalog_current: false,
             bound_views: Arc::default(),
+            resolved_names: Arc::default(),
             node_selection: Arc::new(NodeSelection::with_excluded_homes(
                 self.excluded_homes.clone(),
             )),

@@ -1,15 +1,18 @@
-//! Commits a write set: its catalog changes as one proposal, then its rows as one log entry.
+//! Commits a write set. Its rows are one log entry.
 
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot};
-use cutwise_storage::WriteGuard;
-use cutwise_types::{Error, Result, SqlState, TableSchema, truncate_text};
-use tokio::sync::OwnedRwLockReadGuard;
+use cutwise_catalog::{CatalogSnapshot, PreparedTransaction};
+use cutwise_storage::{StagedDeletion, StagedRows};
+use cutwise_types::{
+    Batch, ColumnSchema, DataType, Error, Result, SqlState, TableId, TableSchema, Value,
+    truncate_text,
+};
 
 use crate::Session;
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::redefinitions::keeps_names;
 
 /// More rows replicate outside the log, where they do not delay small writes.
 const MAX_LOGGED_BYTES: usize = 64 << 10;
@@ -17,18 +20,26 @@ pub const MAX_QUOTED_CHARACTERS: usize = 200;
 
 /// How far a commit got, which determines what its error means.
 #[derive(Default)]
-struct Progress {
-    /// Whether a change has left this session and may be applied.
-    is_in_flight: bool,
-    is_catalog_committed: bool,
+pub struct Progress {
+    /// Whether the change that commits the transaction has left this session and may be applied.
+    pub is_in_flight: bool,
+    pub is_committed: bool,
+}
+
+/// The changes of one table, whose large parts a replica has.
+pub struct StagedWrite {
+    schema: Arc<TableSchema>,
+    deletion: StagedDeletion,
+    bulk_rows: Option<StagedRows>,
+    rows: Batch,
 }
 
 impl Session {
-    /// Ends the transaction, whether or not the commit succeeds.
-    pub(crate) async fn commit_transaction(&mut self) -> Result<()> {
-        let mut result = Ok(());
+    /// Ends the transaction, whether or not the commit succeeds. The inner result is an error if the
+    /// transaction committed, but its DDL may not have reached every node.
+    pub(crate) async fn commit_transaction(&mut self) -> Result<Result<()>> {
+        let (mut result, mut progress) = (Ok(()), Progress::default());
         if !self.transaction.writes.is_empty() {
-            let mut progress = Progress::default();
             let interruption = self.wait_for_interruption();
             result = tokio::select! {
                 biased;
@@ -38,42 +49,30 @@ impl Session {
             result = result.map_err(|error| self.classify_commit_error(error, &progress));
         }
         let transaction = std::mem::take(&mut self.transaction);
-        if let (Ok(()), Some(settings)) = (&result, transaction.settings.after_commit) {
+        if result.is_err() && !progress.is_committed {
+            return result.map(Ok);
+        }
+        if let Some(settings) = transaction.settings.after_commit {
             self.committed_settings = settings;
         }
-        result
+        Ok(result)
     }
 
     async fn commit_writes(&mut self, progress: &mut Progress) -> Result<()> {
-        let changes = std::mem::take(&mut self.transaction.writes.catalog_changes);
-        if !changes.is_empty() {
-            progress.is_in_flight = true;
-            let id = self.node.catalog.generate_id();
-            let change = CatalogChange::Transaction { id, changes };
-            let catalog = self.node.catalog.propose(change.clone()).await?;
-            self.log_access_change(&change);
-            *progress = Progress { is_in_flight: false, is_catalog_committed: true };
-            self.propagate_transaction(id, catalog.version).await?;
+        if !self.transaction.writes.ddl.changes.is_empty() {
+            return Box::pin(self.commit_schema_changes(progress)).await;
         }
         if self.transaction.writes.tables.is_empty() {
             return Ok(());
         }
-        let schemas = self.transaction.writes.tables.values().map(|writes| &writes.schema);
-        let keyed_schemas = schemas.filter(|schema| !schema.primary_key.is_empty());
-        let keyed_tables: Vec<_> = keyed_schemas.map(|schema| schema.id).collect();
-        self.wait_for_own_tables(&keyed_tables).await;
-        let (guard, table_guards) = self.prepare_log_entry().await?;
-        progress.is_in_flight = true;
-        let pending_write = guard.append().await?;
-        drop((table_guards, self.transaction.retry_locks.take()));
-        pending_write.wait_for_acknowledgement().await?;
-        self.check_fragments_exist()
+        let staged_writes = self.stage_writes().await?;
+        self.append_writes(staged_writes, None, progress).await
     }
 
     /// A `DROP` does not wait for a sealed home, whose pending entries are confirmed when it returns.
     fn check_fragments_exist(&self) -> Result<()> {
         let (catalog, home) = (self.node.catalog.get_snapshot(), self.node.get_id());
-        for (&id, writes) in &self.transaction.writes.tables {
+        for (&id, writes) in self.transaction.writes.tables.range(..FIRST_PROVISIONAL_TABLE_ID) {
             let homes = catalog.get_table_by_id(id).map(|table| &table.pinned_nodes);
             if homes.is_none_or(|homes| homes.as_ref().is_some_and(|homes| !homes.contains(home))) {
                 let message = format!("table \"{}\" was dropped with its rows", writes.schema.name);
@@ -83,57 +82,94 @@ impl Session {
         Ok(())
     }
 
-    /// Replicates the large insertions and deletions, and only then takes the locks.
-    async fn prepare_log_entry(&mut self) -> Result<(WriteGuard, Vec<OwnedRwLockReadGuard<()>>)> {
-        let catalog = self.node.catalog.get_snapshot();
-        for mut writes in std::mem::take(&mut self.transaction.writes.tables).into_values() {
-            let table = find_committed_table(&catalog, &writes.schema)?;
-            let is_large = writes.inserted_bytes > MAX_LOGGED_BYTES;
-            if let Some(mut load) = self.transaction.bulk_loads.remove(&writes.schema.id) {
-                load.replace_schema(table.clone());
-                self.transaction.bulk_loads.insert(table.id, load);
-            }
-            Arc::make_mut(&mut writes).schema = table.clone();
-            self.transaction.writes.tables.insert(table.id, writes);
-            if is_large {
-                self.spill_rows(&table).await?;
-            }
+    /// Replicates the large insertions and deletions. It precedes every lock, because it may be slow.
+    pub(crate) async fn stage_writes(&mut self) -> Result<Vec<StagedWrite>> {
+        let tables = self.transaction.writes.tables.values();
+        let schemas = Vec::from_iter(tables.map(|writes| writes.schema.clone()));
+        let keyed_schemas = schemas.iter().filter(|schema| !schema.primary_key.is_empty());
+        if !schemas.is_empty() {
+            self.wait_for_own_tables(&Vec::from_iter(keyed_schemas.map(|schema| schema.id))).await;
         }
-        let mut staged_rows = Vec::new();
-        for (table, load) in std::mem::take(&mut self.transaction.bulk_loads) {
-            if self.transaction.writes.tables.contains_key(&table) {
-                staged_rows.push(load.finish().await?);
+        let mut staged_writes = Vec::new();
+        for schema in &schemas {
+            let schema = find_committed_table(&self.get_catalog(), schema)?;
+            if self.transaction.writes.tables[&schema.id].inserted_bytes > MAX_LOGGED_BYTES {
+                self.spill_rows(&schema).await?;
             }
+            let bulk_rows = match self.transaction.bulk_loads.remove(&schema.id) {
+                Some(load) => Some(load.finish().await?),
+                None => None,
+            };
+            let writes = self.get_table_writes(&schema);
+            let (rows, row_ids) = (writes.take_inserted_rows()?, writes.get_deleted_rows().clone());
+            self.node.executor.register_rows(schema.id, &rows);
+            let deletion = self.node.store.stage_deletion(row_ids).await?;
+            staged_writes.push(StagedWrite { schema, deletion, bulk_rows, rows });
         }
-        let (mut changes, transaction) = (Vec::new(), &mut self.transaction);
-        for writes in transaction.writes.tables.values_mut() {
-            let writes = Arc::make_mut(writes);
-            let rows = writes.take_inserted_rows()?;
-            self.node.executor.register_rows(writes.schema.id, &rows);
-            let deletion =
-                self.node.store.stage_deletion(writes.get_deleted_rows().clone()).await?;
-            changes.push((writes.schema.clone(), deletion, rows));
-        }
-        let retry_locks = transaction.retry_locks.as_ref();
+        Ok(staged_writes)
+    }
+
+    /// Logs `staged_writes` and waits for their acknowledgement. A transaction with DDL is `prepared`.
+    pub(crate) async fn append_writes(
+        &mut self,
+        staged_writes: Vec<StagedWrite>,
+        prepared: Option<&PreparedTransaction>,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let tables = Vec::from_iter(staged_writes.iter().map(|write| write.schema.id));
+        self.wait_for_table_locks(&tables).await?;
+        let retry_locks = self.transaction.retry_locks.as_ref();
         let table_guards =
-            self.node.table_locks.lock_for_commit(&transaction.writes, retry_locks).await?;
+            self.node.table_locks.lock_for_commit(&self.transaction.writes, retry_locks).await?;
+        // The catalog may advance during the wait for the write lock, as after a restart or a seal.
         let mut guard = self.node.begin_write().await?;
-        guard.add_read_tables(retry_locks.into_iter().flat_map(|locks| locks.read_tables.clone()));
-        staged_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
-        // The catalog may have advanced during the wait for the lock, as after a restart or a seal.
-        let catalog = self.node.catalog.get_snapshot();
+        while let Some(lock) = self.find_table_lock(&self.node.catalog.get_snapshot(), &tables) {
+            drop(guard);
+            self.wait_for_name_lock(lock).await?;
+            guard = self.node.begin_write().await?;
+        }
+        self.replay_ddl()?;
+        let (catalog, transaction) = (self.get_catalog(), &self.transaction);
+        guard.add_read_tables(
+            transaction.retry_locks.iter().flat_map(|locks| locks.read_tables.clone()),
+        );
         if let Some(table) = &transaction.expected_definition
             && catalog.get_table(&table.name) != Some(table)
         {
             let message = format!("the definition of table \"{}\" has changed", table.name);
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
-        for (schema, deletion, rows) in changes {
+        for StagedWrite { mut schema, deletion, mut bulk_rows, rows } in staged_writes {
             find_committed_table(&catalog, &schema)?;
+            if let Some(prepared) = prepared.filter(|_| schema.id >= FIRST_PROVISIONAL_TABLE_ID) {
+                let id = TableId(
+                    prepared.table_ids.start.0 + (schema.id.0 - FIRST_PROVISIONAL_TABLE_ID.0),
+                );
+                Arc::make_mut(&mut schema).id = id;
+                bulk_rows.iter_mut().for_each(|rows| rows.set_table_id(id));
+            }
             guard.delete_staged_rows(&schema, deletion);
+            bulk_rows.into_iter().for_each(|rows| guard.insert_staged_rows(rows));
             guard.insert_rows(&schema, rows);
         }
-        Ok((guard, table_guards))
+        let marker_table = prepared.and_then(|prepared| prepared.marker_table);
+        if let Some(id) = marker_table {
+            guard.insert_rows(
+                &build_marker_schema(id),
+                Batch::from_rows(1, &[vec![Value::Boolean(true)]]),
+            );
+        }
+        progress.is_in_flight = prepared.is_none() || marker_table.is_some();
+        let pending_write = guard.append().await?;
+        drop((table_guards, self.transaction.retry_locks.take()));
+        pending_write.wait_for_acknowledgement().await?;
+        self.check_fragments_exist()
+    }
+
+    /// Fails unless the transaction's earlier writes to `table` fit this definition of it.
+    pub(crate) fn check_earlier_writes(&self, table: &TableSchema) -> Result<()> {
+        let writes = self.transaction.writes.tables.get(&table.id);
+        writes.map_or(Ok(()), |writes| check_written_definition(&writes.schema, table))
     }
 
     /// Moves the buffered rows of `table` to its bulk load.
@@ -150,12 +186,13 @@ impl Session {
                 entry.insert(self.node.store.begin_bulk_load(table.clone()).await?)
             }
         };
+        load.replace_schema(table.clone()).await?;
         load.add_batch(rows).await
     }
 
     fn classify_commit_error(&self, error: Error, progress: &Progress) -> Error {
-        let is_unknown = error.state == SqlState::OUTCOME_UNKNOWN
-            || (error.state == SqlState::CANCELLED && progress.is_in_flight);
+        let is_unknown = progress.is_in_flight
+            && [SqlState::OUTCOME_UNKNOWN, SqlState::CANCELLED].contains(&error.state);
         let table_names: Vec<_> = self
             .transaction
             .writes
@@ -163,11 +200,13 @@ impl Session {
             .values()
             .map(|writes| writes.schema.name.as_str())
             .collect();
-        let outcome = match (progress.is_catalog_committed, is_unknown) {
-            (true, _) if table_names.is_empty() => "committed, but may not have reached every node",
-            (true, true) => "committed its schema changes, and the outcome of its rows is unknown",
-            (true, false) => "committed its schema changes but not its rows",
+        let outcome = match (progress.is_committed, is_unknown) {
+            (true, _) => "committed, but may not have reached every node",
             (false, true) => "has an unknown outcome",
+            (false, false) if error.state == SqlState::OUTCOME_UNKNOWN => {
+                let context = "the transaction was rolled back after a step of its commit failed";
+                return Error { state: SqlState::UNAVAILABLE, ..error }.add_context(context);
+            }
             // `ON CONFLICT` did not see the key, so a concurrent transaction inserted it.
             (false, false)
                 if error.state == SqlState::UNIQUE_VIOLATION && self.transaction.has_upsert =>
@@ -188,26 +227,46 @@ impl Session {
     }
 }
 
-/// Returns the committed definition of a table that the transaction wrote to.
+/// Returns the definition in `catalog` of a table that the transaction wrote to.
 fn find_committed_table(
     catalog: &CatalogSnapshot,
     written: &TableSchema,
 ) -> Result<Arc<TableSchema>> {
-    let table = if written.id < FIRST_PROVISIONAL_TABLE_ID {
-        catalog.get_table_by_id(written.id).filter(|table| table.primary_key == written.primary_key)
-    } else {
-        catalog.get_table(&written.name).filter(|table| {
-            table.columns.starts_with(&written.columns)
-                && table.pinned_nodes == written.pinned_nodes
-        })
+    let table = catalog.get_table_by_id(written.id);
+    let Some(table) = table.filter(|table| !catalog.dropped_tables.contains_key(&table.id)) else {
+        let message = format!(
+            "table \"{}\" was dropped or replaced by a concurrent transaction",
+            written.name
+        );
+        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
     };
-    table.filter(|table| !catalog.dropped_tables.contains_key(&table.id)).cloned().ok_or_else(
-        || {
-            let message = format!(
-                "table \"{}\" was dropped or replaced by a concurrent transaction",
-                written.name
-            );
-            Error::new(SqlState::SERIALIZATION_FAILURE, message)
-        },
-    )
+    check_written_definition(written, table).map(|()| table.clone())
+}
+
+fn check_written_definition(written: &TableSchema, current: &TableSchema) -> Result<()> {
+    let part = match keeps_names(written, current) {
+        true if written.primary_key == current.primary_key => return Ok(()),
+        true => "primary key",
+        false => "definition",
+    };
+    let message = format!("a concurrent transaction changed the {part} of \"{}\"", written.name);
+    Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
+}
+
+fn build_marker_schema(id: TableId) -> Arc<TableSchema> {
+    let column = ColumnSchema {
+        name: "is_committed".into(),
+        data_type: DataType::Boolean,
+        is_nullable: false,
+        default_sql: None,
+    };
+    Arc::new(TableSchema {
+        id,
+        name: "commit marker".into(),
+        columns: vec![column],
+        primary_key: Vec::new(),
+        foreign_keys: Vec::new(),
+        pinned_nodes: None,
+        retention: None,
+    })
 }

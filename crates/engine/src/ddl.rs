@@ -1,9 +1,9 @@
-//! Schema and role changes. A transaction applies them to its own copy of the catalog, and
-//! proposes them together when it commits.
+//! Schema and role changes. Each statement of a transaction sees them applied to the current
+//! catalog, and the commit proposes them together.
 
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot, View};
+use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot, View};
 use cutwise_runtime::run_compute;
 use cutwise_sql::Statement;
 use cutwise_types::{Error, Result, TableId};
@@ -23,31 +23,21 @@ impl Session {
         if self.get_routed_home().is_some() {
             return Err(Error::unsupported("DDL in a transaction that writes to another node"));
         }
-        if let Statement::ReplaceTable { old, new } = &statement
-            && old.primary_key != new.primary_key
-        {
-            Box::pin(self.validate_primary_key(old, &new.primary_key)).await?;
-            let is_committed = old.id < FIRST_PROVISIONAL_TABLE_ID;
-            self.transaction
-                .writes
-                .keyed_table_names
-                .extend(is_committed.then(|| old.name.clone()));
-        }
-        let catalog = match self.transaction.writes.catalog.clone() {
-            Some(catalog) => catalog,
-            None => {
-                let committed = Arc::unwrap_or_clone(self.node.catalog.refresh().await?);
-                Arc::new(CatalogSnapshot { next_table_id: FIRST_PROVISIONAL_TABLE_ID, ..committed })
+        if let Statement::ReplaceTable { old, new } = &statement {
+            self.check_earlier_writes(old)?;
+            if old.primary_key != new.primary_key {
+                // The validation binds a query, and so may replace the statement's catalog.
+                self.expect_bound_relations(&mut statement.clone());
+                Box::pin(self.validate_primary_key(old, &new.primary_key)).await?;
             }
-        };
+        }
+        self.expect_bound_relations(&mut statement);
+        let base = self.node.catalog.refresh().await?;
         // The refresh may have revealed a demotion.
         self.authorize_write(&statement)?;
         let is_administrator = self.is_administrator();
-        if let Statement::CreateView { dependencies, .. } = &mut statement {
-            // The other relations are system tables.
-            let CatalogSnapshot { tables, views, .. } = &*self.bound_catalog;
-            dependencies.retain(|name| tables.contains_key(name) || views.contains_key(name));
-        }
+        let mut catalog =
+            base.preview_transaction(&self.transaction.writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
         let salt_seed = self.node.config.seed ^ catalog.version;
         let access_statement = match &statement {
             Statement::Access(statement) => Some(statement.clone()),
@@ -56,37 +46,122 @@ impl Session {
         let user = self.get_user();
         let (change, tag) =
             run_compute(move || build_catalog_change(statement, &user, salt_seed)).await?;
-        let changed =
-            CatalogSnapshot { version: catalog.version, ..catalog.apply_change(&change)? };
-        if let Some(statement) = &access_statement {
-            self.notices.extend(describe_kept_privilege(statement, &changed));
+        let confirmation = build_retention_confirmation(&change);
+        let changes = match change {
+            CatalogChange::Batch(changes) => changes,
+            change => vec![change],
+        };
+        let is_first_ddl = self.transaction.writes.ddl.changes.is_empty();
+        for change in changes.into_iter().chain(confirmation) {
+            catalog = self.record_change(change, &base, catalog)?;
         }
-        if let Some(login) = &mut self.login {
-            let changes = &mut self.transaction.writes.catalog_changes;
-            if is_administrator {
-                login.require_administrator(changes);
-            } else if changes.is_empty() {
-                changes.push(login.build_password_check());
-            }
-            login.record_password_change(&change);
+        if let Some(statement) = &access_statement {
+            self.notices.extend(describe_kept_privilege(statement, &catalog));
         }
         let writes = &mut self.transaction.writes;
+        if !writes.ddl.changes.is_empty() {
+            match &self.login {
+                Some(login) if is_administrator => {
+                    login.require_administrator(&mut writes.ddl.changes)
+                }
+                Some(login) if is_first_ddl => {
+                    writes.ddl.changes.insert(0, login.build_password_check())
+                }
+                _ => {}
+            }
+            (writes.base_catalog, writes.catalog) = (Some(base), Some(Arc::new(catalog)));
+        }
+        Ok(StatementResult::from_tag(tag))
+    }
+
+    /// Returns the committed catalog that the current statement was bound against.
+    pub(crate) fn get_base_catalog(&self) -> Arc<CatalogSnapshot> {
+        self.transaction.writes.base_catalog.as_ref().unwrap_or(&self.bound_catalog).clone()
+    }
+
+    /// Applies the transaction's DDL to the node's current catalog. Fails with 40001 if a relation
+    /// that it relies on has changed.
+    pub(crate) fn replay_ddl(&mut self) -> Result<()> {
+        let (writes, current) = (&mut self.transaction.writes, self.node.catalog.get_snapshot());
+        if writes.base_catalog.as_ref().is_some_and(|base| base.version != current.version) {
+            let catalog = current.preview_transaction(&writes.ddl, FIRST_PROVISIONAL_TABLE_ID)?;
+            (writes.base_catalog, writes.catalog) = (Some(current), Some(Arc::new(catalog)));
+        }
+        Ok(())
+    }
+
+    /// Makes the transaction depend on the definitions that the binder used for `statement`.
+    fn expect_bound_relations(&mut self, statement: &mut Statement) {
+        let names = match statement {
+            Statement::ReplaceTable { old: table, .. } | Statement::SetRetention { table, .. } => {
+                vec![&table.name]
+            }
+            Statement::CreateView { name, dependencies, .. } => {
+                // The other relations are system tables.
+                dependencies.retain(|name| self.bound_catalog.has_relation(name));
+                dependencies.iter().chain([&*name]).collect()
+            }
+            _ => Vec::new(),
+        };
+        let base = self.get_base_catalog();
+        names.into_iter().for_each(|name| self.transaction.writes.ddl.expect_relation(&base, name));
+    }
+
+    /// Adds `change` to the transaction, and returns `catalog` after it. `catalog` is the committed
+    /// `base` with the earlier changes.
+    fn record_change(
+        &mut self,
+        mut change: CatalogChange,
+        base: &CatalogSnapshot,
+        catalog: CatalogSnapshot,
+    ) -> Result<CatalogSnapshot> {
+        use CatalogChange::*;
+        let changed = catalog.preview_change(&change)?;
+        let is_conditional = matches!(
+            change,
+            CreateTable { .. }
+                | DropTable { .. }
+                | DropView { .. }
+                | DropRole { .. }
+                | AddColumn { .. }
+                | ConfirmRetention { .. }
+        );
+        if is_conditional && changed == catalog {
+            return Ok(catalog);
+        }
+        let writes = &mut self.transaction.writes;
+        let names = match &mut change {
+            // By itself, such a statement may as well take effect on the catalog of its commit.
+            AddColumn { .. } | Access(_) if self.is_whole_transaction => Vec::new(),
+            CreateTable { schema, .. } => vec![&schema.name],
+            CreateView { view, .. } => vec![&view.name],
+            DropTable { name, .. } | DropView { name, .. } | AddColumn { table_name: name, .. } => {
+                vec![&*name]
+            }
+            ReplaceTable { old, new } => {
+                writes
+                    .tables
+                    .entry(old.id)
+                    .and_modify(|table| Arc::make_mut(table).schema = new.clone());
+                vec![&new.name]
+            }
+            Access(AccessChange::SetPrivileges { relations, .. }) => {
+                let names = catalog.tables.keys().chain(catalog.views.keys());
+                relations.get_or_insert_with(|| names.cloned().collect()).iter().collect()
+            }
+            _ => Vec::new(),
+        };
+        let dropped_views = catalog.views.keys().filter(|name| !changed.views.contains_key(*name));
+        names
+            .into_iter()
+            .chain(dropped_views)
+            .for_each(|name| writes.ddl.expect_relation(base, name));
         writes.tables.retain(|&id, _| {
             changed.get_table_by_id(id).is_some() || catalog.get_table_by_id(id).is_none()
         });
-        if let CatalogChange::ReplaceTable { old, new } = &change {
-            let names = writes.keyed_table_names.iter_mut().filter(|name| **name == old.name);
-            names.for_each(|name| name.clone_from(&new.name));
-            writes
-                .tables
-                .entry(old.id)
-                .and_modify(|table| Arc::make_mut(table).schema = new.clone());
-        }
-        writes.catalog = Some(Arc::new(changed));
-        let confirmation = build_retention_confirmation(&change);
-        writes.catalog_changes.push(change);
-        writes.catalog_changes.extend(confirmation);
-        Ok(StatementResult::from_tag(tag))
+        self.login.iter_mut().for_each(|login| login.record_password_change(&change));
+        writes.ddl.changes.push(change);
+        Ok(changed)
     }
 }
 

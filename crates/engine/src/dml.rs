@@ -202,7 +202,7 @@ impl Session {
         let replacement_count =
             if is_update { None } else { self.begin_replacement(modification).await? };
         let mut rows = self.evaluate_source(modification.plan.clone()).await?;
-        self.check_key_is_unchanged(&modification.table)?;
+        self.check_earlier_writes(&modification.table)?;
         let row_ids = rows.columns.remove(0);
         self.modify_writes(&modification.table, move |writes| {
             writes.replacement_count = replacement_count.or(writes.replacement_count);
@@ -241,7 +241,7 @@ impl Session {
         rows: Batch,
         on_conflict: Option<OnConflict>,
     ) -> Result<Batch> {
-        self.check_key_is_unchanged(table)?;
+        self.check_earlier_writes(table)?;
         check_not_null(table, &rows)?;
         // The store checks primary keys at commit. A longer transaction also checks them here, so
         // that the offending statement fails.
@@ -281,18 +281,7 @@ impl Session {
         Ok(result)
     }
 
-    /// Fails if `table` got its primary key after the transaction's earlier writes to it.
-    fn check_key_is_unchanged(&self, table: &TableSchema) -> Result<()> {
-        let writes = self.transaction.writes.tables.get(&table.id);
-        if writes.is_none_or(|writes| writes.schema.primary_key == table.primary_key) {
-            return Ok(());
-        }
-        let message =
-            format!("a concurrent transaction changed the primary key of \"{}\"", table.name);
-        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message))
-    }
-
-    fn get_table_writes(&mut self, table: &Arc<TableSchema>) -> &mut TableWrites {
+    pub(crate) fn get_table_writes(&mut self, table: &Arc<TableSchema>) -> &mut TableWrites {
         let entry = self.transaction.writes.tables.entry(table.id);
         let writes = Arc::make_mut(entry.or_insert_with(|| {
             let temporary_rows = self.temporary_tables.tables.get(&table.id).cloned();

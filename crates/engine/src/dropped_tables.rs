@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_catalog::{AccessChange, CatalogChange, CatalogSnapshot};
+use cutwise_execution::format_node_names;
 use cutwise_types::{NodeSet, Result, TableSchema};
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +37,10 @@ impl Session {
                     changes.push(CatalogChange::ReleaseFragments { table_id: table.id, homes });
                 }
             }
+            let nodes = report.list_informed_nodes(&catalog);
+            if catalog.can_release_names(version, &nodes) {
+                changes.push(CatalogChange::ReleaseNames { version, nodes: nodes.clone() });
+            }
             if !changes.is_empty() {
                 catalog = self.node.catalog.propose(CatalogChange::Batch(changes)).await?;
                 run_catalog_barrier(&self.node, catalog.version).await;
@@ -44,9 +49,33 @@ impl Session {
             if kept_tables.is_empty() || Instant::now() >= deadline {
                 let notices = kept_tables.iter().map(|table| describe_kept_table(&catalog, table));
                 self.notices.extend(notices);
+                self.warn_of_kept_access(&catalog, &nodes);
                 return Ok(());
             }
             sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// A change of access does not wait for a node that is cut off, so that it protects the others.
+    fn warn_of_kept_access(&mut self, catalog: &CatalogSnapshot, informed_nodes: &NodeSet) {
+        use {AccessChange::*, CatalogChange::*};
+        let restricts_access =
+            self.transaction.writes.ddl.changes.iter().any(|change| match change {
+                AlterRole { name, .. }
+                | DropRole { name, .. }
+                | Access(SetMembership { role: name, is_member: false, .. }) => {
+                    self.get_base_catalog().roles.contains_key(name)
+                }
+                change => matches!(change, Access(SetPrivileges { is_granted: false, .. })),
+            });
+        let nodes = catalog.list_started_nodes().difference(&catalog.recovery.lost_nodes);
+        let nodes = nodes.difference(informed_nodes);
+        if restricts_access && !nodes.is_empty() {
+            self.warnings.push(format!(
+                "nodes that have not confirmed the change ({}) keep the old roles and privileges \
+                 until they reconnect",
+                format_node_names(&catalog.topology, &nodes)
+            ));
         }
     }
 }

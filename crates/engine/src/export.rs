@@ -76,6 +76,7 @@ impl Session {
         table: TableId,
     ) -> Result<BoxStream<'static, Result<Batch>>> {
         let committed = self.read_committed_fragments(&[table]).await?;
+        self.record_local_reads(&committed);
         let context = self.build_local_context(&[table], &committed)?;
         let parts = stream::iter(context.tables[&table].parts.clone());
         let cancellation = CancelOnDrop(context.is_cancelled.clone());

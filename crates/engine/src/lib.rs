@@ -1,5 +1,6 @@
 //! A node's components and its SQL sessions. The crate knows no client protocol.
 
+mod abandoned_transactions;
 mod activity;
 mod added_keys;
 mod audit_log;
@@ -24,16 +25,19 @@ mod loss_warnings;
 mod lost_nodes;
 mod membership;
 mod model_sections;
+mod name_locks;
 mod node;
 mod passwords;
 mod prepared;
 mod query;
 mod readable_nodes;
+mod redefinitions;
 mod replica_controller;
 mod result;
 mod retention;
 mod roles;
 mod routing;
+mod schema_commit;
 mod session;
 mod settings;
 mod system_tables;

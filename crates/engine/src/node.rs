@@ -15,6 +15,7 @@ use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use tokio_util::sync::CancellationToken;
 
 use crate::Session;
+use crate::abandoned_transactions::{CommittingTransactions, resolve_abandoned_transactions};
 use crate::activity::{SessionRegistry, serve_activity_requests};
 use crate::catalog_barrier::serve_catalog_barriers;
 use crate::diverged_tables::import_diverged_copies;
@@ -115,6 +116,7 @@ pub struct Node {
     pub shutdown: CancellationToken,
     pub(crate) admission: Arc<Admission>,
     pub(crate) table_locks: Arc<TableLocks>,
+    pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
 }
 
@@ -191,6 +193,7 @@ impl Node {
             shutdown,
             admission,
             table_locks: Arc::default(),
+            committing_transactions: Arc::default(),
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
@@ -201,6 +204,7 @@ impl Node {
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));
         node.spawn_task(serve_catalog_barriers(node.clone()));
+        node.spawn_task(resolve_abandoned_transactions(node.clone()));
         node.spawn_task(maintain_model_sections(node.clone(), inference_cache));
         Ok(node)
     }

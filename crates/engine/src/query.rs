@@ -6,15 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cutwise_algebra::Plan;
-use cutwise_execution::{CacheMode, QueryOptions, QueryPermit, QueryRequest, SnapshotOverlay};
+use cutwise_execution::{
+    CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SnapshotOverlay,
+};
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
-use cutwise_types::{Batch, Error, NodeSet, Result, TableId};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::list_scanned_homes;
+use crate::routing::Binding;
 use crate::settings::{
     CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
 };
@@ -35,7 +38,7 @@ impl Session {
             self.claim_snapshot()?;
         }
         let batch = if reads_committed_table && self.transaction.writes.catalog.is_none() {
-            self.evaluate_in_mesh(query.plan).await?
+            self.evaluate_in_mesh(query.plan, false).await?
         } else {
             self.evaluate_plan(query.plan).await?
         };
@@ -74,19 +77,24 @@ impl Session {
         if is_local && !plan.contains_operator(&|operator| matches!(operator, Plan::Marginals(_))) {
             self.evaluate_locally(plan).await
         } else {
-            self.evaluate_in_mesh(plan).await
+            self.evaluate_in_mesh(plan, !self.is_whole_transaction).await
         }
     }
 
-    async fn evaluate_in_mesh(&mut self, plan: Plan) -> Result<Batch> {
+    /// If `records_reads`, later DDL of the transaction can rely on the rows that `plan` has read.
+    async fn evaluate_in_mesh(&mut self, plan: Plan, records_reads: bool) -> Result<Batch> {
         if let Some(home) = self.find_query_home(&plan) {
             let plan = self.inline_provisional_tables(plan)?;
             return Box::pin(self.forward_query(home, plan)).await;
         }
+        let scans =
+            Vec::from_iter(plan.list_scans().iter().map(|scan| (scan.table, scan.homes.clone())));
+        self.wait_for_table_locks(&Vec::from_iter(scans.iter().map(|&(table, _)| table))).await?;
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
-        let request = self.build_request(plan)?;
+        let mut request = self.build_request(plan)?;
+        request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let query = Box::pin(self.node.executor.run_query(request));
         let output = tokio::select! {
@@ -96,29 +104,57 @@ impl Session {
         };
         self.add_loss_warning(&homes);
         self.notices.extend(output.notices);
+        for (table, homes) in scans.into_iter().filter(|_| records_reads) {
+            for home in homes.iter() {
+                self.record_read(table, home, || output.row_summaries.get(&(table, home)).copied());
+            }
+        }
         Ok(output.batch)
     }
 
     async fn evaluate_locally(&mut self, plan: Plan) -> Result<Batch> {
         let tables: Vec<TableId> = plan.list_scans().iter().map(|scan| scan.table).collect();
         let committed = self.read_committed_fragments(&tables).await?;
+        self.record_local_reads(&committed);
         let context = self.build_local_context(&tables, &committed)?;
         let _cancellation = CancelOnDrop(context.is_cancelled.clone());
         run_compute(move || Ok(execute_local(&plan, &context)?.batch)).await
     }
 
-    /// Returns this node's fragments of those of `tables` that are committed.
+    pub(crate) fn record_local_reads(&mut self, fragments: &BTreeMap<TableId, TableSnapshot>) {
+        if !self.is_whole_transaction {
+            for (&table, snapshot) in fragments {
+                self.record_read(table, self.node.get_id(), || RowSummary::from_snapshot(snapshot));
+            }
+        }
+    }
+
+    fn record_read(
+        &mut self,
+        table: TableId,
+        home: NodeId,
+        summarize: impl FnOnce() -> Option<RowSummary>,
+    ) {
+        let fragments = &mut self.transaction.writes.read_fragments;
+        if !fragments.contains_key(&(table, home)) {
+            Arc::make_mut(fragments).insert((table, home), summarize().unwrap_or_default());
+        }
+    }
+
+    /// Returns this node's fragments of those of `tables` that are committed. Fails with 40001 if
+    /// their rows may have another definition than the statement was bound with.
     pub(crate) async fn read_committed_fragments(
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
         let tables: Vec<_> =
             tables.iter().copied().filter(|&table| table < FIRST_PROVISIONAL_TABLE_ID).collect();
+        self.wait_for_table_locks(&tables).await?;
         let mut snapshots = BTreeMap::new();
         if let Some(locks) = &mut self.transaction.retry_locks {
             locks.read_tables.extend(&tables);
             let mut guard = self.node.begin_write().await?;
-            for table in tables {
+            for &table in &tables {
                 snapshots.insert(table, guard.get_snapshot(table).await?);
             }
         } else if !tables.is_empty() {
@@ -140,6 +176,9 @@ impl Session {
                 .snapshots;
         }
         if !snapshots.is_empty() {
+            let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
+            let binding = Binding { catalog: self.get_base_catalog(), view_names, tables };
+            binding.check_catalog(&self.node.catalog.get_snapshot())?;
             self.add_loss_warning(&NodeSet::single(self.node.get_id()));
         }
         Ok(snapshots)
@@ -194,12 +233,13 @@ impl Session {
             },
             forces_replanning: settings.has_value(FORCE_REPLANNING, "on"),
             forces_streaming: settings.has_value(FORCE_STREAMING, "on"),
+            summarizes_rows: false,
         };
         let mut origin = self.describe_statement();
         origin.is_plan_visible = self.authorize_estimates(&plan).is_ok();
         Ok(QueryRequest {
             plan,
-            catalog: self.bound_catalog.clone(),
+            catalog: self.get_base_catalog(),
             view_names: self.bound_views.lock().iter().cloned().collect(),
             origin,
             unavailable_homes: Default::default(),

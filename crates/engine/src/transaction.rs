@@ -43,6 +43,8 @@ pub struct Transaction {
     pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
+    /// Set once the commit has prepared the transaction in the catalog.
+    pub prepared_id: Option<u64>,
     /// The commit fails with 40001 unless the table still has this definition.
     pub expected_definition: Option<Arc<TableSchema>>,
     /// Whether `ON CONFLICT` relied on the absence of keys that another writer may insert.
@@ -107,16 +109,14 @@ impl Session {
                 .detach_temporary_tables()
                 .await
                 .inspect_err(|_| self.roll_back_transaction())?;
-            let keyed_table_names = std::mem::take(&mut self.transaction.writes.keyed_table_names);
             self.commit_routed_writes().await.inspect_err(|_| self.roll_back_transaction())?;
-            self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
+            let propagation =
+                self.commit_transaction().await.inspect_err(|_| self.roll_back_transaction())?;
             self.commit_cursors();
             if let Some(tables) = temporary_tables {
                 self.temporary_tables = tables;
             }
-            if !keyed_table_names.is_empty() {
-                Box::pin(self.confirm_primary_keys(keyed_table_names)).await?;
-            }
+            propagation?;
         }
         Ok(())
     }

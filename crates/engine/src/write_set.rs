@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cutwise_catalog::{CatalogChange, CatalogSnapshot};
+use cutwise_catalog::{CatalogSnapshot, SchemaTransaction};
+use cutwise_execution::RowSummaries;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
@@ -15,21 +16,21 @@ use roaring::RoaringTreemap;
 
 #[derive(Clone, Default)]
 pub struct WriteSet {
-    pub catalog_changes: Vec<CatalogChange>,
-    /// The catalog with `catalog_changes` applied, if there are any. It keeps the version of the
-    /// committed catalog that it was derived from.
+    pub ddl: SchemaTransaction,
+    /// `base_catalog` with `ddl` applied and with the same version, if there is any DDL.
     pub catalog: Option<Arc<CatalogSnapshot>>,
+    pub base_catalog: Option<Arc<CatalogSnapshot>>,
+    /// The first read of each fragment by a write, or by any statement after DDL.
+    pub read_fragments: Arc<RowSummaries>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
     /// The tables that have writes on another home. Then no permanent table has any here.
     pub routed_tables: BTreeSet<TableId>,
     pub dropped_temporary_tables: BTreeSet<TableId>,
-    /// The names of the committed tables that got a primary key.
-    pub keyed_table_names: Vec<String>,
 }
 
 impl WriteSet {
     pub fn is_empty(&self) -> bool {
-        self.catalog_changes.is_empty()
+        self.ddl.changes.is_empty()
             && self.tables.is_empty()
             && self.routed_tables.is_empty()
             && self.dropped_temporary_tables.is_empty()

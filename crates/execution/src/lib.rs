@@ -9,8 +9,8 @@ mod recursion;
 mod stage;
 
 pub use cutwise_job::{
-    Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, SnapshotOverlay,
-    is_binding_valid,
+    Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, RowSummaries,
+    RowSummary, SnapshotOverlay, is_binding_valid,
 };
 pub use executor::Executor;
 pub use query::{

@@ -30,6 +30,7 @@ mod requests;
 mod retrier;
 mod retry;
 mod retry_queue;
+mod row_summary;
 mod wire;
 
 pub use admission::{Admission, AdmissionLimits, CostClass, LoadGuard, QueryPermit};
@@ -44,4 +45,5 @@ pub use node::{JobNode, JobNodeConfig, ProgramRunner};
 pub use rank::{Rank, Traffic};
 pub use retrier::Retrier;
 pub use retry::{PlanFeedback, RetryLimits};
+pub use row_summary::{RowSummaries, RowSummary};
 pub use wire::{Program, ProgramKind};

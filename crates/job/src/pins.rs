@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dispatch::deliver_report;
 use crate::rank::RootEvent;
-use crate::{Failure, JobId, JobNode, JobResult, Rank};
+use crate::{Failure, JobId, JobNode, JobResult, Rank, RowSummaries};
 
 /// The pins of a subtree.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub(crate) struct PinReport {
     pub row_counts: Vec<u64>,
     /// Each home that was read from a replica, with the time since the replica's last contact.
     pub replica_reads: Vec<(NodeId, Option<Duration>)>,
+    pub row_summaries: RowSummaries,
 }
 
 impl PinReport {
@@ -30,6 +31,7 @@ impl PinReport {
         self.catalog_version = self.catalog_version.max(other.catalog_version);
         self.row_counts.iter_mut().zip(other.row_counts).for_each(|(total, count)| *total += count);
         self.replica_reads.extend(other.replica_reads);
+        self.row_summaries.extend(other.row_summaries);
     }
 }
 

@@ -288,8 +288,13 @@ impl RankTask {
                 error.into()
             }
         })?;
-        let mut tables = BTreeMap::new();
+        let (mut tables, mut row_summaries) = (BTreeMap::new(), BTreeMap::new());
         for (table, mut snapshot) in pin.snapshots {
+            if header.summarizes_rows
+                && let Some(summary) = crate::RowSummary::from_snapshot(&snapshot)
+            {
+                row_summaries.insert((table, self.rank), summary);
+            }
             if let Some(apply_overlay) = &overlay {
                 snapshot = apply_overlay(table, snapshot)?;
             }
@@ -297,6 +302,7 @@ impl RankTask {
         }
         let report = PinReport {
             pin_count: 1,
+            row_summaries,
             catalog_version: node.catalog.get_snapshot().version,
             row_counts: header.tables.iter().map(|table| tables[table].count_live_rows()).collect(),
             replica_reads: Vec::from_iter(

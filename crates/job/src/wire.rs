@@ -55,6 +55,8 @@ pub(crate) struct Header {
     pub is_new_query: bool,
     /// Whether a rank sends a digest in place of a payload that the receiver has.
     pub caches_messages: bool,
+    /// Whether each rank reports a summary of its pinned rows.
+    pub summarizes_rows: bool,
     pub cost: CostClass,
 }
 

@@ -326,6 +326,7 @@ async fn run_refresh_job(
         is_fenced: false,
         is_new_query: false,
         caches_messages: true,
+        summarizes_rows: false,
         cost: Default::default(),
         program: Program { kind: ProgramKind::Refresh, bytes: encode_message(&program) },
         shape: u32::from_le_bytes([id[0], id[1], id[2], id[3]]),

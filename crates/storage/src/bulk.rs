@@ -73,9 +73,16 @@ impl BulkLoad {
         Self { context, rows, builder: None, added_bytes: 0 }
     }
 
-    /// Sets the committed definition of the table, which has at least the same columns.
-    pub fn replace_schema(&mut self, schema: Arc<TableSchema>) {
+    /// Sets a later definition of the table, which has at least the same columns. After an error or
+    /// a cancellation, the load must be dropped.
+    pub async fn replace_schema(&mut self, schema: Arc<TableSchema>) -> Result<()> {
+        let is_wider = schema.columns.len() > self.rows.schema.columns.len();
         self.rows.schema = schema;
+        if let Some(builder) = self.builder.as_mut().filter(|_| is_wider) {
+            let builder = std::mem::replace(builder, create_builder(&self.rows.schema));
+            self.store_segments(run_compute(|| builder.finish()).await?).await?;
+        }
+        Ok(())
     }
 
     /// After an error or a cancellation, the load must be dropped.
@@ -230,6 +237,11 @@ pub(crate) async fn stage_segments(
 }
 
 impl StagedRows {
+    /// Replaces the provisional id of a new table with its final one.
+    pub fn set_table_id(&mut self, id: cutwise_types::TableId) {
+        Arc::make_mut(&mut self.schema).id = id;
+    }
+
     pub fn count_rows(&self) -> u64 {
         let segment_rows = self.segments.iter().map(|segment| segment.row_count());
         segment_rows.chain(self.batches.iter().map(|batch| batch.row_count)).sum::<usize>() as u64

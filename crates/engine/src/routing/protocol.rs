@@ -106,7 +106,7 @@ pub struct StepOutput {
 pub struct Binding {
     pub catalog: Arc<CatalogSnapshot>,
     pub view_names: Vec<String>,
-    tables: Vec<TableId>,
+    pub tables: Vec<TableId>,
 }
 
 impl Operation {

@@ -1,8 +1,10 @@
 //! Tests of SQL sessions on an in-process cluster.
 
 mod activity;
+mod atomic_ddl;
 mod catalog_recovery;
 mod compatibility;
+mod concurrent_ddl;
 mod equal_values;
 mod exchanges;
 mod factoring;

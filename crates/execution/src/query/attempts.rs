@@ -250,6 +250,7 @@ impl<'a> QueryRun<'a> {
             return Ok(QueryOutput {
                 batch: Default::default(),
                 notices: Vec::new(),
+                row_summaries: Default::default(),
                 planned: attempt.planned,
                 measurements,
             });
@@ -327,6 +328,7 @@ impl<'a> QueryRun<'a> {
                 stages: output.profile.map_or(Ok(Vec::new()), |bytes| decode_message(&bytes))?,
             },
             batch: output.rows.batch,
+            row_summaries: output.row_summaries,
             planned: attempt.planned,
         })
     }
@@ -402,6 +404,7 @@ impl<'a> QueryRun<'a> {
             is_fenced: !matches!(mode, Mode::Setup { .. }),
             is_new_query: self.attempt_count == 1,
             caches_messages: cache_mode != CacheMode::Off,
+            summarizes_rows: options.summarizes_rows,
             cost,
             shape: compute_shape(&plan.root),
             program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },

@@ -64,6 +64,8 @@ pub struct QueryOptions {
     /// Treats every stage's output as too large to hold. Off because small outputs are cheaper to
     /// hold than to compute twice; tests turn it on to stream tiny tables (journal/stages.md).
     pub forces_streaming: bool,
+    /// Whether to fill [`QueryOutput::row_summaries`].
+    pub summarizes_rows: bool,
 }
 
 impl Default for QueryOptions {
@@ -75,6 +77,7 @@ impl Default for QueryOptions {
             cache_mode: CacheMode::On,
             forces_replanning: false,
             forces_streaming: false,
+            summarizes_rows: false,
         }
     }
 }
@@ -84,6 +87,7 @@ pub struct QueryOutput {
     pub batch: Batch,
     /// One for each fragment that was read from a replica.
     pub notices: Vec<String>,
+    pub row_summaries: cutwise_job::RowSummaries,
     /// The plan of the last attempt.
     pub planned: Arc<PlannedQuery>,
     pub measurements: Measurements,

@@ -160,6 +160,7 @@ impl QueryRun<'_> {
                 is_fenced: false,
                 is_new_query: false,
                 caches_messages: false,
+                summarizes_rows: false,
                 // The query's own job counts toward admission, so this one must not.
                 cost: CostClass::from_seconds(f64::INFINITY),
                 program: Program { kind: ProgramKind::Sizing, bytes: encode_message(&program) },

@@ -96,7 +96,7 @@ impl Binder<'_> {
         has_home_column: bool,
     ) -> Result<Arc<TableSchema>> {
         let table = self.find_table(name)?;
-        self.check_privilege(&table.name, Privilege::Insert)?;
+        self.check_table_privilege(&table, Privilege::Insert)?;
         let current_node = self.context.get_current_node();
         let Some(homes) = table
             .pinned_nodes
@@ -230,12 +230,12 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         if clause.conflict_target.is_some() {
-            self.check_privilege(&table.name, Privilege::Select)?;
+            self.check_table_privilege(table, Privilege::Select)?;
         }
         let ast::OnConflictAction::DoUpdate(update) = &clause.action else {
             return Ok(OnConflict::DoNothing);
         };
-        self.check_privilege(&table.name, Privilege::Update)?;
+        self.check_table_privilege(table, Privilege::Update)?;
         let mut scope = self.build_row_scope(table, alias, 0);
         scope.append(self.build_row_scope(table, "excluded", table.columns.len()))?;
         self.enter_row_level(scope, "ON CONFLICT DO UPDATE", |binder| {

@@ -105,7 +105,7 @@ impl Binder<'_> {
 
     fn bind_modification(&mut self, clauses: Clauses) -> Result<Modification> {
         let table = self.find_table(clauses.name)?;
-        self.check_privilege(&table.name, clauses.command)?;
+        self.check_table_privilege(&table, clauses.command)?;
         let (mut scan, mut scope) = self.build_scan(&table);
         let old_row = Vec::from_iter(scan.get_fields().into_iter().take(table.columns.len()));
         let home_column = ColumnSet::from([scan.columns[table.columns.len()].1.id]);
@@ -141,7 +141,7 @@ impl Binder<'_> {
                 if plan_references(&plan, &stored_columns)
                     || assigned.any(|value| references_any(value, &stored_columns))
                 {
-                    binder.check_privilege(&table.name, Privilege::Select)?;
+                    binder.check_table_privilege(&table, Privilege::Select)?;
                 }
                 exprs.extend(joined_columns.into_iter().map(|column| column.expr));
                 Ok(plan.project(binder.factory.assign_ids(exprs)))
@@ -250,7 +250,7 @@ impl Binder<'_> {
         for mut item in items {
             rename_columns(&mut item.expr, &new_ids);
             if item.expr.get_columns().iter().any(|id| id.0 < first_joined_id) {
-                self.check_privilege(&table.name, Privilege::Select)?;
+                self.check_table_privilege(table, Privilege::Select)?;
             }
             returning
                 .columns

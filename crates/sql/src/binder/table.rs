@@ -91,6 +91,18 @@ impl Binder<'_> {
         self.context.check_privilege(relation, privilege)
     }
 
+    /// A temporary table needs no privilege.
+    pub(super) fn check_table_privilege(
+        &self,
+        table: &TableSchema,
+        privilege: Privilege,
+    ) -> Result<()> {
+        match self.context.get_temporary_table(&table.name) {
+            Some(temporary_table) if temporary_table.id == table.id => Ok(()),
+            _ => self.check_privilege(&table.name, privilege),
+        }
+    }
+
     pub(super) fn find_table(&mut self, name: &ast::ObjectName) -> Result<Arc<TableSchema>> {
         let (schema, name) = split_object_name(name)?;
         match self.find_relation(schema.as_deref(), &name)? {
@@ -106,6 +118,7 @@ impl Binder<'_> {
         {
             return Ok(relation);
         }
+        let is_temporary = self.find_temporary_table(schema.as_deref(), &name).is_some();
         let mut relation = match self.find_relation(schema.as_deref(), &name)? {
             CatalogRelation::Table(table) => {
                 let (scan, scope) = self.build_scan(&table);
@@ -123,7 +136,7 @@ impl Binder<'_> {
                 Relation::new(Plan::Values { fields, rows }, Some(&name), names)
             }
         };
-        if schema.is_none_or(|schema| schema == "public") {
+        if schema.is_none_or(|schema| schema == "public") && !is_temporary {
             self.check_privilege(&name, Privilege::Select)?;
             self.barrier.is_restricted |= self.is_in_view
                 && !self.is_describing()

@@ -1,0 +1,103 @@
+//! Ends the prepared transactions whose sessions have failed, were cancelled or are unreachable.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cutwise_catalog::{CatalogSnapshot, PreparedTransaction, TransactionStep};
+use cutwise_types::Result;
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::Node;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The ids of the transactions that this node's sessions are committing.
+pub type CommittingTransactions = Arc<watch::Sender<BTreeSet<u64>>>;
+
+/// Dropping it abandons the transaction `id`, unless that has ended.
+pub struct CommitRegistration {
+    transactions: CommittingTransactions,
+    pub id: u64,
+}
+
+impl CommitRegistration {
+    pub fn new(node: &Node) -> Self {
+        let (transactions, id) = (node.committing_transactions.clone(), node.catalog.generate_id());
+        transactions.send_if_modified(|ids| ids.insert(id));
+        Self { transactions, id }
+    }
+}
+
+impl Drop for CommitRegistration {
+    fn drop(&mut self) {
+        self.transactions.send_if_modified(|ids| ids.remove(&self.id));
+    }
+}
+
+pub async fn resolve_abandoned_transactions(node: Node) {
+    let mut snapshots = node.catalog.watch_snapshot();
+    let mut registrations = node.committing_transactions.subscribe();
+    while snapshots.wait_for(|catalog| !catalog.prepared_transactions.is_empty()).await.is_ok() {
+        registrations.mark_unchanged();
+        let catalog = node.catalog.get_snapshot();
+        let transactions = catalog.prepared_transactions.iter();
+        let resolutions =
+            transactions.map(|(&id, prepared)| resolve_transaction(&node, &catalog, id, prepared));
+        for error in join_all(resolutions).await.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot resolve a prepared transaction yet");
+        }
+        let _ = timeout(RETRY_INTERVAL, registrations.changed()).await;
+    }
+}
+
+async fn resolve_transaction(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    id: u64,
+    prepared: &PreparedTransaction,
+) -> Result<()> {
+    let is_committed = if prepared.coordinator != node.get_id() {
+        find_remote_outcome(node, catalog, prepared).await?
+    } else if node.committing_transactions.borrow().contains(&id) {
+        None
+    } else {
+        Some(read_own_outcome(node, prepared).await?)
+    };
+    let step = match is_committed {
+        Some(true) => TransactionStep::Commit,
+        Some(false) => TransactionStep::Abort { is_delegated: prepared.marker_table.is_some() },
+        None => return Ok(()),
+    };
+    node.catalog.propose(step.apply_to(id)).await.map(drop)
+}
+
+/// Returns whether a transaction whose session on this node has ended is committed.
+async fn read_own_outcome(node: &Node, prepared: &PreparedTransaction) -> Result<bool> {
+    match prepared.marker_table {
+        Some(table) => Ok(!node.drain_writes(&[table]).await?.is_empty()),
+        None => Ok(false),
+    }
+}
+
+/// Returns whether the transaction of another node is committed, if this node should decide that.
+async fn find_remote_outcome(
+    node: &Node,
+    catalog: &CatalogSnapshot,
+    prepared: &PreparedTransaction,
+) -> Result<Option<bool>> {
+    let home = prepared.coordinator;
+    Ok(match prepared.marker_table {
+        _ if node.mesh.is_reachable(home) => None,
+        None => catalog.voters.contains(node.get_id()).then_some(false),
+        Some(table) if catalog.get_candidates(home).contains(&node.get_id()) => {
+            let pin = node.store.pin(home, &[table], None).await?;
+            let has_marker = pin.snapshots[&table].count_live_rows() > 0;
+            // An entry that is only on the home's disk takes effect when the home returns.
+            (has_marker || catalog.recovery.lost_nodes.contains(home)).then_some(has_marker)
+        }
+        Some(_) => None,
+    })
+}

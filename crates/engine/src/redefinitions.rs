@@ -1,0 +1,153 @@
+//! The DDL that must exclude other statements: it gives a name another meaning, adds a primary key,
+//! or drops a table whose rows the transaction has read.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cutwise_catalog::CatalogSnapshot;
+use cutwise_execution::{RowSummaries, format_node_names};
+use cutwise_types::{Error, NodeSet, Result, SqlState, TableId, TableSchema};
+use tokio::time::{Instant, sleep};
+
+use crate::Session;
+use crate::catalog_barrier::run_draining_barrier;
+use crate::settings::UNAVAILABLE_TIMEOUT;
+use crate::write_set::WriteSet;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Redefinitions {
+    /// The names to lock on every node.
+    pub names: BTreeSet<String>,
+    /// The tables that get a primary key.
+    keyed_tables: Vec<TableId>,
+    /// The tables that must still have the rows that the transaction read, and may have copied.
+    copied_tables: Vec<TableId>,
+}
+
+/// Whether each name of the definition `old` has the same meaning in the definition `new`.
+pub fn keeps_names(old: &TableSchema, new: &TableSchema) -> bool {
+    old.name == new.name && new.columns.starts_with(&old.columns)
+}
+
+impl Redefinitions {
+    /// `changed` is the committed catalog `base` after the DDL of `writes`.
+    pub fn find(base: &CatalogSnapshot, changed: &CatalogSnapshot, writes: &WriteSet) -> Self {
+        let (mut result, names) = (Self::default(), writes.ddl.expected_relations.keys());
+        let mut cascaded_views = Vec::new();
+        for old in names.clone().filter_map(|name| base.get_table(name)) {
+            let is_read = writes.read_fragments.keys().any(|&(table, _)| table == old.id);
+            let new = changed.get_table_by_id(old.id);
+            let changes_names = match new {
+                Some(new) => !keeps_names(old, new),
+                None => {
+                    cascaded_views.extend(base.list_dependent_views(&old.name));
+                    is_read || changed.has_relation(&old.name)
+                }
+            };
+            let adds_key = new.is_some_and(|new| new.primary_key != old.primary_key);
+            result.names.extend((changes_names || adds_key).then(|| old.name.clone()));
+            result.keyed_tables.extend(adds_key.then_some(old.id));
+            result.copied_tables.extend((changes_names && is_read).then_some(old.id));
+        }
+        let is_redefined = |name: &&String| match base.views.get(*name) {
+            Some(old) if changed.has_relation(name) => changed.views.get(*name) != Some(old),
+            Some(_) => !cascaded_views.contains(name),
+            None => base.dropped_names.contains_key(*name) && changed.has_relation(name),
+        };
+        result.names.extend(names.filter(is_redefined).cloned());
+        result
+    }
+}
+
+impl Session {
+    /// Waits until the nodes that use `names` are reachable, so that DDL which must be refused
+    /// takes no lock.
+    pub(crate) async fn wait_for_name_users(&mut self, names: &BTreeSet<String>) -> Result<()> {
+        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        loop {
+            match self.check_name_users_are_reachable(names) {
+                Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    fn check_name_users_are_reachable(&self, names: &BTreeSet<String>) -> Result<()> {
+        let (catalog, links) = (self.node.catalog.get_snapshot(), self.node.mesh.get_link_state());
+        check_name_users(&catalog, names, links.get_reachable_nodes(), "are off or cut off")
+    }
+
+    /// Succeeds if the locks of the catalog `version` hold everywhere, and the rows allow the DDL.
+    pub(crate) async fn validate_redefinitions(
+        &mut self,
+        redefinitions: &Redefinitions,
+        version: u64,
+    ) -> Result<()> {
+        let (drained_nodes, summaries) = self.confirm_locks(redefinitions, version).await?;
+        let catalog = self.node.catalog.get_snapshot();
+        for (&(table, home), expected) in self.transaction.writes.read_fragments.iter() {
+            if redefinitions.copied_tables.contains(&table)
+                && drained_nodes.contains(home)
+                && summaries.get(&(table, home)).copied().unwrap_or_default() != *expected
+            {
+                let message = format!(
+                    "a concurrent transaction wrote to \"{}\" on node {} after this one had read it",
+                    catalog.get_table_by_id(table).map_or("", |table| &table.name),
+                    catalog.topology.get_name(home)
+                );
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+        let changed = self.get_catalog();
+        for table in redefinitions.keyed_tables.iter().filter_map(|&id| changed.get_table_by_id(id))
+        {
+            self.validate_primary_key(table, &table.primary_key).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the homes that have finished their writes to the validated tables, and their rows.
+    async fn confirm_locks(
+        &mut self,
+        redefinitions: &Redefinitions,
+        version: u64,
+    ) -> Result<(NodeSet, RowSummaries)> {
+        let Redefinitions { names, keyed_tables, copied_tables } = redefinitions;
+        let tables = [&keyed_tables[..], copied_tables].concat();
+        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        loop {
+            let report = run_draining_barrier(&self.node, version, tables.clone()).await;
+            let catalog = self.node.catalog.get_snapshot();
+            let nodes = report.list_informed_nodes(&catalog).intersection(&report.drained_nodes);
+            let problem = "have not stored the change, or have unconfirmed writes";
+            match check_name_users(&catalog, names, &nodes, problem) {
+                Ok(()) => return Ok((nodes, report.summaries)),
+                Err(error) if Instant::now() >= deadline => return Err(error),
+                Err(_) => self.check_name_users_are_reachable(names)?,
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// Fails with 57P03 unless `nodes` include every node that uses one of `names`.
+fn check_name_users(
+    catalog: &CatalogSnapshot,
+    names: &BTreeSet<String>,
+    nodes: &NodeSet,
+    problem: &str,
+) -> Result<()> {
+    for name in names {
+        let missing_nodes = catalog.list_name_users(name).difference(nodes);
+        if !missing_nodes.is_empty() {
+            let message = format!(
+                "cannot change \"{name}\", because nodes that may use its old definition {problem}: {}",
+                format_node_names(&catalog.topology, &missing_nodes)
+            );
+            return Err(Error::new(SqlState::UNAVAILABLE, message));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Commits a transaction with DDL. Its schema changes and rows have one commit point.
+//!
+//! | The transaction | Steps | Commit point |
+//! | --- | --- | --- |
+//! | Writes no rows and redefines no name | `Apply` | That change |
+//! | Writes no table that exists | `Prepare`, the rows, `Commit` | `Commit`, which names the tables |
+//! | Writes a table that exists | `Prepare`, `Delegate`, the rows, `Commit` | The log entry of the rows |
+//!
+//! A transaction that redefines a name confirms its locks and validates after `Prepare`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cutwise_catalog::{CatalogChange, CatalogSnapshot, NameLocks, TransactionStep};
+use cutwise_types::{Error, Result, SqlState};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Session;
+use crate::abandoned_transactions::CommitRegistration;
+use crate::commit::Progress;
+use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
+use crate::redefinitions::Redefinitions;
+use crate::settings::UNAVAILABLE_TIMEOUT;
+
+impl Session {
+    pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
+        let registration = CommitRegistration::new(&self.node);
+        let id = registration.id;
+        let buffered_writes = self.transaction.writes.tables.clone();
+        let staged_writes = self.stage_writes().await?;
+        self.replay_ddl()?;
+        let writes = &self.transaction.writes;
+        let redefinitions =
+            Redefinitions::find(&self.get_base_catalog(), &self.get_catalog(), writes);
+        let (transaction, has_rows) = (writes.ddl.clone(), !writes.tables.is_empty());
+        if redefinitions.names.is_empty() && !has_rows {
+            progress.is_in_flight = true;
+            let change = TransactionStep::Apply(transaction).apply_to(id);
+            let catalog = self.propose_after_conflicts(change).await?;
+            self.record_schema_commit(progress);
+            return self.propagate_transaction(id, catalog.version).await;
+        }
+
+        let is_delegated = writes.tables.keys().any(|&table| table < FIRST_PROVISIONAL_TABLE_ID);
+        let locks = self.choose_locks(&redefinitions.names, is_delegated);
+        self.wait_for_name_users(&redefinitions.names).await?;
+        let step = TransactionStep::Prepare { transaction, coordinator: self.node.get_id(), locks };
+        let mut catalog = self.propose_after_conflicts(step.apply_to(id)).await?;
+        self.transaction.prepared_id = Some(id);
+        if !redefinitions.names.is_empty() {
+            // The validation of a key reads the rows that staging took out of the write set.
+            let tables = std::mem::replace(&mut self.transaction.writes.tables, buffered_writes);
+            Box::pin(self.validate_redefinitions(&redefinitions, catalog.version)).await?;
+            self.transaction.writes.tables = tables;
+        }
+        if is_delegated {
+            catalog = self.node.catalog.propose(TransactionStep::Delegate.apply_to(id)).await?;
+        }
+        if has_rows {
+            let prepared = catalog.prepared_transactions.get(&id).ok_or_else(|| {
+                let message = "the transaction was rolled back while its node was unreachable";
+                Error::new(SqlState::SERIALIZATION_FAILURE, message)
+            })?;
+            self.append_writes(staged_writes, Some(prepared), progress).await?;
+        }
+        if is_delegated {
+            self.record_schema_commit(progress);
+        }
+        progress.is_in_flight = true;
+        let catalog = self.node.catalog.propose(TransactionStep::Commit.apply_to(id)).await?;
+        self.record_schema_commit(progress);
+        self.propagate_transaction(id, catalog.version).await
+    }
+
+    fn record_schema_commit(&self, progress: &mut Progress) {
+        if !std::mem::replace(&mut progress.is_committed, true) {
+            let changes = &self.transaction.writes.ddl.changes;
+            changes.iter().for_each(|change| self.log_access_change(change));
+        }
+    }
+
+    /// The rows of a delegated transaction are visible before its DDL. Until then, its new names
+    /// must not be reported as unknown, and its home must not update a row without its new columns.
+    fn choose_locks(&self, redefined_names: &BTreeSet<String>, is_delegated: bool) -> NameLocks {
+        let mut locks =
+            NameLocks { redefined_names: redefined_names.clone(), ..NameLocks::default() };
+        let (base, writes) = (self.get_base_catalog(), &self.transaction.writes);
+        for name in writes.ddl.expected_relations.keys().filter(|_| is_delegated) {
+            if base.get_table(name).is_some_and(|table| writes.tables.contains_key(&table.id)) {
+                locks.local_names.insert(name.clone());
+            } else if !base.has_relation(name) && !base.dropped_names.contains_key(name) {
+                locks.new_names.insert(name.clone());
+            }
+        }
+        locks
+    }
+
+    /// Proposes `change`, and again whenever a prepared transaction that prevented it has ended.
+    async fn propose_after_conflicts(
+        &mut self,
+        change: CatalogChange,
+    ) -> Result<Arc<CatalogSnapshot>> {
+        let deadline = Instant::now() + self.get_settings().get_duration(UNAVAILABLE_TIMEOUT);
+        loop {
+            let error = match self.node.catalog.propose(change.clone()).await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                result => return result,
+            };
+            let catalog = self.node.catalog.refresh().await?;
+            self.replay_ddl()?;
+            if catalog.apply_change(&change).is_err() {
+                let blockers = &catalog.prepared_transactions;
+                if blockers.is_empty() {
+                    return Err(error);
+                }
+                let mut snapshots = self.node.catalog.watch_snapshot();
+                let release = snapshots.wait_for(|next| {
+                    blockers.keys().any(|id| !next.prepared_transactions.contains_key(id))
+                });
+                let _ = timeout_at(deadline, release).await;
+            }
+            if Instant::now() >= deadline {
+                return Err(Error { state: SqlState::UNAVAILABLE, ..error });
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! The commit of a transaction with DDL: it is atomic, and excludes the statements that it affects.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cutwise_engine::TestCluster;
+use cutwise_types::{NodeId, SqlState};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{check_on_new_cluster, check_script, run_statement, start_cluster};
+use crate::stale_catalogs::{SECOND, partition_nodes, start_grid_with_leaf};
+
+const MOVE_SETUP: &str = "CREATE TABLE staging AS SELECT generate_series(1, 3) AS id";
+const MOVES: [(&str, &str); 2] = [
+    ("counters", "INSERT INTO counters SELECT id FROM staging; DROP TABLE staging"),
+    ("archive", "CREATE TABLE archive AS TABLE staging; DROP TABLE staging"),
+];
+
+/// Returns whether the rows are in `target`. Otherwise, they must be in `staging`.
+async fn check_move_is_atomic(cluster: &TestCluster, target: &str) -> bool {
+    let mut session = cluster.open_session(NodeId(2));
+    let source = run_statement(&mut session, "SELECT count(*) FROM staging").await;
+    let target = run_statement(&mut session, &format!("SELECT count(*) FROM {target}")).await;
+    let is_committed = source.starts_with("42P01") && target == "[3]";
+    let is_aborted = source == "[3]" && (target == "[0]" || target.starts_with("42P01"));
+    assert!(is_committed || is_aborted, "source: {source}, target: {target}");
+    is_committed
+}
+
+#[tokio::test(start_paused = true)]
+async fn ddl_is_not_committed_if_the_rows_conflict() {
+    check_on_new_cluster(
+        "0: CREATE TABLE staging AS SELECT generate_series(1, 3) AS id => SELECT 3
+         0: BEGIN; INSERT INTO counters SELECT id FROM staging ON CONFLICT DO NOTHING => INSERT 0 3
+         0other: INSERT INTO counters VALUES (3) => INSERT 0 1
+         0: DROP TABLE staging; CREATE TABLE audit AS SELECT 1 AS id; COMMIT => 40001
+         1: SELECT count(*) FROM staging => [3]
+         1: SELECT table_name FROM cutwise.tables ORDER BY 1 => [counters, regions, staging]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ddl_and_rows_commit_together_if_their_node_crashes() {
+    for (target, request) in MOVES {
+        let mut outcomes = BTreeSet::new();
+        for delay_ms in (0..).step_by(7) {
+            let cluster = start_cluster().await;
+            cluster.run_sql(NodeId(0), MOVE_SETUP).await.unwrap();
+            let delay = Duration::from_millis(delay_ms);
+            if let Ok(result) = timeout(delay, cluster.run_sql(NodeId(0), request)).await {
+                result.unwrap();
+                break;
+            }
+            cluster.crash_node(NodeId(0));
+            sleep(SECOND * (delay_ms % 2) as u32 * 8).await;
+            cluster.start_node(NodeId(0)).await.unwrap();
+            sleep(8 * SECOND).await;
+            outcomes.insert(check_move_is_atomic(&cluster, target).await);
+        }
+        assert_eq!(outcomes.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_of_a_lost_node_ends_without_it() {
+    for (target, request) in MOVES {
+        for delay_ms in (0..).step_by(11) {
+            let cluster = start_cluster().await;
+            cluster.run_sql(NodeId(0), MOVE_SETUP).await.unwrap();
+            let delay = Duration::from_millis(delay_ms);
+            if timeout(delay, cluster.run_sql(NodeId(0), request)).await.is_ok() {
+                break;
+            }
+            cluster.crash_node(NodeId(0));
+            sleep(10 * SECOND).await;
+            if target == "counters" {
+                cluster.run_sql(NodeId(2), "ALTER CLUSTER DECLARE LOST 's000'").await.unwrap();
+            }
+            check_move_is_atomic(&cluster, target).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_of_an_interrupted_commit_agrees_with_its_outcome() {
+    for (target, request) in MOVES {
+        for timeout_ms in (1..).step_by(7) {
+            let cluster = start_cluster().await;
+            let mut session = cluster.open_session(NodeId(0));
+            session.run_sql(MOVE_SETUP).await.unwrap();
+            session.run_sql(&format!("SET statement_timeout = {timeout_ms}")).await.unwrap();
+            let request = format!("SET application_name = 'moved'; {request}");
+            let Err(error) = session.run_sql(&request).await else { break };
+            sleep(2 * SECOND).await;
+            let is_committed = check_move_is_atomic(&cluster, target).await;
+            assert!(!is_committed || error.state == SqlState::OUTCOME_UNKNOWN, "{error}");
+            if error.message.contains("committed, but") {
+                assert!(is_committed, "{error}");
+                assert_eq!(run_statement(&mut session, "SHOW application_name").await, "[moved]");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_is_not_added_after_a_concurrent_write_has_violated_it() {
+    check_on_new_cluster(
+        "1: INSERT INTO regions VALUES ('north') => INSERT 0 1
+         0: BEGIN; ALTER TABLE regions ADD PRIMARY KEY (name); CREATE TABLE audit (id INTEGER) => CREATE TABLE
+         1: INSERT INTO regions VALUES ('north') => INSERT 0 1
+         0: COMMIT => 23505 s001
+         0: TABLE audit => 42P01
+         1: INSERT INTO regions VALUES ('north') => INSERT 0 1",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_is_added_only_together_with_the_deletion_of_its_duplicates() {
+    check_on_new_cluster(
+        "0: CREATE TABLE meters WITH (nodes = 's000') AS SELECT 1 AS id, generate_series(1, 2) AS revision => SELECT 2
+         0: BEGIN; DELETE FROM meters WHERE revision = 1; ALTER TABLE meters ADD PRIMARY KEY (id) => ALTER TABLE
+         0other: UPDATE meters SET id = 5 => UPDATE 2
+         0: COMMIT => 40001
+         1: SELECT constraint_name FROM cutwise.constraints => [counters_pkey]
+         0: DELETE FROM meters WHERE revision = 1; ALTER TABLE meters ADD PRIMARY KEY (id) => ALTER TABLE
+         0: INSERT INTO meters VALUES (5, 3) => 23505
+         1: TABLE meters => [5|2]",
+    )
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_is_not_added_while_a_home_may_have_an_unconfirmed_write() {
+    let cluster = start_cluster().await;
+    check_script(&cluster, "1: INSERT INTO regions VALUES ('north') => INSERT 0 1").await;
+    partition_nodes(&cluster, &[1]);
+    let script = "1: INSERT INTO regions VALUES ('north') => 40003
+        0: ALTER TABLE regions ADD PRIMARY KEY (name) => 57P03 s001";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    check_script(&cluster, "0: ALTER TABLE regions ADD PRIMARY KEY (name) => 23505").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_is_not_added_while_a_fragment_may_regain_rows() {
+    let cluster = start_grid_with_leaf("CREATE TABLE events (id INTEGER)").await;
+    check_script(&cluster, "9: INSERT INTO events VALUES (1), (1) => INSERT 0 2").await;
+    [8, 9].into_iter().for_each(|index| cluster.crash_node(NodeId(index)));
+    sleep(5 * SECOND).await;
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's008,s009' FORCE").await.unwrap();
+    let script = "0: ALTER TABLE events ADD PRIMARY KEY (id) => 57P03 s009
+        0: ALTER TABLE events RENAME id TO event_id => ALTER TABLE";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_keeps_its_meaning_while_a_node_that_uses_it_is_cut_off() {
+    let schema = "CREATE TABLE events (id INTEGER, kwh INTEGER); CREATE TABLE staging (id INTEGER);
+        CREATE TABLE local_notes (id INTEGER) WITH (nodes = 's000'); CREATE VIEW rates AS SELECT 2 AS rate";
+    let cluster = start_grid_with_leaf(schema).await;
+    sleep(3 * SECOND).await;
+    partition_nodes(&cluster, &[8, 9]);
+    let script = "
+        0: ALTER TABLE events DROP COLUMN kwh; ALTER TABLE events ADD COLUMN kwh BIGINT => 57P03 s008, s009
+        0: ALTER TABLE events RENAME kwh TO wh => 57P03 s008, s009
+        0: ALTER TABLE events RENAME TO archive => 57P03 s008, s009
+        0: DROP TABLE events; CREATE TABLE events (id INTEGER) => 57P03 s008, s009
+        0: CREATE OR REPLACE VIEW rates AS SELECT 3 AS rate => 57P03 s008, s009
+        0: DROP VIEW rates => 57P03 s008, s009
+        0: DROP TABLE staging => DROP TABLE
+        0: CREATE TABLE staging (id INTEGER) => 57P03 s008, s009
+        0: CREATE VIEW staging AS SELECT 1 AS id => 57P03 s008, s009
+        0: ALTER TABLE local_notes RENAME TO staging => 57P03 s008, s009
+        0: ALTER TABLE local_notes RENAME TO notes => ALTER TABLE
+        0: ALTER TABLE events ADD COLUMN note TEXT; CREATE TABLE audit AS SELECT 1 AS id; INSERT INTO events VALUES (0, 1, 'new') => INSERT 0 1
+        9: INSERT INTO events SELECT 9, rate FROM rates => INSERT 0 1";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    let script = "
+        0: ALTER TABLE events RENAME kwh TO wh; CREATE TABLE staging (id INTEGER) => CREATE TABLE
+        9: SELECT id, wh, note FROM events ORDER BY 1 => [0|1|new, 9|2|NULL]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_is_cut_off_during_a_commit_does_not_use_the_old_definition() {
+    let schema = "CREATE TABLE events (id INTEGER); CREATE VIEW rates AS SELECT 2 AS rate";
+    let request =
+        "ALTER TABLE events RENAME TO archive; CREATE OR REPLACE VIEW rates AS SELECT 3 AS rate";
+    let mut outcomes = BTreeSet::new();
+    for delay_ms in (0..300).step_by(20) {
+        let cluster = start_grid_with_leaf(schema).await;
+        sleep(3 * SECOND).await;
+        let (result, ()) = tokio::join!(cluster.run_sql(NodeId(0), request), async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            partition_nodes(&cluster, &[8, 9]);
+        });
+        outcomes.insert(result.is_ok());
+        if result.is_ok() {
+            let mut session = cluster.open_session(NodeId(9));
+            assert_ne!(run_statement(&mut session, "TABLE rates").await, "[2]", "{delay_ms} ms");
+            assert!(session.run_sql("INSERT INTO events VALUES (1)").await.is_err());
+        } else {
+            check_script(&cluster, "1: INSERT INTO events TABLE rates RETURNING id => [2]").await;
+        }
+    }
+    assert_eq!(outcomes.len(), 2);
+}
