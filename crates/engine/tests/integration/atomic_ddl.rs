@@ -203,7 +203,8 @@ async fn node_that_is_cut_off_during_a_commit_does_not_use_the_old_definition() 
             assert_ne!(run_statement(&mut session, "TABLE rates").await, "[2]", "{delay_ms} ms");
             assert!(session.run_sql("INSERT INTO events VALUES (1)").await.is_err());
         } else {
-            check_script(&cluster, "1: INSERT INTO events TABLE rates RETURNING id => [2]").await;
+            check_script(&cluster, "1: INSERT INTO events SELECT * FROM rates RETURNING id => [2]")
+                .await;
         }
     }
     assert_eq!(outcomes.len(), 2);

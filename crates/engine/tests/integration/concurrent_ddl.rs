@@ -38,7 +38,7 @@ async fn update_after_own_ddl_keeps_a_concurrently_added_column() {
 async fn update_on_a_home_with_an_old_disk_keeps_a_later_column() {
     for statement in [
         "UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000'",
-        "INSERT INTO counters VALUES (1) ON CONFLICT (id) DO UPDATE SET total = 11",
+        "INSERT INTO counters (id, cutwise_node) VALUES (1, 's000') ON CONFLICT (id) DO UPDATE SET total = 11",
     ] {
         let (cluster, home) = (start_cluster().await, NodeId(0));
         check_script(&cluster, "0: INSERT INTO counters VALUES (1, 10) => INSERT 0 1").await;

@@ -100,7 +100,7 @@ async fn revocation_reaches_a_transaction_that_changed_the_catalog() {
          3@chief: BEGIN; CREATE ROLE deputy SUPERUSER PASSWORD 'first' => CREATE ROLE
          0: ALTER ROLE operator PASSWORD 'first'; REVOKE SELECT ON regions FROM clerk; ALTER ROLE chief NOACCESS => ALTER ROLE
          1@clerk: SELECT * FROM regions => 42501 lacks SELECT
-         2@chief: DELETE FROM counters WHERE cutwise_node = current_node() => 42501 lacks DELETE
+         2@chief: DELETE FROM counters WHERE cutwise_node = current_node() => 42501 not an administrator
          3@chief: COMMIT => 42501 not an administrator",
     )
     .await;

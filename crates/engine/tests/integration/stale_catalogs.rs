@@ -128,9 +128,7 @@ async fn rows_acknowledged_after_a_drop_are_kept_and_reported() {
     check_script(&cluster, "0: INSERT INTO events VALUES (0) => INSERT 0 1").await;
     partition_nodes(&cluster, &[8, 9]);
     let mut session = cluster.open_session(NodeId(0));
-    for statement in
-        ["DROP TABLE events; CREATE TABLE events (id INTEGER)", "DROP TABLE events_dropped_1"]
-    {
+    for statement in ["DROP TABLE events", "DROP TABLE events_dropped_1"] {
         session.run_sql(statement).await.unwrap();
         let notices = session.take_notices().concat();
         assert!(notices.contains("s009") && notices.contains("events_dropped_1"), "{notices}");
@@ -143,6 +141,7 @@ async fn rows_acknowledged_after_a_drop_are_kept_and_reported() {
     let script = "
         0: SELECT table_name, nodes FROM cutwise.tables WHERE nodes IS NOT NULL => [events_dropped_1|s009]
         9: INSERT INTO events_dropped_1 VALUES (1) => 40001 dropped
+        0: CREATE TABLE events (id INTEGER) => CREATE TABLE
         9: INSERT INTO events SELECT * FROM events_dropped_1 => INSERT 0 2
         0: DROP TABLE events_dropped_1 => DROP TABLE
         9: SELECT table_name FROM cutwise.tables => [events]
@@ -156,12 +155,13 @@ async fn insert_that_waits_for_a_sealed_node_does_not_go_to_a_dropped_table() {
     check_script(&cluster, "2: INSERT INTO events VALUES (1) => INSERT 0 1").await;
     partition_nodes(&cluster, &[2]);
     let script = "
-        0: DROP TABLE events; CREATE TABLE events (id INTEGER) => CREATE TABLE
-        0: SELECT table_name FROM cutwise.tables => [events]";
+        0: DROP TABLE events => DROP TABLE
+        0: CREATE TABLE events (id INTEGER) => 57P03 s002
+        0: SELECT table_name FROM cutwise.tables => []";
     check_script(&cluster, script).await;
-    let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => INSERT 0 1");
+    let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => 42P01");
     tokio::join!(insert, async { cluster.network.heal_all() });
-    check_script(&cluster, "0: SELECT id FROM events => [2]").await;
+    check_script(&cluster, "0: CREATE TABLE events (id INTEGER); TABLE events => []").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,24 +173,26 @@ async fn insert_that_a_sealed_node_logs_as_it_resumes_is_not_acknowledged_into_a
     let insert = check_script(&cluster, "2: INSERT INTO events VALUES (2) => 40003 was dropped");
     let mut insert = std::pin::pin!(insert);
     tokio::time::timeout(SECOND / 100, &mut insert).await.unwrap_err();
-    recreate_table_during_pause(&cluster).await;
+    drop_table_during_pause(&cluster).await;
     drop(guard);
     tokio::join!(insert, async { cluster.get_pause_switch(NodeId(2)).set_paused(false) });
 }
 
-async fn recreate_table_during_pause(cluster: &TestCluster) {
+async fn drop_table_during_pause(cluster: &TestCluster) {
     cluster.get_pause_switch(NodeId(2)).set_paused(true);
     sleep(10 * SECOND).await;
-    let script = "0: DROP TABLE events; CREATE TABLE events (id INTEGER) => CREATE TABLE";
+    let script = "0: DROP TABLE events => DROP TABLE";
     check_script(cluster, script).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn first_statement_of_a_resumed_node_uses_the_current_definition() {
     let cluster = start_grid_with_leaf(SCHEMA).await;
-    recreate_table_during_pause(&cluster).await;
-    let script = "2: INSERT INTO events VALUES (2) => INSERT 0 1
-                  0: SELECT id FROM events => [2]";
+    drop_table_during_pause(&cluster).await;
+    let script = "2: INSERT INTO events VALUES (2) => 42P01
+                  0: CREATE TABLE events (id INTEGER) => CREATE TABLE
+                  2: INSERT INTO events VALUES (3) => INSERT 0 1
+                  0: SELECT id FROM events => [3]";
     let insert = check_script(&cluster, script);
     tokio::join!(insert, async { cluster.get_pause_switch(NodeId(2)).set_paused(false) });
 }
