@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from typing import TextIO
+from uuid import uuid4
 
 from faults import Fault, Graph
 from history import Probe
@@ -48,7 +49,8 @@ class PartitionRecorder(Recorder):
                     for home in homes
                 ]
                 if homes:
-                    sql = f"CREATE OR REPLACE VIEW quorum_{index} AS SELECT {fault.start} AS a"
+                    # Replacing a view needs every node, but a new one only a quorum.
+                    sql = f"CREATE VIEW quorum_{index}_{uuid4().hex} AS SELECT 1 AS a"
                     probe = Probe(node=node, sql=sql, claim="quorum")
                     scheduled = fault.start + QUORUM_PROBE_DELAY_SECONDS
                     tasks.append(partial(self.record_query, probe, scheduled))

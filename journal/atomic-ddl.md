@@ -1,0 +1,36 @@
+# One commit point for DDL and rows
+
+## Problem
+
+DDL committed in the catalog's Raft log, and rows afterwards in their home's log. A failure in between kept a `DROP` and lost the
+rows that had been moved. DDL also excluded no writer, and did not wait for nodes behind a partition.
+The options were compared by argument, and only the chosen ones were built. Their latency was not measured.
+
+## The commit point
+
+| Option | Outcome |
+| --- | --- |
+| Validate the rows, propose, then append under the write lock | A crash still separates the two. |
+| Refuse DDL beside rows for existing tables | Breaks migration tools, which update a version table. |
+| A prepared entry in the fragment log | Changes that format, and every pin and replica must understand it. |
+| Prepare in the catalog, and let the home's log decide | Chosen. |
+
+A prepared transaction reserves its table ids, and the catalog refuses any change after which it could not commit. Rows for new
+tables go to the reserved ids, so the catalog can still abort them. With rows for an existing table, the same log entry adds a marker
+row to an unnamed table. The home, or a replica that has the marker, then finishes the transaction after any crash.
+
+A replica without the marker cannot abort, because an entry that is only on the home's disk is confirmed when the home returns. That
+case waits for the home, or for the declaration of its loss.
+
+## Names beside a partition
+
+| Option | Outcome |
+| --- | --- |
+| A catalog lease for every statement | A cut-off part would take no writes. |
+| Publish, then wait for all nodes | A refusal would come after the change. |
+| Check reachability, lock, confirm, drain, validate, publish | Chosen. A partition that already exists causes no lock. |
+
+A node that confirms a lock and is then cut off cannot tell a commit from an abort. Either definition may be wrong, so it refuses
+statements on those names until it reconnects. No protocol avoids that window, because the last message can always be lost.
+
+This replaces the second key check of control-room.md, and narrows the choice for dropped tables in stale-catalogs.md.
