@@ -8,6 +8,7 @@ use std::time::Duration;
 use cutwise_algebra::Plan;
 use cutwise_execution::{
     CacheMode, QueryOptions, QueryPermit, QueryRequest, RowSummary, SnapshotOverlay,
+    are_definitions_current,
 };
 use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
@@ -17,7 +18,6 @@ use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::list_scanned_homes;
-use crate::routing::Binding;
 use crate::settings::{
     CONTENT_CACHE, FORCE_REPLANNING, FORCE_STREAMING, MAX_QUERY_TIME, UNAVAILABLE_TIMEOUT,
 };
@@ -177,8 +177,11 @@ impl Session {
         }
         if !snapshots.is_empty() {
             let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
-            let binding = Binding { catalog: self.get_base_catalog(), view_names, tables };
-            binding.check_catalog(&self.node.catalog.get_snapshot())?;
+            let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
+            if !are_definitions_current(&bound, &current, &tables, &view_names) {
+                let message = "a table or a view changed during the statement";
+                return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
+            }
             self.add_loss_warning(&NodeSet::single(self.node.get_id()));
         }
         Ok(snapshots)

@@ -10,7 +10,7 @@ mod stage;
 
 pub use cutwise_job::{
     Admission, AdmissionLimits, JobNodeConfig as ExecutorConfig, QueryPermit, RowSummaries,
-    RowSummary, SnapshotOverlay, is_binding_valid,
+    RowSummary, SnapshotOverlay, are_definitions_current, is_binding_valid,
 };
 pub use executor::Executor;
 pub use query::{

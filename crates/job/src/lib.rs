@@ -34,7 +34,7 @@ mod row_summary;
 mod wire;
 
 pub use admission::{Admission, AdmissionLimits, CostClass, LoadGuard, QueryPermit};
-pub use binding::is_binding_valid;
+pub use binding::{are_definitions_current, is_binding_valid};
 pub use calls::Request;
 pub use content_cache::{ContentCache, Digest, compute_digest};
 pub use coordinator::{Job, JobOutput, SnapshotOverlay};

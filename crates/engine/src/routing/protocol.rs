@@ -106,7 +106,7 @@ pub struct StepOutput {
 pub struct Binding {
     pub catalog: Arc<CatalogSnapshot>,
     pub view_names: Vec<String>,
-    pub tables: Vec<TableId>,
+    tables: Vec<TableId>,
 }
 
 impl Operation {
