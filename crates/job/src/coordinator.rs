@@ -126,39 +126,39 @@ pub(crate) async fn run_job(
             sender.send(payload).ok();
         }
         tokio::select! {
-                    biased;
-                    failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::DISCONNECTED)),
-                    () = &mut time_limit => {
-                        let message = format!("the query did not finish within its limit of {:?}", job.timeout);
-                        return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
-                    }
-                    event = root_events.recv() => match event.ok_or(Failure::DISCONNECTED)? {
-                        RootEvent::Pinned { report, logical_time } => {
-                            job.validate_pins(&header, &report, stopwatch.get_elapsed_time())?;
-                            job.validate_catalog(node, report.catalog_version).await?;
-                            (output.replica_reads, is_pinned) = (report.replica_reads, true);
-        output.row_summaries = report.row_summaries;
-                            end_time = end_time.max(logical_time);
-                        }
-                        RootEvent::Answered { rows, logical_time } => {
-                            (output.rows, is_answered) = (rows, true);
-                            end_time = end_time.max(logical_time);
-                        }
-                        RootEvent::Profiled(profile) => output.profile = Some(profile),
-                        RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
-                    },
-                    () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
-                        if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
-                    Ok(()) = link_states.changed() => {
-                        let link_state = match start_time.elapsed() < MAX_DISCARDED_TIME {
-                            true => node.choose_link_state(job.catalog),
-                            false => node.mesh.get_link_state(),
-                        };
-                        if !job.is_connected(&header, &link_state) {
-                            return Err(Failure::DISCONNECTED);
-                        }
-                    }
+            biased;
+            failure = &mut reported_failure => return Err(failure.unwrap_or(Failure::DISCONNECTED)),
+            () = &mut time_limit => {
+                let message = format!("the query did not finish within its limit of {:?}", job.timeout);
+                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).into());
+            }
+            event = root_events.recv() => match event.ok_or(Failure::DISCONNECTED)? {
+                RootEvent::Pinned { report, logical_time } => {
+                    job.validate_pins(&header, &report, stopwatch.get_elapsed_time())?;
+                    job.validate_catalog(node, report.catalog_version).await?;
+                    (output.replica_reads, is_pinned) = (report.replica_reads, true);
+                    output.row_summaries = report.row_summaries;
+                    end_time = end_time.max(logical_time);
                 }
+                RootEvent::Answered { rows, logical_time } => {
+                    (output.rows, is_answered) = (rows, true);
+                    end_time = end_time.max(logical_time);
+                }
+                RootEvent::Profiled(profile) => output.profile = Some(profile),
+                RootEvent::Finished(traffic) => (output.traffic, is_finished) = (traffic, true),
+            },
+            () = tokio::time::sleep_until(start_time + lease.unwrap_or_default()),
+                if lease.is_some() && !is_pinned => return Err(Fault::LeaseExpired.into()),
+            Ok(()) = link_states.changed() => {
+                let link_state = match start_time.elapsed() < MAX_DISCARDED_TIME {
+                    true => node.choose_link_state(job.catalog),
+                    false => node.mesh.get_link_state(),
+                };
+                if !job.is_connected(&header, &link_state) {
+                    return Err(Failure::DISCONNECTED);
+                }
+            }
+        }
     }
     guard.has_succeeded = true;
     output.logical_seconds = f64::from(end_time) * TICK_SECONDS;
