@@ -5,22 +5,12 @@ Usage: write_outage_directories.py CUTWISE_BINARY OUTPUT_DIRECTORY
 s002 is dead and sealed. The log of s000 ends with an entry that no replica has, and a torn one.
 """
 
-import json
 import os
-import shutil
 import signal
-import subprocess
-import sys
-import tempfile
 import time
 from pathlib import Path
 
-BINARY, OUTPUT_DIRECTORY = sys.argv[1:]
-
-
-def run_sql(node, text):
-    command = [BINARY, "sql", "--dsn", node["dsn"], text]
-    return subprocess.run(command, check=False, capture_output=True, text=True).stderr
+from local_cluster import run_sql, write_directories
 
 
 def run_outage(nodes):
@@ -44,17 +34,4 @@ def run_outage(nodes):
     os.truncate(log_path, log_path.stat().st_size - 20)
 
 
-with tempfile.TemporaryDirectory() as name:
-    arguments = [BINARY, "generate", "topology", "--kind=ring", "--nodes=4"]
-    Path(name, "topology.json").write_bytes(subprocess.check_output(arguments))
-    arguments = [BINARY, "cluster", "up", f"--bundle={name}", f"--data-dir={name}/run"]
-    arguments.append("--base-port=17000")
-    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as cluster:
-        try:
-            assert b"nodes are up" in cluster.stdout.readline()
-            nodes = json.loads(Path(name, "run/cluster.json").read_text())["nodes"]
-            run_outage(nodes)
-        finally:
-            cluster.terminate()
-    for node in nodes:
-        shutil.copytree(node["data_dir"], Path(OUTPUT_DIRECTORY, node["id"]))
+write_directories(run_outage, "ring", 4)

@@ -7,16 +7,19 @@ use tokio::time::sleep;
 use crate::harness::{check_on_new_cluster, check_script, run_statement, start_cluster};
 use crate::stale_catalogs::{SECOND, partition_nodes};
 
-/// Copies the `ids` with a text each, which together exceed the threshold of a bulk load.
+/// `row_count` such texts exceed the threshold of a bulk load.
+pub fn build_wide_text(id: i64, row_count: usize) -> String {
+    id.to_string() + &"x".repeat((17 << 20) / row_count)
+}
+
+/// Copies the `ids` with a wide text each.
 pub async fn copy_wide_rows(session: &mut Session, statement: &str, ids: &[i64]) -> bool {
     let commands = session.parse_commands(statement.to_owned()).await.unwrap();
     let Ok(Outcome::CopyIn(copy)) = session.execute_command(&commands[0], &[], false).await else {
         return false;
     };
-    let build_row = |&id: &i64| {
-        let text = id.to_string() + &"x".repeat((17 << 20) / ids.len());
-        vec![Value::Integer(id), Value::Text(text.into())]
-    };
+    let build_row =
+        |&id: &i64| vec![Value::Integer(id), Value::Text(build_wide_text(id, ids.len()).into())];
     let rows = Batch::from_rows(2, &Vec::from_iter(ids.iter().map(build_row)));
     session.copy_rows(&copy, rows).await.is_ok()
 }

@@ -5,6 +5,8 @@ mod atomic_ddl;
 mod catalog_recovery;
 mod compatibility;
 mod concurrent_ddl;
+mod ddl_histories;
+mod ddl_model;
 mod equal_values;
 mod exchanges;
 mod factoring;
