@@ -256,8 +256,12 @@ impl Session {
             self.reserve_write_memory()?;
             return Ok(rows);
         }
-        let committed =
-            self.read_committed_fragments(&[table.id]).await?.remove(&table.id).unwrap_or_default();
+        // A check of keys needs no other column, and may follow other effects of its statement.
+        let mut fragments = match on_conflict {
+            Some(_) => self.read_committed_fragments(&[table.id]).await?,
+            None => self.pin_committed_fragments(&[table.id]).await?,
+        };
+        let committed = fragments.remove(&table.id).unwrap_or_default();
         self.transaction.has_upsert |=
             on_conflict.is_some() && self.transaction.retry_locks.is_none();
         self.modify_writes(table, move |writes| {

@@ -141,9 +141,27 @@ impl Session {
         }
     }
 
-    /// Returns this node's fragments of those of `tables` that are committed. Fails with 40001 if
-    /// their rows may have another definition than the statement was bound with.
+    /// As [`Self::pin_committed_fragments`], but fails with 40001 if the rows may have another
+    /// definition than the statement was bound with. The statement then starts again, so a
+    /// repetition of its earlier effects must be harmless.
     pub(crate) async fn read_committed_fragments(
+        &mut self,
+        tables: &[TableId],
+    ) -> Result<BTreeMap<TableId, TableSnapshot>> {
+        let snapshots = self.pin_committed_fragments(tables).await?;
+        let tables = Vec::from_iter(snapshots.keys().copied());
+        let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
+        let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
+        if !tables.is_empty() && !are_definitions_current(&bound, &current, &tables, &view_names) {
+            self.is_binding_outdated = true;
+            let message = "a table or a view changed during the statement";
+            return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
+        }
+        Ok(snapshots)
+    }
+
+    /// Returns this node's fragments of those of `tables` that are committed.
+    pub(crate) async fn pin_committed_fragments(
         &mut self,
         tables: &[TableId],
     ) -> Result<BTreeMap<TableId, TableSnapshot>> {
@@ -176,12 +194,6 @@ impl Session {
                 .snapshots;
         }
         if !snapshots.is_empty() {
-            let view_names = Vec::from_iter(self.bound_views.lock().iter().cloned());
-            let (bound, current) = (self.get_base_catalog(), self.node.catalog.get_snapshot());
-            if !are_definitions_current(&bound, &current, &tables, &view_names) {
-                let message = "a table or a view changed during the statement";
-                return Err(Error::new(cutwise_types::SqlState::SERIALIZATION_FAILURE, message));
-            }
             self.add_loss_warning(&NodeSet::single(self.node.get_id()));
         }
         Ok(snapshots)

@@ -32,7 +32,8 @@ use crate::{Node, Outcome, StatementResult};
 
 const MAX_ATTEMPT_COUNT: usize = 5;
 const READABLE_NODE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a statement may start again because a node that it selected became unreadable.
+/// How often a statement may start again because a node that it selected became unreadable, or a
+/// definition changed.
 const MAX_RESTART_COUNT: usize = 32;
 
 /// Cancels a session's running statement from another task.
@@ -70,6 +71,8 @@ pub struct Session {
     pub(crate) node_selection: Arc<NodeSelection>,
     /// The reachable homes that the current statement found unreadable.
     pub(crate) excluded_homes: NodeSet,
+    /// Set if the statement failed before any effect, because a definition changed since its binding.
+    pub(crate) is_binding_outdated: bool,
     /// Set in a session that runs the writes of another node's client.
     pub(crate) routed_binding: Option<Binding>,
     /// Whether the current statement is the only write of an implicit transaction.
@@ -108,6 +111,7 @@ impl Session {
             statement_number: 0,
             node_selection: Arc::default(),
             excluded_homes: NodeSet::new(),
+            is_binding_outdated: false,
             routed_binding: None,
             is_whole_transaction: false,
             cluster_change: ClusterChangeProgress::NotProposed,
@@ -303,14 +307,17 @@ impl Session {
             if let Some(description) = &command.description {
                 description.check_result_types(&statement)?;
             }
+            self.is_binding_outdated = false;
             let outcome = self.execute_statement(command, statement, is_retry).await;
             if outcome.is_ok() {
                 let topology = &self.bound_catalog.topology;
                 self.notices.extend(self.node_selection.describe_omitted_nodes(topology));
             }
             match self.node_selection.get_next_excluded_homes() {
-                Some(homes) if restart_count < MAX_RESTART_COUNT => self.excluded_homes = homes,
-                _ => return outcome,
+                _ if restart_count >= MAX_RESTART_COUNT => return outcome,
+                Some(homes) => self.excluded_homes = homes,
+                None if self.is_binding_outdated && outcome.is_err() => {}
+                None => return outcome,
             }
             restart_count += 1;
         }
