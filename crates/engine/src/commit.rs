@@ -202,7 +202,8 @@ impl Session {
             .collect();
         let outcome = match (progress.is_committed, is_unknown) {
             (true, _) => "committed, but may not have reached every node",
-            (false, true) => "has an unknown outcome",
+            (false, true) if table_names.is_empty() => "has an unknown outcome",
+            (false, true) => &describe_unknown_outcome(&self.node.get_name()),
             (false, false) if error.state == SqlState::OUTCOME_UNKNOWN => {
                 let context = "the transaction was rolled back after a step of its commit failed";
                 return Error { state: SqlState::UNAVAILABLE, ..error }.add_context(context);
@@ -225,6 +226,11 @@ impl Session {
             format!("the statement \"{statement}\" {outcome}: {error}"),
         )
     }
+}
+
+/// A primary key is unique only within a home, so another one would store a repeated row again.
+pub fn describe_unknown_outcome(home_name: &str) -> String {
+    format!("has an unknown outcome, and may be repeated only on the same home, node {home_name}")
 }
 
 /// Returns the definition in `catalog` of a table that the transaction wrote to.

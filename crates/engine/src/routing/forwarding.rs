@@ -7,7 +7,7 @@ use cutwise_types::{Batch, Error, NodeId, Result, SqlState, TableId, truncate_te
 
 use super::channel::Channel;
 use super::protocol::{Binding, Operation, Step, StepOutput, StepReply};
-use crate::commit::MAX_QUOTED_CHARACTERS;
+use crate::commit::{MAX_QUOTED_CHARACTERS, describe_unknown_outcome};
 use crate::settings::UNAVAILABLE_TIMEOUT;
 use crate::{Session, StatementResult};
 
@@ -127,7 +127,8 @@ impl Session {
         let outcome = match &self.transaction.routed {
             Some(routed) if routed.is_committed => "committed, but its result is lost",
             Some(routed) if routed.is_committing && routed.channel.is_in_doubt => {
-                "has an unknown outcome"
+                let topology = self.node.mesh.get_topology();
+                &describe_unknown_outcome(topology.get_name(routed.channel.home))
             }
             _ => return error,
         };

@@ -136,7 +136,7 @@ async fn key_is_not_added_while_a_home_may_have_an_unconfirmed_write() {
     let cluster = start_cluster().await;
     check_script(&cluster, "1: INSERT INTO regions VALUES ('north') => INSERT 0 1").await;
     partition_nodes(&cluster, &[1]);
-    let script = "1: INSERT INTO regions VALUES ('north') => 40003
+    let script = "1: INSERT INTO regions VALUES ('north') => 40003 only on the same home, node s001
         0: ALTER TABLE regions ADD PRIMARY KEY (name) => 57P03 s001";
     check_script(&cluster, script).await;
     cluster.network.heal_all();

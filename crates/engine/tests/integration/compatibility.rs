@@ -123,6 +123,22 @@ async fn sealed_fragment_and_unfinished_log_of_version_0_1_0_open_whole() {
     check_script(&cluster, check_rows).await;
 }
 
+/// tests/data/write_schema_directories.py wrote these directories. The voters replay that DDL, and
+/// the next change makes their result the catalog of both nodes.
+#[tokio::test(start_paused = true)]
+async fn catalog_log_of_7d8482e_gives_the_same_definitions() {
+    let cluster = open_data_directories("7d8482e-schema").await;
+    let check_definitions = "
+        1: SELECT table_name FROM cutwise.tables WHERE table_name <> 'unused' ORDER BY 1 => [readings, staging]
+        1: SELECT * FROM readings, staging WHERE readings.id = 7 => [7|14|NULL|2]
+        1: TABLE staged => 42P01
+        1@auditor: TABLE totals => [10100]
+        0: INSERT INTO readings VALUES (7, 0) => 23505";
+    check_script(&cluster, check_definitions).await;
+    check_script(&cluster, "0: CREATE TABLE unused AS SELECT 1 AS id => SELECT 1").await;
+    check_script(&cluster, check_definitions).await;
+}
+
 /// Each directory gets a catalog, a segment, checkpoints and log entries.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes the data directories of a new release into the source tree"]

@@ -41,6 +41,7 @@ async fn update_after_own_ddl_keeps_a_concurrently_added_column() {
 async fn update_on_a_home_with_an_old_disk_keeps_a_later_column() {
     for statement in [
         "UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000'",
+        "BEGIN; UPDATE counters SET total = total + 1 WHERE cutwise_node = 's000'; COMMIT",
         "INSERT INTO counters (id, cutwise_node) VALUES (1, 's000') ON CONFLICT (id) DO UPDATE SET total = 11",
     ] {
         let (cluster, home) = (start_cluster().await, NodeId(0));

@@ -96,3 +96,16 @@ async fn uuid_compares_by_value_in_every_spelling() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn added_column_counts_toward_the_column_limit() {
+    let columns = Vec::from_iter((1..1664).map(|index| format!("c{index} INTEGER"))).join(", ");
+    check_on_new_cluster(&format!(
+        "0: CREATE TABLE wide ({columns}) => CREATE TABLE
+         0: ALTER TABLE wide ADD COLUMN c1664 INTEGER => ALTER TABLE
+         0: ALTER TABLE wide ADD COLUMN c1665 INTEGER => 54000 1664
+         0: ALTER TABLE wide ADD COLUMN IF NOT EXISTS c1 INTEGER => ALTER TABLE
+         1: TABLE wide => []"
+    ))
+    .await;
+}

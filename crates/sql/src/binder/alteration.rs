@@ -6,10 +6,11 @@ use sqlparser::ast::{self, AlterTableOperation, TableConstraint};
 
 use super::definition::{check_column_name, find_key_columns, get_public_name};
 use super::naming::get_unqualified_name;
+use super::select::MAX_COLUMN_COUNT;
 use super::table::{find_column_index, find_column_indexes, reject_duplicate_names};
 use super::{Binder, reject_features};
 use crate::Statement;
-use crate::parser::fold_identifier;
+use crate::parser::{create_limit_error, fold_identifier};
 
 impl Binder<'_> {
     pub(super) fn bind_alter_table(&mut self, alter: &ast::AlterTable) -> Result<Statement> {
@@ -27,6 +28,10 @@ impl Binder<'_> {
                 let column = self.bind_column_definition(column_def)?;
                 let changes_rows = !column.is_nullable || column.default_sql.is_some();
                 reject_features(&[(changes_rows, "adding a column with NOT NULL or DEFAULT")])?;
+                let is_new = find_column_index(&table, &column.name).is_err();
+                if is_new && table.columns.len() >= MAX_COLUMN_COUNT {
+                    return Err(create_limit_error("table columns", MAX_COLUMN_COUNT));
+                }
                 Ok(Statement::AddColumn { table, column, if_not_exists: *if_not_exists })
             }
             [AlterTableOperation::SetOptionsParens { options }] => {
