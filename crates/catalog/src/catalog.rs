@@ -221,8 +221,9 @@ impl Catalog {
     /// Commits `change` and returns a local snapshot that includes it. Fails with 57P03 if the
     /// change was not applied for lack of voters, and with 40003 if its outcome is unknown.
     pub async fn propose(&self, change: CatalogChange) -> Result<Arc<CatalogSnapshot>> {
+        let arrival_timeout = VERSION_TIMEOUT + self.client.estimate_replication_time(&change);
         let version = self.client.commit_change(change).await?;
-        let snapshot = self.wait_for_version(version).await.map_err(|error| {
+        let snapshot = self.pull_version(version, arrival_timeout).await.map_err(|error| {
             Error::new(SqlState::OUTCOME_UNKNOWN, format!("the change was committed, but {error}"))
         })?;
         // The voters have made the change durable. With this copy, a cluster that restarts now
@@ -236,15 +237,19 @@ impl Catalog {
     /// Returns a snapshot of at least `version`, pulling it from the neighbours. Fails with 57P03
     /// after a timeout.
     pub async fn wait_for_version(&self, version: u64) -> Result<Arc<CatalogSnapshot>> {
+        self.pull_version(version, VERSION_TIMEOUT).await
+    }
+
+    async fn pull_version(&self, version: u64, arrival_timeout: Duration) -> Result<Arc<CatalogSnapshot>> {
         let snapshot = self.get_snapshot();
         if snapshot.version >= version {
             return Ok(snapshot);
         }
         self.history.announce_to_neighbours();
         let arrival = self.history.wait_for_snapshot(|snapshot| snapshot.version >= version);
-        timeout(VERSION_TIMEOUT, arrival).await.map_err(|_| {
+        timeout(arrival_timeout, arrival).await.map_err(|_| {
             let message =
-                format!("catalog version {version} did not arrive within {VERSION_TIMEOUT:?}");
+                format!("catalog version {version} did not arrive within {arrival_timeout:.0?}");
             Error::new(SqlState::UNAVAILABLE, message)
         })
     }

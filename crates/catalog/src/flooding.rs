@@ -4,19 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cutwise_runtime::decode_message;
-use cutwise_transport::{ClusterIdentity, MeshEvent, Service};
-use cutwise_types::{NodeId, NodeSet};
+use cutwise_runtime::{decode_message, encode_message};
+use cutwise_transport::{ClusterIdentity, MeshEvent, Message, Service};
+use cutwise_types::{NodeId, NodeSet, Result};
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::genesis::GENESIS_VERSION;
 use crate::history::{History, Position, Update};
+use crate::transfer::{TransferClient, TransferServer};
 
 /// How long a starting node waits for its other neighbours once one has answered.
 const PARTIAL_SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a starting node waits if no neighbour answers.
 const ISOLATED_SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Flooder {
     history: Arc<History>,
@@ -24,11 +29,16 @@ pub(crate) struct Flooder {
     announced_versions: BTreeMap<NodeId, u64>,
     /// The connected neighbours that have this node's version but another genesis.
     conflicting_neighbours: NodeSet,
+    transfers: TransferServer,
+    /// The transfer of an offered update, and its source. Other offers are ignored meanwhile.
+    fetch: Option<BoxFuture<'static, (NodeId, Result<Update>)>>,
 }
 
 impl Flooder {
     pub fn new(history: Arc<History>) -> Self {
         Self {
+            transfers: TransferServer::new(history.mesh.clone()),
+            fetch: None,
             history,
             announced_versions: BTreeMap::new(),
             conflicting_neighbours: NodeSet::new(),
@@ -52,10 +62,10 @@ impl Flooder {
                     Some(event) => self.handle_event(event),
                     None => return,
                 },
-                Some(message) = messages.recv() => match decode_message(&message.payload) {
-                    Ok(update) => self.handle_update(message.source, update),
-                    Err(error) => tracing::warn!(%error, "ignoring a catalog message"),
-                },
+                Some(message) = messages.recv() => self.handle_message(&message),
+                Some((source, result)) = OptionFuture::from(self.fetch.as_mut()) => {
+                    self.finish_fetch(source, result);
+                }
                 () = sleep_until(start_time + timeout.unwrap_or_default()), if timeout.is_some() => {
                     is_synchronized.send_replace(true);
                 }
@@ -94,6 +104,44 @@ impl Flooder {
         }
     }
 
+    fn handle_message(&mut self, message: &Message) {
+        let Some(address) = message.reply_address else {
+            return match decode_message(&message.payload) {
+                Ok(update) => self.handle_update(message.source, update),
+                Err(error) => tracing::warn!(%error, "ignoring a catalog message"),
+            };
+        };
+        if let Some(payload) = self.transfers.receive_request(message) {
+            let base = decode_message(&payload).ok();
+            let reply = base.and_then(|base| self.history.encode_missing_state(base));
+            self.transfers.send_reply(message.source, address, reply.unwrap_or_default());
+        }
+    }
+
+    fn start_fetch(&mut self, source: NodeId) {
+        let (mesh, base) = (self.history.mesh.clone(), self.history.get_snapshot().get_position());
+        let fetch = async move {
+            let client = TransferClient { mesh: &mesh, destination: source, service: Service::CATALOG };
+            let reply = client.send_request(encode_message(&base), FETCH_TIMEOUT).await;
+            let result = reply.and_then(|reply| decode_message(&reply));
+            if result.is_err() {
+                sleep(FETCH_RETRY_DELAY).await;
+            }
+            (source, result)
+        };
+        self.fetch = Some(fetch.boxed());
+    }
+
+    fn finish_fetch(&mut self, source: NodeId, result: Result<Update>) {
+        self.fetch = None;
+        match result {
+            Ok(update) => self.handle_update(source, update),
+            Err(error) => tracing::debug!(%error, "cannot fetch a catalog update"),
+        }
+        // The neighbours that are still ahead repeat their offers.
+        self.history.announce_to_neighbours();
+    }
+
     fn handle_update(&mut self, source: NodeId, update: Update) {
         match update {
             Update::Announcement(position, identity) => {
@@ -116,6 +164,14 @@ impl Flooder {
             Update::Snapshot(snapshot) => {
                 self.history.install_snapshot(&snapshot);
                 self.conflicting_neighbours.remove(source);
+            }
+            Update::Offer(version) => {
+                if self.history.mesh.is_neighbour_up(source) {
+                    self.announced_versions.insert(source, version);
+                }
+                if self.fetch.is_none() && version > self.history.get_snapshot().version {
+                    self.start_fetch(source);
+                }
             }
         }
     }

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::transfer::MAX_CONTROL_MESSAGE_BYTES;
 use crate::{CatalogChange, CatalogSnapshot, SeedRecord};
 
 /// A neighbour that is further behind gets a whole snapshot.
 const MAX_RETAINED_CHANGES: usize = 64;
-const MAX_CONTROL_MESSAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
@@ -42,11 +42,9 @@ pub(crate) enum Update {
         changes: Vec<CatalogChange>,
     },
     Snapshot(Arc<CatalogSnapshot>),
-}
-
-/// Keeps large messages, such as topologies, from delaying control frames.
-pub(crate) fn choose_class(payload: &Bytes) -> Class {
-    if payload.len() <= MAX_CONTROL_MESSAGE_BYTES { Class::Control } else { Class::Write }
+    /// Replaces a large update. The sender has this version, and a neighbour that lacks it fetches
+    /// the update by a call with its own [`Position`].
+    Offer(u64),
 }
 
 pub(crate) struct History {
@@ -191,8 +189,15 @@ impl History {
 
     /// Sends `neighbour`, which is at the earlier position `base`, what it lacks.
     pub fn send_missing_state(&self, neighbour: NodeId, base: Position) {
+        if let Some(payload) = self.encode_missing_state(base) {
+            self.send_update(neighbour, payload);
+        }
+    }
+
+    /// Returns the [`Update`] for a node at the position `base`.
+    pub fn encode_missing_state(&self, base: Position) -> Option<Bytes> {
         if !self.is_established() {
-            return;
+            return None;
         }
         let recent_changes = self.recent_changes.lock();
         let snapshot = self.get_snapshot();
@@ -203,7 +208,7 @@ impl History {
             }
             _ => Update::Snapshot(snapshot),
         };
-        self.send_update(neighbour, encode_message(&update));
+        Some(encode_message(&update))
     }
 
     pub fn announce_to_neighbour(&self, neighbour: NodeId) {
@@ -231,7 +236,11 @@ impl History {
     /// A lost update is repaired by the announcements at the start of the next session.
     fn send_update(&self, neighbour: NodeId, payload: Bytes) {
         if self.mesh.is_neighbour_up(neighbour) {
-            let _ = self.mesh.send(neighbour, Service::CATALOG, choose_class(&payload), payload);
+            let payload = match payload.len() {
+                ..=MAX_CONTROL_MESSAGE_BYTES => payload,
+                _ => encode_message(&Update::Offer(self.get_snapshot().version)),
+            };
+            let _ = self.mesh.send(neighbour, Service::CATALOG, Class::Control, payload);
         }
     }
 }

@@ -23,6 +23,7 @@ mod seed_record;
 mod snapshot;
 mod table_replacement;
 mod transactions;
+mod transfer;
 mod voters;
 
 pub use access::{AccessChange, AccessControl, Grantee, PredefinedRole};

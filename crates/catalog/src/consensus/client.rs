@@ -12,16 +12,19 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::network::{Request, call_voter, compute_voter_round_trip};
+use super::network::{Request, call_voter, compute_transfer_time, compute_voter_round_trip};
 use super::{Outcome, Proposal, ProposalId};
 use crate::CatalogChange;
 use crate::history::History;
+use crate::transfer::CHUNK_BYTES;
 
 /// Each timeout is extended by a multiple of the round trip to the voters.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Every link has to carry a change, and queries wait for nodes that lack it.
+const MAX_CHANGE_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum LeaderReply {
@@ -55,8 +58,30 @@ impl ConsensusClient {
     }
 
     pub async fn commit_change(&self, change: CatalogChange) -> Outcome {
-        let id = self.create_proposal_id();
-        self.call_leader(Request::Propose(Proposal { id, change }), PROPOSAL_TIMEOUT).await
+        let byte_count = encode_message(&change).len();
+        if byte_count > MAX_CHANGE_BYTES && !matches!(change, CatalogChange::SetTopology { .. }) {
+            let message = format!(
+                "the definitions of this transaction take {byte_count} bytes, and the limit is \
+                 {MAX_CHANGE_BYTES}; use several transactions, or keep long lists of values in a table"
+            );
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
+        let timeout = PROPOSAL_TIMEOUT + self.estimate_replication_time(&change);
+        let is_large = byte_count > CHUNK_BYTES;
+        if is_large {
+            // This finds the leader, so that no other voter receives the change only to redirect it.
+            let _ = self.read_version().await;
+        }
+        let request = Request::Propose(Proposal { id: self.create_proposal_id(), change });
+        self.call_leader(request, timeout, is_large).await
+    }
+
+    /// Returns a generous time for the copies of `change` that the voters need, or that the flood
+    /// sends from link to link.
+    pub fn estimate_replication_time(&self, change: &CatalogChange) -> Duration {
+        let snapshot = self.history.get_snapshot();
+        let copy_count = 2 * (snapshot.voters.len() + 1);
+        compute_transfer_time(&snapshot, copy_count * encode_message(change).len())
     }
 
     /// Returns the latest committed version.
@@ -64,7 +89,7 @@ impl ConsensusClient {
         if self.list_reachable_majority().is_none() {
             return Err(self.describe_failure(false));
         }
-        self.call_leader(Request::ReadVersion, READ_TIMEOUT).await
+        self.call_leader(Request::ReadVersion, READ_TIMEOUT, false).await
     }
 
     pub async fn declare_voters_lost(&self, nodes: &NodeSet, is_forced: bool) -> Result<()> {
@@ -94,7 +119,9 @@ impl ConsensusClient {
         Err(Error::new(SqlState::DEPENDENT_OBJECTS, message))
     }
 
-    async fn call_leader(&self, request: Request, timeout: Duration) -> Outcome {
+    /// If `is_large`, a reachable voter that does not answer in time is called again, since it has the
+    /// request already.
+    async fn call_leader(&self, request: Request, timeout: Duration, is_large: bool) -> Outcome {
         let mesh = &self.history.mesh;
         let round_trip = compute_voter_round_trip(&self.history.get_snapshot(), mesh.get_node());
         let deadline = Instant::now() + timeout + 4 * round_trip;
@@ -109,7 +136,8 @@ impl ConsensusClient {
                         return outcome;
                     }
                     Ok(Some(LeaderReply::Redirect(node))) => leader = node,
-                    Ok(Some(LeaderReply::Interrupted)) | Err(_) => may_have_effect = true,
+                    Ok(Some(LeaderReply::Interrupted)) => may_have_effect = true,
+                    Err(_) => (may_have_effect, leader) = (true, is_large.then_some(target)),
                     Ok(None) => {}
                 }
                 if is_first_attempt {

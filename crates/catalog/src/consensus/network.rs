@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cutwise_runtime::{decode_message, encode_message};
-use cutwise_topology::Graph;
+use cutwise_topology::{Graph, Link};
 use cutwise_transport::{Mesh, Service};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -20,9 +20,9 @@ use super::state_machine::{AppliedState, RaftSnapshot};
 use super::store::{LogId, Vote};
 use super::{Proposal, RaftTypes};
 use crate::CatalogSnapshot;
-use crate::history::choose_class;
+use crate::transfer::TransferClient;
 
-/// Long enough for a snapshot. A call fails sooner if its destination becomes unreachable.
+/// Excludes the transfer of a large message. A call fails sooner if its destination becomes unreachable.
 pub(super) const VOTER_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -34,10 +34,9 @@ pub(super) enum Request {
         vote: Vote,
         state: AppliedState,
     },
-    /// Raises `min_terms`, and then asks for the stored vote, and for the stored log if it ends after
-    /// `last_log_id`.
+    /// Raises `min_terms`, and then asks for the stored vote, and for the stored log or only its end.
     ReadState {
-        last_log_id: Option<LogId>,
+        includes_log: bool,
         min_terms: TermsByVoter,
     },
     Propose(Proposal),
@@ -63,9 +62,8 @@ pub(super) async fn call_voter<T: DeserializeOwned>(
     request: &Request,
     timeout: Duration,
 ) -> Result<Option<T>> {
-    let payload = encode_message(request);
-    let reply =
-        mesh.call(voter, Service::CONSENSUS, choose_class(&payload), payload, timeout).await?;
+    let client = TransferClient { mesh, destination: voter, service: Service::CONSENSUS };
+    let reply = client.send_request(encode_message(request), timeout).await?;
     (!reply.is_empty()).then(|| decode_message(&reply)).transpose()
 }
 
@@ -79,6 +77,13 @@ pub(super) fn compute_voter_round_trip(snapshot: &CatalogSnapshot, node: NodeId)
     let max_latency =
         snapshot.voters.iter().map(|voter| latencies[voter.index()]).fold(0.0, f32::max);
     Duration::try_from_secs_f32(2.0 * max_latency).unwrap_or_default()
+}
+
+/// Returns how long the slowest link takes for `byte_count` bytes.
+pub(super) fn compute_transfer_time(snapshot: &CatalogSnapshot, byte_count: usize) -> Duration {
+    let rates = snapshot.topology.get_links().iter().map(Link::get_bytes_per_second);
+    let min_rate = rates.fold(f64::INFINITY, f64::min);
+    Duration::try_from_secs_f64(byte_count as f64 / min_rate).unwrap_or_default()
 }
 
 pub(super) struct VoterNetwork(pub Mesh);

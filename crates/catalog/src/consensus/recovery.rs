@@ -13,6 +13,8 @@
 //! A bare majority of an odd number of voters is one too few for that. It recovers only after an
 //! operator has declared all the others lost, and then relies on its own disks as Raft does.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cutwise_types::{NodeSet, Result};
@@ -37,27 +39,25 @@ const TERM_MARGIN: u64 = 1 << 30;
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredState {
     vote: Option<Vote>,
+    /// The end of the stored log, also if `log` is left out.
+    last_log_id: Option<LogId>,
     log: Option<RaftLog>,
     min_terms: TermsByVoter,
 }
 
 impl StoredState {
-    /// Raises the minimum terms to `requested_terms` first. Leaves out a log that does not end
-    /// after `last_log_id`.
+    /// Raises the minimum terms to `requested_terms` first.
     pub async fn read(
         file: &CatalogFile,
         min_terms: &MinTerms,
         requested_terms: &TermsByVoter,
-        last_log_id: Option<LogId>,
+        includes_log: bool,
     ) -> Result<Self> {
         let min_terms = min_terms.raise_terms(requested_terms).await?;
         let stored: Option<VoterState> = file.read_value().await?;
         let (vote, log) = stored.map_or((None, None), |state| (state.vote, Some(state.log)));
-        Ok(Self { vote, log: log.filter(|log| log.get_last_id() > last_log_id), min_terms })
-    }
-
-    fn get_last_log_id(&self) -> Option<LogId> {
-        self.log.as_ref()?.get_last_id()
+        let last_log_id = log.as_ref().and_then(RaftLog::get_last_id);
+        Ok(Self { vote, last_log_id, log: log.filter(|_| includes_log), min_terms })
     }
 
     fn merge_state(&mut self, other: Self) {
@@ -65,8 +65,8 @@ impl StoredState {
         if other.vote > self.vote {
             self.vote = other.vote;
         }
-        if other.get_last_log_id() > self.get_last_log_id() {
-            self.log = other.log;
+        if other.log.is_some() && other.last_log_id > self.last_log_id {
+            (self.last_log_id, self.log) = (other.last_log_id, other.log);
         }
     }
 
@@ -90,24 +90,37 @@ impl StoredState {
             .collect()
     }
 
-    /// Merges the states of the reachable voters, and returns the voters that answered.
+    /// Merges the states of the reachable voters, and returns the voters whose states are included.
+    /// A log can be large, so only the most recent one is transferred.
     async fn poll_voters(&mut self, history: &History, timeout: Duration) -> NodeSet {
         let mesh = &history.mesh;
         let voters = self
             .list_other_voters(history)
             .intersection(mesh.get_link_state().get_reachable_nodes());
-        let (last_log_id, min_terms) = (self.get_last_log_id(), self.min_terms.clone());
-        let request = Request::ReadState { last_log_id, min_terms };
-        let replies =
-            join_all(voters.iter().map(|voter| call_voter(mesh, voter, &request, timeout))).await;
-        let mut responders = NodeSet::new();
-        for (voter, reply) in voters.iter().zip(replies) {
+        let min_terms = self.min_terms.clone();
+        let request = Request::ReadState { includes_log: false, min_terms: min_terms.clone() };
+        let calls = voters.iter().map(|voter| call_voter::<Self>(mesh, voter, &request, timeout));
+        let mut last_log_ids = BTreeMap::new();
+        for (voter, reply) in voters.iter().zip(join_all(calls).await) {
             if let Ok(Some(state)) = reply {
+                last_log_ids.insert(voter, state.last_log_id);
                 self.merge_state(state);
-                responders.insert(voter);
             }
         }
-        responders
+        let request = Request::ReadState { includes_log: true, min_terms };
+        let mut sources = Vec::from_iter(last_log_ids.clone());
+        sources.sort_by_key(|&(voter, id)| (Reverse(id), !mesh.is_neighbour_up(voter)));
+        for (voter, last_log_id) in sources {
+            if last_log_id > self.last_log_id
+                && let Ok(Some(state)) =
+                    call_voter::<Self>(mesh, voter, &request, VOTER_CALL_TIMEOUT).await
+            {
+                last_log_ids.insert(voter, state.last_log_id);
+                self.merge_state(state);
+            }
+        }
+        last_log_ids.retain(|_, last_log_id| *last_log_id <= self.last_log_id);
+        last_log_ids.into_keys().collect()
     }
 }
 
@@ -120,7 +133,7 @@ pub(super) async fn recover_state(
     lost_nodes: &Mutex<NodeSet>,
 ) -> Result<(VoterState, bool)> {
     let start_time = Instant::now();
-    let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), None).await?;
+    let mut state = StoredState::read(file, min_terms, &TermsByVoter::new(), true).await?;
     // The voters that have answered, or whose terms the next request refuses.
     let mut covered_voters = NodeSet::new();
     let is_bare_majority = loop {

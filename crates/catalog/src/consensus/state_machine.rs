@@ -43,11 +43,15 @@ impl AppliedState {
         }
     }
 
+    pub fn find_outcome(&self, id: ProposalId) -> Option<Outcome> {
+        self.outcomes.iter().find(|(applied_id, _)| *applied_id == id).map(|entry| entry.1.clone())
+    }
+
     pub fn apply_proposal(&mut self, proposal: &Proposal) -> Outcome {
-        let Self { catalog, outcomes, .. } = self;
-        if let Some((_, outcome)) = outcomes.iter().find(|(id, _)| *id == proposal.id) {
-            return outcome.clone();
+        if let Some(outcome) = self.find_outcome(proposal.id) {
+            return outcome;
         }
+        let Self { catalog, outcomes, .. } = self;
         let outcome = catalog.apply_change(&proposal.change).map(|next| {
             *catalog = Arc::new(next);
             catalog.version
@@ -70,7 +74,7 @@ impl AppliedState {
 
 #[derive(Clone)]
 pub(super) struct StateMachine {
-    state: AppliedState,
+    pub state: AppliedState,
     store: VoterStore,
     history: Arc<History>,
 }

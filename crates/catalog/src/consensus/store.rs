@@ -13,7 +13,7 @@ use openraft::{EntryPayload, LogState, Membership, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::RaftTypes;
+use super::{ProposalId, RaftTypes};
 use super::state_machine::AppliedState;
 use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
@@ -76,6 +76,14 @@ impl RaftLog {
             }
         }
         catalogs
+    }
+
+    /// Returns the index of the first entry that proposes `id`.
+    pub fn find_proposal(&self, id: ProposalId) -> Option<u64> {
+        self.entries.iter().find_map(|(&index, entry)| match &entry.payload {
+            EntryPayload::Normal(proposal) if proposal.id == id => Some(index),
+            _ => None,
+        })
     }
 
     /// Lists the entries that follow the snapshot.

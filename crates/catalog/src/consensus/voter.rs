@@ -1,6 +1,7 @@
 //! Runs Raft while the catalog names this node as a voter, and answers requests to it.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,10 +26,11 @@ use super::network::{
 };
 use super::recovery::{StoredState, recover_state};
 use super::state_machine::StateMachine;
-use super::store::{Vote, VoterState, VoterStore};
-use super::{Proposal, Raft};
+use super::store::{RaftLog, Vote, VoterState, VoterStore};
+use super::{Outcome, Proposal, ProposalId, Raft};
 use crate::file::CatalogFile;
-use crate::history::{History, choose_class};
+use crate::history::History;
+use crate::transfer::TransferServer;
 use crate::{CatalogChange, CatalogSnapshot};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
@@ -45,6 +47,7 @@ struct Voter {
     client: Arc<ConsensusClient>,
     file: CatalogFile,
     min_terms: MinTerms,
+    transfers: TransferServer,
     /// The nodes that an operator has declared lost since the last recovery began.
     lost_nodes: Mutex<NodeSet>,
     /// `None` until recovery has finished.
@@ -73,6 +76,7 @@ pub(crate) async fn run_consensus(
     min_terms: MinTerms,
 ) {
     let voter = Voter {
+        transfers: TransferServer::new(history.mesh.clone()),
         history,
         client,
         file,
@@ -112,6 +116,15 @@ fn encode_reply<T: Serialize, E>(result: Result<T, E>) -> Option<Bytes> {
 
 fn convert_error(error: impl std::fmt::Display) -> Error {
     Error::internal(error.to_string())
+}
+
+/// Returns the outcome of the proposal `id` if `log` has it, and its entry is not replaced.
+async fn wait_for_outcome(raft: &Raft, log: &RaftLog, id: ProposalId) -> Option<Outcome> {
+    let index = log.find_proposal(id)?;
+    raft.wait(None).applied_index_at_least(Some(index), "a repeated proposal").await.ok()?;
+    raft.with_state_machine(move |machine| Box::pin(ready(machine.state.find_outcome(id))))
+        .await
+        .ok()?
 }
 
 impl Voter {
@@ -242,12 +255,11 @@ impl Voter {
     }
 
     async fn handle_message(&self, message: Message) {
-        let Some(mut address) = message.reply_address else { return };
-        let Ok(request) = decode_message(&message.payload) else { return };
+        let Some(address) = message.reply_address else { return };
+        let Some(payload) = self.transfers.receive_request(&message) else { return };
+        let Ok(request) = decode_message(&payload) else { return };
         if let Ok(reply) = timeout(VOTER_CALL_TIMEOUT, self.handle_request(request)).await {
-            let reply = reply.unwrap_or_default();
-            address.class = choose_class(&reply);
-            self.history.mesh.reply(address, reply);
+            self.transfers.send_reply(message.source, address, reply.unwrap_or_default());
         }
     }
 
@@ -265,8 +277,8 @@ impl Voter {
         let (raft, store) = self.raft.lock().clone().unzip();
         match request {
             // A former voter answers too, because Raft's membership may still name it.
-            Request::ReadState { last_log_id, min_terms } => encode_reply(
-                StoredState::read(&self.file, &self.min_terms, &min_terms, last_log_id).await,
+            Request::ReadState { includes_log, min_terms } => encode_reply(
+                StoredState::read(&self.file, &self.min_terms, &min_terms, includes_log).await,
             ),
             Request::AppendEntries(request) => {
                 let vote = request.vote;
@@ -313,6 +325,10 @@ impl Voter {
                 // A leader's log has every committed change, unless several voters lost their disks.
                 let flooded = self.history.get_snapshot();
                 let log = store?.state.lock().log.clone();
+                // Another entry for a retry would be replicated as well.
+                if let Some(outcome) = wait_for_outcome(raft.as_ref()?, &log, proposal.id).await {
+                    return Some(encode_message(&LeaderReply::Done(outcome)));
+                }
                 if log.replay_catalogs().last()?.version < flooded.version {
                     let change = CatalogChange::SkipLostChanges(Some(flooded));
                     let adoption = Proposal { id: self.client.create_proposal_id(), change };

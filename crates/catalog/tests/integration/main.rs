@@ -1,6 +1,7 @@
 //! Tests of catalog changes, placement and replication.
 
 mod changes;
+mod large_catalogs;
 mod placement;
 mod replication;
 

@@ -16,16 +16,18 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-struct Cluster {
-    genesis: CatalogSnapshot,
+pub struct Cluster {
+    pub genesis: CatalogSnapshot,
     network: MemoryNetwork,
-    disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
-    running: BTreeMap<NodeId, (Catalog, DropGuard)>,
+    pub disks: BTreeMap<NodeId, Arc<MemoryDisk>>,
+    pub running: BTreeMap<NodeId, (Catalog, DropGuard)>,
+    /// The mesh of each node's latest run.
+    pub meshes: BTreeMap<NodeId, Mesh>,
     run_count: u64,
 }
 
 impl Cluster {
-    async fn start(kind: TopologyKind, node_count: usize) -> Self {
+    pub async fn start(kind: TopologyKind, node_count: usize) -> Self {
         Self::start_from(create_genesis(kind, node_count)).await
     }
 
@@ -36,6 +38,7 @@ impl Cluster {
             network: MemoryNetwork::new(),
             disks: BTreeMap::new(),
             running: BTreeMap::new(),
+            meshes: BTreeMap::new(),
             run_count: 0,
         };
         for node in cluster.genesis.topology.list_nodes().iter() {
@@ -44,7 +47,7 @@ impl Cluster {
         cluster
     }
 
-    async fn start_node(&mut self, node: NodeId) {
+    pub async fn start_node(&mut self, node: NodeId) {
         self.run_count += 1;
         let (shutdown, seed, genesis) =
             (CancellationToken::new(), self.run_count, self.genesis.clone());
@@ -60,6 +63,7 @@ impl Cluster {
             seed,
         };
         let mesh = Mesh::start(config, shutdown.clone());
+        self.meshes.insert(node, mesh.clone());
         let disk = self.disks.entry(node).or_default().clone();
         let catalog = Catalog::start(
             CatalogConfig {
@@ -84,16 +88,16 @@ impl Cluster {
         }
     }
 
-    fn get_catalog(&self, node: NodeId) -> &Catalog {
+    pub fn get_catalog(&self, node: NodeId) -> &Catalog {
         &self.running[&node].0
     }
 
-    async fn propose(&self, change: CatalogChange) -> cutwise_types::Result<Arc<CatalogSnapshot>> {
+    pub async fn propose(&self, change: CatalogChange) -> cutwise_types::Result<Arc<CatalogSnapshot>> {
         self.running.values().next_back().unwrap().0.propose(change).await
     }
 
     /// Checks that every running node reaches the same snapshot, and returns it.
-    async fn check_agreement(&self) -> Arc<CatalogSnapshot> {
+    pub async fn check_agreement(&self) -> Arc<CatalogSnapshot> {
         sleep(15 * SECOND).await;
         let mut snapshots = self.running.values().map(|(catalog, _)| catalog.get_snapshot());
         let first = snapshots.next().unwrap();
