@@ -240,7 +240,11 @@ impl Catalog {
         self.pull_version(version, VERSION_TIMEOUT).await
     }
 
-    async fn pull_version(&self, version: u64, arrival_timeout: Duration) -> Result<Arc<CatalogSnapshot>> {
+    async fn pull_version(
+        &self,
+        version: u64,
+        arrival_timeout: Duration,
+    ) -> Result<Arc<CatalogSnapshot>> {
         let snapshot = self.get_snapshot();
         if snapshot.version >= version {
             return Ok(snapshot);

@@ -121,7 +121,8 @@ impl Flooder {
     fn start_fetch(&mut self, source: NodeId) {
         let (mesh, base) = (self.history.mesh.clone(), self.history.get_snapshot().get_position());
         let fetch = async move {
-            let client = TransferClient { mesh: &mesh, destination: source, service: Service::CATALOG };
+            let client =
+                TransferClient { mesh: &mesh, destination: source, service: Service::CATALOG };
             let reply = client.send_request(encode_message(&base), FETCH_TIMEOUT).await;
             let result = reply.and_then(|reply| decode_message(&reply));
             if result.is_err() {

@@ -32,11 +32,18 @@ type Digest = u128;
 enum TransferRequest {
     Whole(Bytes),
     /// Appends `chunk` to a request if the receiver has `offset` bytes of it.
-    Upload { digest: Digest, offset: usize, chunk: Bytes },
+    Upload {
+        digest: Digest,
+        offset: usize,
+        chunk: Bytes,
+    },
     /// Runs an uploaded request.
     Uploaded(Digest),
     /// Asks for the chunk of a reply that starts at `offset`.
-    Download { digest: Digest, offset: usize },
+    Download {
+        digest: Digest,
+        offset: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +51,10 @@ enum TransferReply {
     /// A whole reply, or the requested chunk of one.
     Payload(Bytes),
     UploadedByteCount(usize),
-    Downloadable { digest: Digest, byte_count: usize },
+    Downloadable {
+        digest: Digest,
+        byte_count: usize,
+    },
     Expired,
 }
 
@@ -74,7 +84,9 @@ impl TransferClient<'_> {
     pub async fn send_request(&self, payload: Bytes, timeout: Duration) -> Result<Bytes> {
         let (class, request) = match payload.len() <= CHUNK_BYTES {
             true => (choose_class(&payload), TransferRequest::Whole(payload)),
-            false => (Class::Control, TransferRequest::Uploaded(self.upload_request(payload).await?)),
+            false => {
+                (Class::Control, TransferRequest::Uploaded(self.upload_request(payload).await?))
+            }
         };
         match self.exchange_messages(&request, class, timeout).await? {
             TransferReply::Payload(reply) => Ok(reply),
@@ -121,7 +133,9 @@ impl TransferClient<'_> {
         timeout: Duration,
     ) -> Result<TransferReply> {
         let payload = encode_message(request);
-        decode_message(&self.mesh.call(self.destination, self.service, class, payload, timeout).await?)
+        decode_message(
+            &self.mesh.call(self.destination, self.service, class, payload, timeout).await?,
+        )
     }
 }
 

@@ -35,6 +35,7 @@ impl FileArguments {
         FileOptions {
             delimiter: self.delimiter,
             is_headerless: self.no_header,
+            named_column: None,
             ignores_extra_columns: self.ignore_extra_columns,
             decimal_separator: match (self.decimal_comma, self.decimal_point) {
                 (true, _) => Some(DecimalSeparator::Comma),

@@ -17,6 +17,7 @@ mod pages;
 mod process;
 mod seeding;
 mod split_load;
+mod table_definition;
 
 use std::process::ExitCode;
 

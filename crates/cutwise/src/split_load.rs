@@ -16,6 +16,7 @@ use futures::{SinkExt, StreamExt, stream};
 use tokio_postgres::Client;
 
 use crate::client::{ConnectionArguments, UnknownOutcome, commit_transaction, format_error};
+use crate::table_definition::{CopyColumns, fetch_homes};
 
 /// The rows of a home move to the temporary file in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -40,12 +41,10 @@ struct HomeRows {
 
 impl SplitRows {
     pub async fn new(client: &Client, table: &str, encoder: CopyEncoder) -> Result<Self> {
-        let query = "SELECT node FROM cutwise.nodes, cutwise.tables WHERE table_name = $1 \
-            AND coalesce(node = ANY (string_to_array(tables.nodes, ',')), true)";
-        let rows = client.query(query, &[&table]).await?;
-        let homes = rows.iter().map(|row| Ok((row.try_get(0)?, HomeRows::default())));
+        let homes = fetch_homes(client, table).await?;
+        let homes = homes.into_iter().map(|name| (name, HomeRows::default())).collect();
         let temporary_file = tempfile::tempfile().context("cannot create a temporary file")?;
-        Ok(Self { encoder, homes: homes.collect::<Result<_>>()?, temporary_file, row_count: 0 })
+        Ok(Self { encoder, homes, temporary_file, row_count: 0 })
     }
 
     pub fn add_batch(&mut self, batch: &Batch, home_index: usize) -> Result<()> {
@@ -82,12 +81,12 @@ impl SplitRows {
         Ok(())
     }
 
-    /// Runs `statement`, a `COPY`, for each home that has rows. A failure does not stop the others.
+    /// Runs a `COPY` of `columns` for each home that has rows. A failure does not stop the others.
     /// Prints each commit and outcome at once, so that the output of an interrupted load is complete.
     pub async fn copy_to_homes(
         &self,
         connection: &ConnectionArguments,
-        statement: &str,
+        columns: &CopyColumns<'_>,
         path: &Path,
     ) -> Result<u64> {
         let homes = self
@@ -96,7 +95,7 @@ impl SplitRows {
             .filter(|(_, rows)| !rows.chunks.is_empty() || !rows.buffer.is_empty());
         let copies = stream::iter(homes).map(async |(name, rows): (&String, &HomeRows)| {
             let label = format!("{}: node {name}", path.display());
-            let outcome = self.copy_rows(connection, statement, rows, &label).await;
+            let outcome = self.copy_rows(connection, columns, rows, &label).await;
             match &outcome {
                 Ok(row_count) => println!("{label}: loaded {row_count} rows"),
                 Err(error) if error.is::<UnknownOutcome>() => {
@@ -113,13 +112,13 @@ impl SplitRows {
     async fn copy_rows(
         &self,
         connection: &ConnectionArguments,
-        statement: &str,
+        columns: &CopyColumns<'_>,
         rows: &HomeRows,
         label: &str,
     ) -> Result<u64> {
         let client = connection.connect_globally().await?;
         client.batch_execute("BEGIN").await?;
-        let mut sink = pin!(client.copy_in::<_, Bytes>(statement).await?);
+        let mut sink = pin!(client.copy_in::<_, Bytes>(&columns.format_copy_statement()).await?);
         let mut data = Vec::new();
         self.encoder.encode_header(None, &mut data);
         sink.send(data.into()).await?;
@@ -132,6 +131,7 @@ impl SplitRows {
         self.encoder.encode_trailer(&mut data);
         sink.send(data.into()).await?;
         let row_count = sink.finish().await?;
+        columns.check_types(&client).await?;
         eprintln!("{label}: committing");
         commit_transaction(&client).await?;
         Ok(row_count)

@@ -94,10 +94,12 @@ pub fn detect_layout(
     options: FileOptions,
 ) -> Result<CsvLayout> {
     if options.is_headerless {
+        let is_stored = |&index: &usize| options.named_column != Some(&columns[index].name);
+        let column_indexes: Vec<usize> = (0..columns.len()).filter(is_stored).collect();
         return Ok(CsvLayout {
             dialect: CsvDialect::for_file(options.delimiter.unwrap_or(b',')),
-            column_indexes: (0..columns.len()).collect(),
-            field_uses: vec![FieldUse::Loaded; columns.len()],
+            field_uses: vec![FieldUse::Loaded; column_indexes.len()],
+            column_indexes,
             has_padding: false,
             is_header_quoted: false,
             data_offset: 0,

@@ -6,6 +6,8 @@ pub struct FileOptions {
     pub delimiter: Option<u8>,
     /// Whether the CSV fields are the table's columns in order, with no header.
     pub is_headerless: bool,
+    /// A column that a headerless file lacks, so that only a directory's name can supply it.
+    pub named_column: Option<&'static str>,
     /// Whether a file may have columns that the table lacks.
     pub ignores_extra_columns: bool,
     /// Whether a CSV row of empty fields is a row of NULLs. Spreadsheets write such rows as padding.

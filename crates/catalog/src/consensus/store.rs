@@ -13,8 +13,8 @@ use openraft::{EntryPayload, LogState, Membership, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{ProposalId, RaftTypes};
 use super::state_machine::AppliedState;
+use super::{ProposalId, RaftTypes};
 use crate::CatalogSnapshot;
 use crate::file::CatalogFile;
 

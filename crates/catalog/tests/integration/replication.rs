@@ -92,7 +92,10 @@ impl Cluster {
         &self.running[&node].0
     }
 
-    pub async fn propose(&self, change: CatalogChange) -> cutwise_types::Result<Arc<CatalogSnapshot>> {
+    pub async fn propose(
+        &self,
+        change: CatalogChange,
+    ) -> cutwise_types::Result<Arc<CatalogSnapshot>> {
         self.running.values().next_back().unwrap().0.propose(change).await
     }
 

@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::load::fetch_columns;
 use crate::client::{ConnectionArguments, commit_transaction};
 use crate::process::run_async;
+use crate::table_definition::{CopyColumns, describe_column, fetch_columns, fetch_homes};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_HEADER_BYTES: u64 = 1 << 20;
@@ -62,12 +62,6 @@ struct Header {
     columns: Vec<(String, String)>,
 }
 
-impl Header {
-    fn format_column_list(&self) -> String {
-        self.columns.iter().map(|(name, _)| quote_identifier(name)).collect::<Vec<_>>().join(", ")
-    }
-}
-
 pub fn run_backup(arguments: BackupArguments) -> Result<()> {
     run_async(async {
         let client = arguments.connection.connect_globally().await?;
@@ -98,13 +92,19 @@ async fn describe_fragment(
     node: Option<String>,
 ) -> Result<(Header, Vec<ColumnSchema>)> {
     let schemas = fetch_columns(client, &table).await?;
-    let columns =
-        schemas.iter().map(|column| (column.name.clone(), column.data_type.to_string())).collect();
+    let columns = schemas.iter().map(describe_column).collect();
     let query = "SELECT node FROM cutwise.nodes WHERE node = coalesce($1::text, current_node())";
     let row = client.query_opt(query, &[&node]).await?;
     let row =
         row.with_context(|| format!("the cluster has no node \"{}\"", node.unwrap_or_default()))?;
-    Ok((Header { version: FORMAT_VERSION, table, node: row.try_get(0)?, columns }, schemas))
+    let node = row.try_get(0)?;
+    let homes = fetch_homes(client, &table).await?;
+    ensure!(
+        homes.contains(&node),
+        "table \"{table}\" has no fragment on node {node}; it is pinned to {}",
+        homes.join(", ")
+    );
+    Ok((Header { version: FORMAT_VERSION, table, node, columns }, schemas))
 }
 
 /// Creates the file only if the decoder of a restore accepts every row.
@@ -118,9 +118,10 @@ async fn write_backup(
         zstd::Encoder::new(create_file_beside(path)?, zstd::DEFAULT_COMPRESSION_LEVEL)?;
     encoder.include_checksum(true)?;
     writeln!(encoder, "{}", serde_json::to_string(header)?)?;
+    let copied = CopyColumns { table: &header.table, columns: &header.columns };
     let statement = format!(
         "COPY (SELECT {} FROM {} WHERE cutwise_node = {}) TO STDOUT (FORMAT binary)",
-        header.format_column_list(),
+        copied.format_column_list(),
         quote_identifier(&header.table),
         quote_literal(&header.node)
     );
@@ -137,6 +138,7 @@ async fn write_backup(
         decoder.decode_chunk(&chunk, false).context("the backup could not be restored")?;
         encoder.write_all(&chunk)?;
     }
+    copied.check_types(client).await?;
     Ok(persist_file(encoder.finish()?, path)?)
 }
 
@@ -148,13 +150,8 @@ async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result
     let (target, _) =
         describe_fragment(client, arguments.table.clone().unwrap_or(saved.table.clone()), None)
             .await?;
-    for column @ (name, data_type) in &saved.columns {
-        ensure!(
-            target.columns.contains(column),
-            "table \"{}\" has no column \"{name}\" of type {data_type}",
-            target.table
-        );
-    }
+    let copied = CopyColumns { table: &target.table, columns: &saved.columns };
+    copied.check_types(client).await?;
     let table = quote_identifier(&target.table);
     client.batch_execute("BEGIN").await?;
     if !arguments.append {
@@ -168,15 +165,14 @@ async fn restore_backup(client: &Client, arguments: &RestoreArguments) -> Result
             .batch_execute(&format!("DELETE FROM {table} WHERE cutwise_node = current_node()"))
             .await?;
     }
-    let statement =
-        format!("COPY {table} ({}) FROM STDIN (FORMAT binary)", saved.format_column_list());
-    let mut sink = pin!(client.copy_in(&statement).await?);
+    let mut sink = pin!(client.copy_in(&copied.format_copy_statement()).await?);
     while let chunk @ [_, ..] = reader.fill_buf()? {
         let chunk = Bytes::copy_from_slice(chunk);
         reader.consume(chunk.len());
         sink.feed(chunk).await?;
     }
     let row_count = sink.finish().await?;
+    copied.check_types(client).await?;
     commit_transaction(client).await?;
     Ok(row_count)
 }

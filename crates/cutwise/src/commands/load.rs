@@ -7,17 +7,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use cutwise_formats::{CopyEncoder, CopyEncoding, FileReader};
+use cutwise_formats::{CopyEncoder, CopyEncoding, FileOptions, FileReader};
 use cutwise_sql::{HOME_COLUMN_NAME, create_home_column};
-use cutwise_types::{ColumnSchema, DataType, TimeZone, quote_identifier};
+use cutwise_types::{ColumnSchema, TimeZone};
 use futures::SinkExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio_postgres::{Client, Row};
+use tokio_postgres::Client;
 
 use crate::client::{ConnectionArguments, commit_transaction};
 use crate::file_arguments::FileArguments;
 use crate::process::run_async;
 use crate::split_load::SplitRows;
+use crate::table_definition::{CopyColumns, describe_column, fetch_columns};
 
 const MESSAGE_BYTES: usize = 256 << 10;
 
@@ -43,12 +44,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.only_nodes.is_none() || arguments.files.len() == 1,
         "--only-nodes takes only the file that failed; load the files after it without that option"
     );
-    let options = arguments.file_options.to_options();
+    let options =
+        FileOptions { named_column: Some(HOME_COLUMN_NAME), ..arguments.file_options.to_options() };
     run_async(async {
         let client = arguments.connection.connect_globally().await?;
-        let mut columns = fetch_columns(&client, &arguments.table).await?;
-        columns.extend((!options.is_headerless).then(create_home_column));
         for path in &arguments.files {
+            let mut columns = fetch_columns(&client, &arguments.table).await?;
+            columns.push(create_home_column());
             let start_time = Instant::now();
             let reader = FileReader::open(path, &columns, options)?;
             let row_count = copy_file(&client, &arguments, &columns, path, reader).await?;
@@ -60,26 +62,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Ok(())
     })
-}
-
-pub async fn fetch_columns(client: &Client, table: &str) -> Result<Vec<ColumnSchema>> {
-    // Fails for an unknown table, and makes the node fetch one that was just created elsewhere.
-    client.prepare(&format!("SELECT 1 FROM {}", quote_identifier(table))).await?;
-    let query = "SELECT attname, atttypid::bigint, atttypmod, attnotnull FROM pg_catalog.pg_attribute \
-        JOIN pg_catalog.pg_class ON attrelid = oid WHERE relname = $1 AND relkind = 'r' ORDER BY attnum";
-    let rows = client.query(query, &[&table]).await?;
-    ensure!(!rows.is_empty(), "\"{table}\" is not a table");
-    let convert_row = |row: &Row| {
-        let data_type = DataType::from_oid(row.try_get::<_, i64>(1)?.try_into()?)
-            .context("unknown column type")?;
-        Ok(ColumnSchema {
-            name: row.try_get(0)?,
-            data_type: data_type.apply_modifier(row.try_get::<_, i64>(2)?.try_into()?),
-            is_nullable: !row.try_get::<_, bool>(3)?,
-            default_sql: None,
-        })
-    };
-    rows.iter().map(convert_row).collect()
 }
 
 async fn copy_file(
@@ -100,13 +82,8 @@ async fn copy_file(
             columns[index].name
         );
     }
-    let names: Vec<_> =
-        indexes.iter().map(|&index| quote_identifier(&columns[index].name)).collect();
-    let statement = format!(
-        "COPY {} ({}) FROM STDIN (FORMAT binary)",
-        quote_identifier(&arguments.table),
-        names.join(", ")
-    );
+    let copied: Vec<_> = indexes.iter().map(|&index| describe_column(&columns[index])).collect();
+    let copied = CopyColumns { table: &arguments.table, columns: &copied };
     let encoder = CopyEncoder::new(
         CopyEncoding::Binary,
         indexes.iter().map(|&index| columns[index].data_type.clone()),
@@ -124,7 +101,7 @@ async fn copy_file(
             rows.select_homes(names)?;
         }
         progress.finish_and_clear();
-        return rows.copy_to_homes(&arguments.connection, &statement, path).await;
+        return rows.copy_to_homes(&arguments.connection, &copied, path).await;
     }
     ensure!(
         arguments.only_nodes.is_none(),
@@ -132,7 +109,7 @@ async fn copy_file(
         path.display()
     );
     client.batch_execute("BEGIN").await?;
-    let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await?);
+    let mut sink = pin!(client.copy_in::<_, Bytes>(&copied.format_copy_statement()).await?);
     let mut data = Vec::new();
     encoder.encode_header(None, &mut data);
     while let Some(batch) = reader.next().transpose()? {
@@ -149,6 +126,7 @@ async fn copy_file(
     sink.send(data.into()).await?;
     progress.set_message("replicating");
     let row_count = sink.finish().await.with_context(|| path.display().to_string())?;
+    copied.check_types(client).await.with_context(|| path.display().to_string())?;
     commit_transaction(client).await.with_context(|| path.display().to_string())?;
     Ok(row_count)
 }

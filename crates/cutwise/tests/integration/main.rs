@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod commands;
 mod connections;
+mod copy_targets;
 mod credentials;
 mod harness;
 mod lifecycle;
