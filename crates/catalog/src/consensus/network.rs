@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::min_terms::TermsByVoter;
 use super::state_machine::{AppliedState, RaftSnapshot};
-use super::store::{LogId, Vote};
+use super::store::{LogId, Vote, VoterStore};
 use super::{Proposal, RaftTypes};
 use crate::CatalogSnapshot;
 use crate::transfer::TransferClient;
@@ -27,9 +27,10 @@ pub(super) const VOTER_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    AppendEntries(AppendEntriesRequest<RaftTypes>),
-    Vote(VoteRequest<RaftTypes>),
-    PreVote(VoteRequest<RaftTypes>),
+    /// Like the two requests for votes, it has the genesis fingerprint of the sender's log.
+    AppendEntries(AppendEntriesRequest<RaftTypes>, u64),
+    Vote(VoteRequest<RaftTypes>, u64),
+    PreVote(VoteRequest<RaftTypes>, u64),
     InstallSnapshot {
         vote: Vote,
         state: AppliedState,
@@ -86,10 +87,11 @@ pub(super) fn compute_transfer_time(snapshot: &CatalogSnapshot, byte_count: usiz
     Duration::try_from_secs_f64(byte_count as f64 / min_rate).unwrap_or_default()
 }
 
-pub(super) struct VoterNetwork(pub Mesh);
+pub(super) struct VoterNetwork(pub Mesh, pub VoterStore);
 
 pub(super) struct VoterConnection {
     mesh: Mesh,
+    store: VoterStore,
     voter: NodeId,
 }
 
@@ -97,7 +99,7 @@ impl RaftNetworkFactory<RaftTypes> for VoterNetwork {
     type Network = VoterConnection;
 
     async fn new_client(&mut self, target: u16, _: &EmptyNode) -> VoterConnection {
-        VoterConnection { mesh: self.0.clone(), voter: NodeId(target) }
+        VoterConnection { mesh: self.0.clone(), store: self.1.clone(), voter: NodeId(target) }
     }
 }
 
@@ -122,7 +124,9 @@ impl RaftNetworkV2<RaftTypes> for VoterConnection {
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
     ) -> RpcResult<AppendResult<RaftTypes>> {
-        let reply: AppendReply = self.send_request(Request::AppendEntries(request)).await?;
+        let reply: AppendReply = self
+            .send_request(Request::AppendEntries(request, self.store.get_fingerprint()))
+            .await?;
         Ok(reply.map_err(Into::into))
     }
 
@@ -131,7 +135,7 @@ impl RaftNetworkV2<RaftTypes> for VoterConnection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<RaftTypes>> {
-        Ok(self.send_request(Request::Vote(request)).await?)
+        Ok(self.send_request(Request::Vote(request, self.store.get_fingerprint())).await?)
     }
 
     async fn pre_vote(
@@ -139,7 +143,7 @@ impl RaftNetworkV2<RaftTypes> for VoterConnection {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<RaftTypes>> {
-        Ok(self.send_request(Request::PreVote(request)).await?)
+        Ok(self.send_request(Request::PreVote(request, self.store.get_fingerprint())).await?)
     }
 
     async fn full_snapshot(

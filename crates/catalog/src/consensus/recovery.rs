@@ -164,6 +164,8 @@ pub(super) async fn recover_state(
         sleep((start_time.elapsed() / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
     };
     min_terms.raise_terms(&state.min_terms).await?;
-    let log = state.log.unwrap_or_else(|| RaftLog::new(history.get_snapshot()));
+    let catalog = history.get_snapshot();
+    let log = state.log.filter(|log| !log.has_other_genesis(catalog.genesis_fingerprint));
+    let log = log.unwrap_or_else(|| RaftLog::new(catalog));
     Ok((VoterState { vote: state.vote, log }, is_bare_majority))
 }

@@ -54,6 +54,13 @@ impl RaftLog {
         self.get_last_entry_id().max(self.snapshot.last_applied)
     }
 
+    /// Whether this is the log of a new cluster, and starts from another genesis than `fingerprint`'s.
+    /// Such logs all have the same entry, so Raft cannot tell them apart.
+    pub fn has_other_genesis(&self, fingerprint: u64) -> bool {
+        self.get_last_id().is_some_and(|id| id.index == 0)
+            && self.snapshot.catalog.genesis_fingerprint != fingerprint
+    }
+
     /// Returns the voters of the last membership: two sets during a change, and none at first.
     pub fn list_voter_sets(&self) -> Vec<NodeSet> {
         let logged = self.list_unapplied_entries().rev().find_map(|entry| match &entry.payload {
@@ -114,6 +121,10 @@ pub(super) struct VoterStore {
 impl VoterStore {
     pub fn new(state: VoterState, file: CatalogFile) -> Self {
         Self { state: Arc::new(Mutex::new(state)), file }
+    }
+
+    pub fn get_fingerprint(&self) -> u64 {
+        self.state.lock().log.snapshot.catalog.genesis_fingerprint
     }
 
     /// Returns when the updated state is durable.

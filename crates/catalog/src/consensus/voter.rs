@@ -160,7 +160,7 @@ impl Voter {
         let raft = Raft::new(
             mesh.get_node().0,
             config,
-            VoterNetwork(mesh.clone()),
+            VoterNetwork(mesh.clone(), store.clone()),
             store.clone(),
             state_machine,
         );
@@ -168,13 +168,17 @@ impl Voter {
         if is_new_cluster && history.get_snapshot().voters.first() == Some(mesh.get_node()) {
             raft.trigger().elect(true).await.map_err(convert_error)?;
         }
-        *self.raft.lock() = Some((raft.clone(), store));
+        *self.raft.lock() = Some((raft.clone(), store.clone()));
         let _guard = RaftGuard(self);
         history.is_voting.store(true, Ordering::Relaxed);
         let mut spread_version = 0;
         loop {
             let voters = history.get_snapshot().voters.clone();
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_error)?;
+            let fingerprint = history.get_snapshot().genesis_fingerprint;
+            if store.state.lock().log.has_other_genesis(fingerprint) {
+                return Err(Error::internal("the cluster has another initial topology or schema"));
+            }
             if may_lack_changes {
                 may_lack_changes =
                     self.client.commit_change(CatalogChange::SkipLostChanges(None)).await.is_err();
@@ -276,11 +280,18 @@ impl Voter {
     async fn handle_request(&self, request: Request) -> Option<Bytes> {
         let (raft, store) = self.raft.lock().clone().unzip();
         match request {
+            Request::AppendEntries(_, fingerprint)
+            | Request::Vote(_, fingerprint)
+            | Request::PreVote(_, fingerprint)
+                if store.as_ref()?.state.lock().log.has_other_genesis(fingerprint) =>
+            {
+                None
+            }
             // A former voter answers too, because Raft's membership may still name it.
             Request::ReadState { includes_log, min_terms } => encode_reply(
                 StoredState::read(&self.file, &self.min_terms, &min_terms, includes_log).await,
             ),
-            Request::AppendEntries(request) => {
+            Request::AppendEntries(request, _) => {
                 let vote = request.vote;
                 let result = raft?.append_entries(request).await.ok()?;
                 Some(encode_message::<AppendReply>(&match self.find_refusing_vote(vote).await {
@@ -288,7 +299,7 @@ impl Voter {
                     None => result.map_err(Into::into),
                 }))
             }
-            Request::Vote(request) => {
+            Request::Vote(request, _) => {
                 let vote = request.vote;
                 let response = raft?.vote(request).await.ok()?;
                 let refusal = self.find_refusing_vote(vote).await;
@@ -311,7 +322,7 @@ impl Voter {
                     node,
                 )))
             }
-            Request::PreVote(request) => encode_reply(raft?.pre_vote(request).await),
+            Request::PreVote(request, _) => encode_reply(raft?.pre_vote(request).await),
             Request::InstallSnapshot { vote, state } => {
                 let response =
                     raft?.install_full_snapshot(vote, state.into_snapshot()).await.ok()?;

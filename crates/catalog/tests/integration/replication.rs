@@ -333,6 +333,39 @@ async fn a_node_with_another_initial_schema_does_not_serve() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn voters_with_different_initial_schemas_serve_at_most_one_of_them() {
+    for (node_count, other_count) in [(8, 4), (8, 3), (6, 3), (5, 2)] {
+        let genesis = create_genesis(TopologyKind::Ring, node_count);
+        let other =
+            CatalogSnapshot { version: 1, ..genesis.apply_change(&create_table("t")).unwrap() };
+        let mut cluster = Cluster::start_from(genesis.clone()).await;
+        cluster.genesis = other;
+        for node in (0..other_count).map(NodeId) {
+            cluster.running.remove(&node);
+            cluster.start_node(node).await;
+        }
+        sleep(30 * SECOND).await;
+        let mut table_counts = std::collections::BTreeSet::new();
+        for (catalog, _) in cluster.running.values() {
+            if tokio::time::timeout(SECOND, catalog.wait_until_synchronized()).await.is_ok() {
+                table_counts.insert(catalog.get_snapshot().tables.len());
+            }
+        }
+        assert!(table_counts.len() <= 1, "{other_count} of {node_count} nodes");
+
+        // A restart with the corrected files suffices.
+        cluster.genesis = genesis;
+        for node in (0..other_count).map(NodeId) {
+            cluster.running.remove(&node);
+            cluster.start_node(node).await;
+        }
+        sleep(15 * SECOND).await;
+        cluster.propose(create_table("after")).await.unwrap();
+        assert!(cluster.check_agreement().await.get_table("after").is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn voters_resume_after_their_disks_were_full() {
     let cluster = Cluster::start(TopologyKind::Ring, 5).await;
     cluster.check_agreement().await;
