@@ -91,20 +91,33 @@ impl CsvReader {
         Ok(true)
     }
 
-    /// A label after other text is a category, such as a phase, if an earlier row had it too. A
+    /// A label after other text or a date is a category, such as a phase, if an earlier row had it too. A
     /// writer that does not quote the header quotes a label only to mark it as data.
     fn detect_total_label(&mut self) -> bool {
         let (mut is_total, mut follows_text) = (false, false);
+        let mut columns = self.columns.iter();
         for (index, field) in self.record.iter_fields().enumerate() {
             if is_total_label(field.bytes) && (self.layout.is_header_quoted || !field.is_literal) {
                 is_total |= self.total_field_indexes.insert(index) || !follows_text;
             }
-            follows_text = follows_text || field.bytes.iter().any(u8::is_ascii_alphabetic);
+            let is_date = self.layout.field_uses.get(index) == Some(&FieldUse::Loaded)
+                && columns.next().is_some_and(|column| column.data_type.is_datetime());
+            follows_text = follows_text
+                || is_date && !field.is_blank()
+                || field.bytes.iter().any(u8::is_ascii_alphabetic);
         }
         is_total
     }
 
     fn parse_record(&mut self, column_values: &mut [Vec<Value>]) -> Result<()> {
+        if let Some(index) = self.record.continued_field_index {
+            let message = format!(
+                "field {} continues after its closing quote; close every quoted field, and write a \
+                 quote inside one as \"\", not as \\\"",
+                index + 1
+            );
+            return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
+        }
         self.parser.position = self.line_number;
         let mut column_index = 0;
         for (field_index, field) in self.record.iter_fields().enumerate() {

@@ -31,6 +31,7 @@ pub struct CsvLayout {
     pub data_line_number: usize,
 }
 
+#[derive(Clone)]
 struct HeaderCandidate {
     dialect: CsvDialect,
     names: Vec<String>,
@@ -54,6 +55,20 @@ impl HeaderCandidate {
         let is_title = has_only_labels && has_value;
         (!column_indexes.is_empty()).then_some((!is_title, column_indexes.len()))
     }
+
+    /// Whether this line may be the header, and `row` one of its rows: it is no title, fills as many
+    /// fields, and names a column that `row` does not.
+    fn may_precede_row(&self, row: &Self, columns: &[ColumnSchema]) -> bool {
+        let list_columns = |line: &Self| -> BTreeSet<usize> {
+            line.names.iter().filter_map(|name| find_column(name.trim(), columns)).collect()
+        };
+        self.line_number < row.line_number
+            && self.dialect.delimiter == row.dialect.delimiter
+            && self.names.len() == row.names.len()
+            && self.names.iter().skip(1).all(|name| !name.trim().is_empty())
+            && self.compute_rank(columns).is_some_and(|(is_header, _)| is_header)
+            && !list_columns(self).is_subset(&list_columns(row))
+    }
 }
 
 /// Takes the line and delimiter of the highest rank. Earlier lines are titles. A tie between lines
@@ -63,11 +78,11 @@ fn find_header(
     columns: &[ColumnSchema],
     options: FileOptions,
 ) -> Result<HeaderCandidate> {
-    let mut candidates = list_candidates(prefix, options);
-    let best_rank = candidates.iter().filter_map(|line| line.compute_rank(columns)).max();
-    candidates.retain(|line| best_rank.is_some() && line.compute_rank(columns) == best_rank);
-    candidates.sort_by_key(|line| line.line_number);
-    let mut candidates = candidates.into_iter();
+    let mut lines = list_candidates(prefix, options);
+    lines.sort_by_key(|line| line.line_number);
+    let best_rank = lines.iter().filter_map(|line| line.compute_rank(columns)).max();
+    let mut candidates =
+        lines.iter().filter(|line| best_rank.is_some() && line.compute_rank(columns) == best_rank);
     let Some(header) = candidates.next() else {
         let message = format!(
             "none of the first {MAX_HEADER_LINE_NUMBER} lines is a header with the columns {}; add one, or pass --no-header",
@@ -77,15 +92,18 @@ fn find_header(
     };
     let is_exact = header.line_number == 1
         && header.names.iter().all(|name| columns.iter().any(|column| column.name == *name));
-    if let Some(other) = candidates.find(|line| !is_exact && line.line_number != header.line_number)
+    let tie = candidates.find(|line| !is_exact && line.line_number != header.line_number);
+    if let Some(other) =
+        tie.or_else(|| lines.iter().find(|line| line.may_precede_row(header, columns)))
     {
         let message = format!(
             "lines {} and {} could both be the header; remove the title or repeated header, or move the row below line {MAX_HEADER_LINE_NUMBER}",
-            header.line_number, other.line_number
+            header.line_number.min(other.line_number),
+            header.line_number.max(other.line_number)
         );
         return Err(Error::new(SqlState::BAD_COPY_FORMAT, message));
     }
-    Ok(header)
+    Ok(header.clone())
 }
 
 pub fn detect_layout(

@@ -59,6 +59,8 @@ pub struct Record {
     fields: Vec<(Range<usize>, bool)>,
     /// Empty at the end of the input.
     pub line_ending: &'static [u8],
+    /// The index of the first CSV field that continues after its closing quote.
+    pub continued_field_index: Option<usize>,
 }
 
 impl Record {
@@ -106,12 +108,16 @@ impl Record {
                 self.end_field(std::mem::take(&mut was_quoted));
             } else if matches!(byte, b'\n' | b'\r') {
                 break;
-            } else if byte == dialect.quote
-                && (dialect.has_inner_quotes || self.discard_blank_field())
-            {
-                (is_inside_quotes, was_quoted) = (true, true);
             } else {
-                self.bytes.push(byte);
+                if was_quoted && !byte.is_ascii_whitespace() {
+                    self.continued_field_index.get_or_insert(self.fields.len());
+                }
+                if byte == dialect.quote && (dialect.has_inner_quotes || self.discard_blank_field())
+                {
+                    (is_inside_quotes, was_quoted) = (true, true);
+                } else {
+                    self.bytes.push(byte);
+                }
             }
             position += 1;
         }
@@ -185,6 +191,7 @@ impl Record {
     fn clear(&mut self) {
         self.bytes.clear();
         self.fields.clear();
+        self.continued_field_index = None;
     }
 
     fn get_field_start(&self) -> usize {

@@ -165,3 +165,24 @@ fn point_before_three_digits_is_ambiguous_unless_commas_separate_the_fields() {
         assert_error(read_csv(content, FileOptions::default()), "--decimal-point");
     }
 }
+
+#[test]
+fn text_after_a_closing_quote_is_an_error() {
+    for row in [r#"1,"pipe \"B\" leaks""#, "1,\"open\n2,\"b\"", r#"1,"Big" Jim"#, r#"1,"" "x""#] {
+        let result = read_csv(format!("meter_id,name\n{row}\n"), FileOptions::default());
+        assert_error(result, "line 2: field 2 continues after its closing quote");
+    }
+}
+
+#[test]
+fn row_that_names_other_columns_is_not_taken_for_the_header() {
+    let options = FileOptions { ignores_extra_columns: true, ..FileOptions::default() };
+    let result = read_csv("name,kind\nfeeder,asset\nday,kwh\n2024-01-01,5\n", options);
+    assert_error(result, "lines 1 and 3 could both be the header");
+}
+
+#[test]
+fn repeated_total_label_after_a_date_is_a_category() {
+    let content = "day,name\n2024-01-01,L1\n2024-01-01,Total\n2024-01-02,L1\n2024-01-02,Total\n";
+    assert_eq!(read_csv(content, FileOptions::default()).unwrap().len(), 4);
+}
