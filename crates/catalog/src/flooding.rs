@@ -29,6 +29,8 @@ pub(crate) struct Flooder {
     announced_versions: BTreeMap<NodeId, u64>,
     /// The connected neighbours that have this node's version but another genesis.
     conflicting_neighbours: NodeSet,
+    /// A node compares its genesis with one snapshot of the cluster.
+    has_received_snapshot: bool,
     transfers: TransferServer,
     /// The transfer of an offered update, and its source. Other offers are ignored meanwhile.
     fetch: Option<BoxFuture<'static, (NodeId, Result<Update>)>>,
@@ -39,6 +41,7 @@ impl Flooder {
         Self {
             transfers: TransferServer::new(history.mesh.clone()),
             fetch: None,
+            has_received_snapshot: false,
             history,
             announced_versions: BTreeMap::new(),
             conflicting_neighbours: NodeSet::new(),
@@ -150,7 +153,11 @@ impl Flooder {
                     if identity != ClusterIdentity::Unknown {
                         self.history.confirm_position(position);
                     }
-                    self.handle_announcement(source, position);
+                    self.handle_announcement(
+                        source,
+                        position,
+                        identity != ClusterIdentity::Unknown,
+                    );
                 }
             }
             Update::Changes { mut base, changes } => {
@@ -164,7 +171,10 @@ impl Flooder {
             }
             Update::Snapshot(snapshot) => {
                 self.history.install_snapshot(&snapshot);
-                self.conflicting_neighbours.remove(source);
+                self.has_received_snapshot = true;
+                if snapshot.get_position() == self.history.get_snapshot().get_position() {
+                    self.conflicting_neighbours.remove(source);
+                }
             }
             Update::Offer(version) => {
                 if self.history.mesh.is_neighbour_up(source) {
@@ -177,7 +187,7 @@ impl Flooder {
         }
     }
 
-    fn handle_announcement(&mut self, source: NodeId, position: Position) {
+    fn handle_announcement(&mut self, source: NodeId, position: Position, is_established: bool) {
         if self.history.mesh.is_neighbour_up(source) {
             self.announced_versions.insert(source, position.version);
         }
@@ -190,6 +200,15 @@ impl Flooder {
             self.conflicting_neighbours.insert(source);
             let neighbour = snapshot.topology.get_name(source);
             tracing::error!(neighbour, "the neighbour has another initial topology or schema");
+            match (self.history.is_established(), is_established) {
+                (true, false) => self.history.announce_to_neighbour(source),
+                (false, true) if !self.has_received_snapshot && self.fetch.is_none() => {
+                    self.start_fetch(source);
+                }
+                _ => {}
+            }
+        } else {
+            self.conflicting_neighbours.remove(source);
         }
     }
 }

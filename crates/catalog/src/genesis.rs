@@ -73,6 +73,23 @@ impl CatalogSnapshot {
             ^ if self.voter_spacing > 0 { SPREAD_VOTERS_BIT } else { 0 }
     }
 
+    /// Whether the snapshots differ at most in the SQL text of views and defaults, which two releases
+    /// can print differently for one file.
+    pub(crate) fn has_same_objects(&self, other: &Self) -> bool {
+        let list_tables = |snapshot: &Self| {
+            let mut tables =
+                Vec::from_iter(snapshot.tables.values().map(|table| TableSchema::clone(table)));
+            for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
+                column.default_sql = None;
+            }
+            tables
+        };
+        list_names_and_links(&self.topology) == list_names_and_links(&other.topology)
+            && self.roles.keys().eq(other.roles.keys())
+            && self.views.keys().eq(other.views.keys())
+            && list_tables(self) == list_tables(other)
+    }
+
     /// Takes addresses, rates and latencies from the configuration, unless the topology has been
     /// changed on the running cluster.
     pub(crate) fn apply_configuration(&mut self, genesis: &Self) {

@@ -153,10 +153,15 @@ impl History {
         self.confirm_position(self.get_snapshot().get_position());
     }
 
-    /// Installs and announces a committed snapshot if it is newer.
+    /// Installs and announces a committed snapshot if it is newer, or if it is the established form
+    /// of this node's own genesis.
     pub fn install_snapshot(&self, snapshot: &CatalogSnapshot) {
         let mut recent_changes = self.recent_changes.lock();
-        if snapshot.version > self.get_snapshot().version {
+        let current = self.get_snapshot();
+        let is_equivalent = !self.is_established()
+            && snapshot.version == current.version
+            && snapshot.has_same_objects(&current);
+        if snapshot.version > current.version || is_equivalent {
             if !self.is_established()
                 && snapshot.genesis_fingerprint != self.genesis.genesis_fingerprint
                 && let Some(record) = &self.seed_record

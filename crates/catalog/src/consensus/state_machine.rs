@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::store::{LogId, VoterStore};
 use super::{Outcome, Proposal, ProposalId, RaftTypes};
+use crate::genesis::GENESIS_VERSION;
 use crate::history::History;
 use crate::{CatalogChange, CatalogSnapshot};
 
@@ -93,7 +94,10 @@ impl StateMachine {
             mesh.accept_identity(mesh.get_node(), ClusterIdentity::Confirmed(id));
             self.history.confirm_position(self.state.catalog.get_position());
         }
-        self.history.install_snapshot(&self.state.catalog);
+        // Without a committed entry, the state is only this voter's genesis.
+        if self.state.cluster_id.is_some() || self.state.catalog.version > GENESIS_VERSION {
+            self.history.install_snapshot(&self.state.catalog);
+        }
     }
 
     fn apply_proposal(&mut self, proposal: Proposal) -> Outcome {

@@ -88,7 +88,7 @@ async fn a_voter_recovers_a_large_catalog_while_queries_continue() {
         for index in 0..view_count {
             cluster.propose(create_view(&format!("v{index}"), 10_000)).await.unwrap();
         }
-        let voter = cluster.genesis.voters.iter().nth(1).unwrap();
+        let voter = cluster.genesis.voters.first().unwrap();
         cluster.running.remove(&voter);
         if !keeps_disk {
             cluster.disks.remove(&voter);

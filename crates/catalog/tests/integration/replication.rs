@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cutwise_catalog::{Catalog, CatalogConfig};
+use cutwise_catalog::{Catalog, CatalogConfig, View};
 use cutwise_disk::MemoryDisk;
 use cutwise_transport::{MemoryNetwork, Mesh, MeshConfig};
 use cutwise_types::NodeSet;
@@ -363,6 +363,26 @@ async fn voters_with_different_initial_schemas_serve_at_most_one_of_them() {
         cluster.propose(create_table("after")).await.unwrap();
         assert!(cluster.check_agreement().await.get_table("after").is_some());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_node_that_prints_an_initial_view_differently_serves() {
+    let add_view = |query_sql: &str| {
+        let (name, query_sql) = ("v".to_owned(), query_sql.to_owned());
+        let view = View { name, environment: None, query_sql, dependencies: Vec::new() };
+        let change = CatalogChange::CreateView { view, or_replace: false };
+        let genesis = create_genesis(TopologyKind::Ring, 5).apply_change(&change).unwrap();
+        CatalogSnapshot { version: 1, ..genesis }
+    };
+    let mut cluster = Cluster::start_from(add_view("SELECT 1")).await;
+    let expected = cluster.check_agreement().await;
+    cluster.genesis = add_view("SELECT (1)");
+    cluster.running.remove(&NodeId(0));
+    cluster.disks.remove(&NodeId(0));
+    cluster.start_node(NodeId(0)).await;
+    let synchronization = cluster.get_catalog(NodeId(0)).wait_until_synchronized();
+    tokio::time::timeout(30 * SECOND, synchronization).await.unwrap();
+    assert_eq!(cluster.check_agreement().await, expected);
 }
 
 #[tokio::test(start_paused = true)]
