@@ -8,4 +8,4 @@
 - **Cost and limits:** That login waits up to 2 s for links and 5 s for the voters. A node that stays cut off must keep working,
   and keeps its roles. Open sessions get the change by the flood.
 - **Test:** `a_resumed_node_learns_of_a_dropped_role_before_a_login`; `known_bug_cut_off_node_keeps_a_dropped_role`, expected to
-  fail.
+  fail. SQL logins got the same call later; `test_resumed_node_refuses_a_replaced_password` failed without it.

@@ -40,6 +40,18 @@ def open_connection(cluster, **options):
     return psycopg.connect(dsn, sslmode="disable", autocommit=True, **options)
 
 
+def begin_login(node, password):
+    """Returns a client of the role analyst that has received the first challenge."""
+    options = {"user": "analyst", "password": password, "sslmode": "disable"}
+    dsn = psycopg.conninfo.make_conninfo(node["dsn"], **options)
+    client = pq.PGconn.connect_start(dsn.encode())
+    while client.status != pq.ConnStatus.AWAITING_RESPONSE:
+        select.select([], [client.socket], [], 20)
+        assert client.connect_poll() != pq.PollingStatus.FAILED
+    select.select([client.socket], [], [], 20)
+    return client
+
+
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(4)
@@ -56,13 +68,7 @@ def test_shutdown_answers_the_sync_of_a_committed_write(cluster):
 
 
 def test_login_may_precede_the_arrival_of_its_role(cluster):
-    options = {"user": "analyst", "password": "example", "sslmode": "disable"}
-    dsn = psycopg.conninfo.make_conninfo(cluster.nodes[0]["dsn"], **options)
-    client = pq.PGconn.connect_start(dsn.encode())
-    while client.status != pq.ConnStatus.AWAITING_RESPONSE:
-        select.select([], [client.socket], [], 20)
-        assert client.connect_poll() != pq.PollingStatus.FAILED
-    select.select([client.socket], [], [], 20)
+    client = begin_login(cluster.nodes[0], "example")
     cluster.run_sql(0, "CREATE ROLE analyst PASSWORD 'example'")
     roles = cluster.run_sql(0, "SELECT usename FROM pg_stat_activity")
     wait_until(lambda: client.connect_poll() == pq.PollingStatus.OK)
@@ -151,3 +157,18 @@ def test_escaped_separators_of_copy_count_against_the_memory_limit(cluster):
         connection.cursor().copy(statement) as copy,
     ):
         copy.write("{1" + r"\0541" * 2_000_000 + "}\n")
+
+
+def test_resumed_node_refuses_a_replaced_password(cluster):
+    cluster.run_sql(0, "CREATE ROLE analyst PASSWORD 'leaked'")
+    client = begin_login(cluster.nodes[1], "leaked")
+    os.kill(cluster.nodes[1]["pid"], signal.SIGSTOP)
+    try:
+        # The first message of the authentication is the first that the node reads.
+        client.connect_poll()
+        cluster.run_sql(0, "ALTER ROLE analyst PASSWORD 'reset'")
+    finally:
+        os.kill(cluster.nodes[1]["pid"], signal.SIGCONT)
+    final_states = [pq.PollingStatus.OK, pq.PollingStatus.FAILED]
+    wait_until(lambda: client.connect_poll() in final_states)
+    assert b"password authentication failed" in client.error_message

@@ -120,7 +120,7 @@ impl Session {
         self.wait_for_table_locks(&tables).await?;
         let retry_locks = self.transaction.retry_locks.as_ref();
         let table_guards =
-            self.node.table_locks.lock_for_commit(&self.transaction.writes, retry_locks).await?;
+            self.node.table_locks.lock_for_commit(&self.transaction.writes, retry_locks).await;
         // The catalog may advance during the wait for the write lock, as after a restart or a seal.
         let mut guard = self.node.begin_write().await?;
         while let Some(lock) = self.find_table_lock(&self.node.catalog.get_snapshot(), &tables) {
@@ -159,8 +159,10 @@ impl Session {
                 Batch::from_rows(1, &[vec![Value::Boolean(true)]]),
             );
         }
+        let replacements = self.node.table_locks.claim_replacements(&self.transaction.writes)?;
         progress.is_in_flight = prepared.is_none() || marker_table.is_some();
         let pending_write = guard.append().await?;
+        replacements.confirm_append();
         drop((table_guards, self.transaction.retry_locks.take()));
         pending_write.wait_for_acknowledgement().await?;
         self.check_fragments_exist()

@@ -196,6 +196,14 @@ impl Session {
         if !snapshots.is_empty() {
             self.add_loss_warning(&NodeSet::single(self.node.get_id()));
         }
+        // Otherwise the overlay of the transaction's writes would run this check on the links' thread.
+        for (table, snapshot) in &snapshots {
+            let writes = self.transaction.writes.tables.get(table);
+            if let Some(writes) = writes.filter(|writes| writes.needs_key_check(snapshot)) {
+                let (writes, snapshot) = (writes.clone(), snapshot.clone());
+                run_compute(move || writes.check_inserted_keys(&snapshot)).await?;
+            }
+        }
         Ok(snapshots)
     }
 

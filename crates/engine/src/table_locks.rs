@@ -11,7 +11,7 @@ use cutwise_types::{Error, Result, SqlState, TableId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 
-use crate::write_set::WriteSet;
+use crate::write_set::{TableWrites, WriteSet};
 use crate::{Node, Session};
 
 /// How long a retry that queries other nodes may block the writers of its table.
@@ -42,6 +42,33 @@ pub struct RetryLocks {
     pub read_tables: BTreeSet<TableId>,
 }
 
+/// Withdraws its replacements from the counts if it is dropped before they are in the log.
+pub(crate) struct ReplacementClaim<'a> {
+    locks: &'a TableLocks,
+    tables: Vec<TableId>,
+}
+
+impl ReplacementClaim<'_> {
+    pub fn confirm_append(mut self) {
+        self.tables.clear();
+    }
+}
+
+impl Drop for ReplacementClaim<'_> {
+    fn drop(&mut self) {
+        for &table in &self.tables {
+            *self.locks.replacement_counts.lock().entry(table).or_default() -= 1;
+        }
+    }
+}
+
+fn list_replacements(writes: &WriteSet) -> impl Iterator<Item = &Arc<TableWrites>> {
+    writes
+        .tables
+        .values()
+        .filter(|writes| writes.replacement_count.is_some() && writes.has_insertions)
+}
+
 impl TableLocks {
     pub async fn lock_for_retry(&self, statement: &Statement) -> RetryLocks {
         let keys: BTreeSet<_> = match statement {
@@ -64,12 +91,11 @@ impl TableLocks {
     }
 
     /// Waits for the retries that `writes` could conflict with. Hold the result until the entry is appended.
-    /// Fails with 40001 if `writes` replace a fragment that another transaction has replaced since.
     pub async fn lock_for_commit(
         &self,
         writes: &WriteSet,
         held: Option<&RetryLocks>,
-    ) -> Result<Vec<OwnedRwLockReadGuard<()>>> {
+    ) -> Vec<OwnedRwLockReadGuard<()>> {
         let mut keys = BTreeSet::new();
         for (&table, writes) in &writes.tables {
             keys.extend(
@@ -79,35 +105,35 @@ impl TableLocks {
                 (!writes.schema.primary_key.is_empty()).then_some(LockKey::Insertion(table)),
             );
         }
-        let replacements = Vec::from_iter(
-            writes
-                .tables
-                .values()
-                .filter(|writes| writes.replacement_count.is_some() && writes.has_insertions),
-        );
-        keys.extend(replacements.iter().map(|writes| LockKey::Replacement(writes.schema.id)));
+        keys.extend(list_replacements(writes).map(|writes| LockKey::Replacement(writes.schema.id)));
         keys.retain(|key| held.is_none_or(|held| !held.guards.contains_key(key)));
         let mut guards = Vec::new();
         for key in keys {
             guards.push(self.get_lock(key).read_owned().await);
         }
+        guards
+    }
+
+    /// Counts the replacements of `writes`, or fails with 40001 if another transaction has replaced
+    /// one of their fragments since. Call it under the write lock and those of `lock_for_commit`.
+    pub fn claim_replacements(&self, writes: &WriteSet) -> Result<ReplacementClaim<'_>> {
         // Two replacements of an empty fragment delete no common row, so the store accepts both.
         let mut counts = self.replacement_counts.lock();
-        for writes in replacements {
-            let count = counts.entry(writes.schema.id).or_default();
-            if writes.replacement_count != Some(*count) {
+        for writes in list_replacements(writes) {
+            if writes.replacement_count != Some(*counts.entry(writes.schema.id).or_default()) {
                 let message = format!(
                     "a concurrent transaction replaced the rows of \"{}\"",
                     writes.schema.name
                 );
                 return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
             }
-            *count += 1;
         }
-        Ok(guards)
+        let tables = Vec::from_iter(list_replacements(writes).map(|writes| writes.schema.id));
+        tables.iter().for_each(|&table| *counts.entry(table).or_default() += 1);
+        Ok(ReplacementClaim { locks: self, tables })
     }
 
-    /// Each of the counted replacements of `table` is in the log or has failed.
+    /// Each of the counted replacements of `table` is in the log.
     pub async fn count_replacements(&self, table: TableId) -> u64 {
         let _guard = self.get_lock(LockKey::Replacement(table)).write_owned().await;
         self.replacement_counts.lock().get(&table).copied().unwrap_or_default()

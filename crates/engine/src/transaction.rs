@@ -73,6 +73,7 @@ pub struct Savepoint {
     name: String,
     writes: WriteSet,
     settings: SettingChanges,
+    _reservation: SharedReservation,
 }
 
 impl Session {
@@ -153,16 +154,22 @@ impl Session {
 
     pub(crate) fn create_savepoint(&mut self, name: String) -> Result<StatementResult> {
         self.require_block("SAVEPOINT")?;
-        let Transaction { savepoints, writes, settings, .. } = &mut self.transaction;
-        if savepoints.len() == MAX_SAVEPOINT_COUNT {
+        if self.transaction.savepoints.len() == MAX_SAVEPOINT_COUNT {
             let message =
                 format!("a transaction may have at most {MAX_SAVEPOINT_COUNT} open savepoints");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
         self.latest_savepoint_id += 1;
-        let id = self.latest_savepoint_id;
-        savepoints.push(Savepoint { id, name, writes: writes.clone(), settings: settings.clone() });
+        self.add_savepoint(self.latest_savepoint_id, name)?;
         Ok(StatementResult::from_tag("SAVEPOINT"))
+    }
+
+    fn add_savepoint(&mut self, id: u64, name: String) -> Result<()> {
+        let (writes, settings) =
+            (self.transaction.writes.clone(), self.transaction.settings.clone());
+        let _reservation = self.get_memory().reserve(writes.estimate_clone_bytes())?;
+        self.transaction.savepoints.push(Savepoint { id, name, writes, settings, _reservation });
+        Ok(())
     }
 
     pub(crate) fn release_savepoint(&mut self, name: &str) -> Result<StatementResult> {
@@ -203,17 +210,9 @@ impl Session {
             self.restore_savepoint(&savepoint.name.clone())?;
         }
         self.check_transaction_status()?;
-        let Transaction { savepoints, writes, settings, .. } = &mut self.transaction;
-        savepoints.retain(|savepoint| ids.contains(&savepoint.id));
-        for &id in &ids[savepoints.len()..] {
-            savepoints.push(Savepoint {
-                id,
-                name: id.to_string(),
-                writes: writes.clone(),
-                settings: settings.clone(),
-            });
-        }
-        Ok(())
+        self.transaction.savepoints.retain(|savepoint| ids.contains(&savepoint.id));
+        let new_ids = &ids[self.transaction.savepoints.len()..];
+        new_ids.iter().try_for_each(|&id| self.add_savepoint(id, id.to_string()))
     }
 
     pub fn get_latest_savepoint_id(&self) -> u64 {

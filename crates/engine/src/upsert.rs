@@ -27,12 +27,10 @@ pub fn upsert_rows(
     };
     let existing_ids = writes.find_conflicts(committed, &rows)?;
     let keys = rows.select_columns(&writes.schema.primary_key);
-    let mut written_keys = KeySet::default();
-    let is_key_free = |(row, key): (usize, Key)| {
+    let is_new = mark_first_keys(&keys, |row| {
         let is_replaced = |id| replaced_rows.get(&id).is_some_and(|&index| index <= row);
-        existing_ids[row].is_none_or(is_replaced) && written_keys.insert_key(key)
-    };
-    let is_new = Vec::from_iter(list_keys(&keys).enumerate().map(is_key_free));
+        existing_ids[row].is_none_or(is_replaced)
+    });
     if let Some(row) = is_new.iter().position(|is_new| !is_new) {
         if !matches!(on_conflict, Some(OnConflict::DoNothing)) {
             // The key may be in another transaction's new version of a row that this one deleted.
@@ -47,6 +45,25 @@ pub fn upsert_rows(
     writes.insert_rows(rows.clone());
     writes.index_inserted_keys()?;
     Ok(rows)
+}
+
+/// Returns, for each row of `keys`, whether it is the first with its key that `is_eligible`. It
+/// allocates nothing for each row, because freeing millions of blocks stalls other threads.
+fn mark_first_keys(keys: &Batch, is_eligible: impl Fn(usize) -> bool) -> Vec<bool> {
+    let hashes = hash_rows(&keys.columns, keys.row_count);
+    let mut first_rows = HashTable::<u32>::with_capacity(keys.row_count);
+    let is_first = |row: usize| {
+        let has_same_key = |&other: &u32| {
+            let mut columns = keys.columns.iter();
+            columns.all(|column| column.compare_at(row, column, other as usize).is_eq())
+        };
+        let is_first = is_eligible(row) && first_rows.find(hashes[row], has_same_key).is_none();
+        if is_first {
+            first_rows.insert_unique(hashes[row], row as u32, |&other| hashes[other as usize]);
+        }
+        is_first
+    };
+    (0..keys.row_count).map(is_first).collect()
 }
 
 /// Maps the id of each updated row to the index of its new version among the written rows. As in
@@ -112,12 +129,9 @@ impl KeySet {
         self.0.find(key.hash, |other| compare_rows(&other.values, &key.values).is_eq()).is_some()
     }
 
-    /// Returns whether `key` is new.
-    fn insert_key(&mut self, key: Key) -> bool {
-        let is_new = !self.contains_key(&key);
-        if is_new {
+    fn insert_key(&mut self, key: Key) {
+        if !self.contains_key(&key) {
             self.0.insert_unique(key.hash, key, |key| key.hash);
         }
-        is_new
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cutwise_catalog::{CatalogSnapshot, SchemaTransaction};
 use cutwise_execution::RowSummaries;
@@ -13,6 +14,9 @@ use cutwise_types::{
 };
 use hashbrown::HashTable;
 use roaring::RoaringTreemap;
+
+/// Bounds the memory of a key check, which has no reservation.
+const MAX_CHECKED_ROW_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Default)]
 pub struct WriteSet {
@@ -51,6 +55,15 @@ impl WriteSet {
     pub fn estimate_bytes(&self) -> usize {
         self.tables.values().map(|writes| writes.estimate_bytes()).sum()
     }
+
+    /// Returns the memory that a clone keeps for itself once the original changes. Rows stay shared.
+    pub fn estimate_clone_bytes(&self) -> usize {
+        let estimate_table = |writes: &Arc<TableWrites>| {
+            let part_bytes = size_of::<Part>() + size_of::<usize>() * writes.schema.columns.len();
+            part_bytes * writes.inserted.parts.len() + writes.deleted_row_ids.serialized_size()
+        };
+        self.tables.values().map(estimate_table).sum()
+    }
 }
 
 #[derive(Clone)]
@@ -65,13 +78,29 @@ pub struct TableWrites {
     /// Set by a deletion of all rows: how many replacements of the fragment preceded its snapshot.
     pub replacement_count: Option<u64>,
     /// No live committed row below this id has the key of an indexed row.
-    checked_row_id: u64,
+    checked_row_id: CheckedRowId,
     inserted: TableSnapshot,
     deleted_row_ids: Arc<RoaringTreemap>,
     /// The hash of the key and the id of each row in the first `indexed_part_count` parts. A clone
     /// shares these tables, and adds its own rows to a further one.
     key_indexes: Vec<Arc<HashTable<(u64, u64)>>>,
     indexed_part_count: usize,
+}
+
+/// Advances through a shared reference, so that no query repeats the check of an earlier one.
+#[derive(Default)]
+struct CheckedRowId(AtomicU64);
+
+impl CheckedRowId {
+    fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Clone for CheckedRowId {
+    fn clone(&self) -> Self {
+        Self(self.get().into())
+    }
 }
 
 impl TableWrites {
@@ -82,7 +111,7 @@ impl TableWrites {
             inserted_bytes: 0,
             has_insertions: false,
             replacement_count: None,
-            checked_row_id: 0,
+            checked_row_id: CheckedRowId::default(),
             inserted: TableSnapshot::default(),
             deleted_row_ids: Arc::default(),
             key_indexes: Vec::new(),
@@ -135,26 +164,42 @@ impl TableWrites {
         Ok(snapshot)
     }
 
-    /// Compares the inserted keys with the rows that were committed since their last check, in time
-    /// that depends on the smaller of the two.
-    fn check_inserted_keys(&self, committed: &TableSnapshot) -> Result<()> {
-        if self.indexed_part_count == 0 || committed.next_row_id() <= self.checked_row_id {
+    pub fn needs_key_check(&self, committed: &TableSnapshot) -> bool {
+        self.indexed_part_count > 0 && committed.next_row_id() > self.checked_row_id.get()
+    }
+
+    /// Compares the inserted keys with the rows that were committed since their last check. That can
+    /// take seconds.
+    pub fn check_inserted_keys(&self, committed: &TableSnapshot) -> Result<()> {
+        if !self.needs_key_check(committed) {
             return Ok(());
         }
         let key_columns = &self.schema.primary_key;
-        let mut new_rows = committed.select_rows_from(self.checked_row_id);
+        let mut new_rows = committed.select_rows_from(self.checked_row_id.get());
         mark_deleted_rows(&mut new_rows, &self.deleted_row_ids);
-        let conflicts = if new_rows.count_live_rows() < self.count_indexed_keys() as u64 {
-            self.find_inserted_rows(&read_live_rows(&new_rows, key_columns)?)?
-        } else {
-            let mut own_rows = self.inserted.clone();
-            mark_deleted_rows(&mut own_rows, &self.deleted_row_ids);
-            find_rows_by_key(&new_rows, key_columns, &read_live_rows(&own_rows, key_columns)?)?
-        };
-        match conflicts.iter().any(Option::is_some) {
+        let reject_conflicts = |row_ids: Vec<Option<u64>>| match row_ids.iter().any(Option::is_some)
+        {
             true => Err(self.create_conflict_error("insertion of the same primary key")),
             false => Ok(()),
+        };
+        let key_count = self.count_indexed_keys();
+        if key_count <= MAX_CHECKED_ROW_COUNT && key_count as u64 <= new_rows.count_live_rows() {
+            let mut own_rows = self.inserted.clone();
+            mark_deleted_rows(&mut own_rows, &self.deleted_row_ids);
+            let keys = read_live_rows(&own_rows, key_columns)?;
+            reject_conflicts(find_rows_by_key(&new_rows, key_columns, &keys)?)?;
+        } else {
+            for part in &new_rows.parts {
+                for start in (0..part.row_count()).step_by(MAX_CHECKED_ROW_COUNT) {
+                    let rows = start..part.row_count().min(start + MAX_CHECKED_ROW_COUNT);
+                    reject_conflicts(
+                        self.find_inserted_rows(&part.read_live(key_columns, rows)?)?,
+                    )?;
+                }
+            }
         }
+        self.checked_row_id.0.fetch_max(committed.next_row_id(), Ordering::Relaxed);
+        Ok(())
     }
 
     fn create_conflict_error(&self, change: &str) -> Error {
@@ -174,7 +219,7 @@ impl TableWrites {
         self.check_readable()?;
         self.index_inserted_keys()?;
         self.check_inserted_keys(committed)?;
-        self.checked_row_id = committed.next_row_id();
+        self.checked_row_id = CheckedRowId(committed.next_row_id().into());
         let keys = rows.select_columns(&self.schema.primary_key);
         let committed_ids = find_rows_by_key(committed, &self.schema.primary_key, &keys)?;
         let is_live = |row_id: &u64| !self.deleted_row_ids.contains(*row_id);
@@ -284,4 +329,46 @@ fn read_row(snapshot: &TableSnapshot, row_id: u64, columns: &[usize]) -> Result<
     let part = &snapshot.parts[snapshot.parts.partition_point(|part| part.next_row_id() <= row_id)];
     let offset = part.count_rows_before(row_id);
     Ok(part.read(columns, offset..offset + 1)?.get_row(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_types::{ColumnSchema, DataType};
+
+    use super::*;
+
+    fn build_rows(ids: Range<i64>) -> Batch {
+        Batch::from_rows(1, &Vec::from_iter(ids.map(|id| vec![Value::Integer(id)])))
+    }
+
+    fn build_snapshot(ids: Range<i64>) -> TableSnapshot {
+        let rows = PartRows::Memory(build_rows(ids));
+        let mut snapshot = TableSnapshot::default();
+        snapshot.parts.push(Part { first_row_id: 0, rows, deleted: None });
+        snapshot
+    }
+
+    #[test]
+    fn query_checks_each_committed_key_once() {
+        let (data_type, name) = (DataType::BigInt, "id".into());
+        let mut writes = TableWrites::new(Arc::new(TableSchema {
+            id: TableId(1),
+            name: "events".into(),
+            columns: vec![ColumnSchema { name, data_type, is_nullable: false, default_sql: None }],
+            primary_key: vec![0],
+            foreign_keys: Vec::new(),
+            pinned_nodes: None,
+            retention: None,
+        }));
+        writes.insert_rows(build_rows(200_000..300_000));
+        writes.index_inserted_keys().unwrap();
+        let committed = build_snapshot(0..100_000);
+        assert!(writes.needs_key_check(&committed));
+        writes.overlay_snapshot(committed.clone()).unwrap();
+        assert!(!writes.needs_key_check(&committed));
+        for _ in 0..2 {
+            let error = writes.overlay_snapshot(build_snapshot(0..200_001)).err();
+            assert_eq!(error.map(|error| error.state), Some(SqlState::SERIALIZATION_FAILURE));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cutwise_catalog::CatalogSnapshot;
 use cutwise_collective::{Communicator, Mailbox};
 use cutwise_operators::{LocalContext, Relation};
-use cutwise_runtime::catch_panic;
+use cutwise_runtime::{catch_panic, run_compute};
 use cutwise_topology::Tree;
 use cutwise_types::{NodeId, NodeSet, SqlState};
 use parking_lot::Mutex;
@@ -295,8 +295,8 @@ impl RankTask {
             {
                 row_summaries.insert((table, self.rank), summary);
             }
-            if let Some(apply_overlay) = &overlay {
-                snapshot = apply_overlay(table, snapshot)?;
+            if let Some(apply_overlay) = overlay.clone() {
+                snapshot = run_compute(move || apply_overlay(table, snapshot)).await?;
             }
             tables.insert(table, Arc::new(snapshot));
         }

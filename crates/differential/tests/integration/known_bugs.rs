@@ -24,3 +24,9 @@ fn known_bug_negative_oid() {
 fn known_bug_join_nested_without_parentheses() {
     assert_file_passes("join_nested_without_parentheses");
 }
+
+#[test]
+#[should_panic(expected = "53200")]
+fn known_bug_shared_window_array() {
+    assert_file_passes("shared_window_array");
+}

@@ -162,3 +162,17 @@ async fn retried_statement_reports_no_error_from_an_unconfirmed_row() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replacement_that_fails_at_its_commit_does_not_abort_another() {
+    let replace = "BEGIN; DELETE FROM counters WHERE cutwise_node = current_node(); INSERT INTO counters VALUES";
+    check_on_new_cluster(&format!(
+        "1a: {replace} (1) => INSERT 0 1
+         1b: {replace} (2) => INSERT 0 1
+         1c: INSERT INTO counters VALUES (1) => INSERT 0 1
+         1a: COMMIT => 23505
+         1b: COMMIT => COMMIT
+         1a: SELECT id FROM counters ORDER BY id => [1, 2]"
+    ))
+    .await;
+}

@@ -201,3 +201,17 @@ async fn invalid_escapes_and_zones_have_accurate_errors() {
     )
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn savepoints_count_against_the_memory_limit() {
+    let cluster = start_cluster().await;
+    let memory = cluster.get_node(NodeId(1)).unwrap().resources.memory.clone();
+    let mut session = cluster.open_session(NodeId(1));
+    let insert = "INSERT INTO regions VALUES ('north');";
+    session.run_sql(&format!("BEGIN; {}", insert.repeat(100))).await.unwrap();
+    let initial_bytes = memory.get_used_bytes();
+    session.run_sql(&"SAVEPOINT step;".repeat(100)).await.unwrap();
+    assert!(memory.get_used_bytes() > initial_bytes + 100 * 100 * size_of::<usize>());
+    session.run_sql("ROLLBACK").await.unwrap();
+    assert!(memory.get_used_bytes() < initial_bytes);
+}

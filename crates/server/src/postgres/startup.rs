@@ -147,6 +147,7 @@ impl Handshake<'_> {
             .into_sasl_initial_response()?;
         let client_first = response.data.unwrap_or_default();
         check_mechanism(&response.auth_method, &client_first)?;
+        self.server.node.catalog.refresh_after_interruption().await;
         let verifier = self.server.node.get_verifier(user);
         let secret = ScramSecret::Verifier {
             salt: verifier.salt.clone(),
