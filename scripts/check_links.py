@@ -46,8 +46,6 @@ def main() -> None:
     errors = [
         f"{name}: {link} does not exist"
         for name in names
-        # A patch names files that exist only once it is applied.
-        if not name.endswith(".patch")
         for link in find_broken_links(ROOT / name)
     ]
     if errors:

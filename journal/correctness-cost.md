@@ -1,0 +1,17 @@
+# What the correctness fixes cost on the path of every query and write
+
+`benchmarks/reference.sh 64 20000 --scenario shapes,peak --duration 20`, release builds, three alternating runs of each commit. The 64 nodes
+shared an otherwise idle machine with 32 cores, on the generated mesh's emulated links. `4bc54e3` has the fixes of keys, bindings, schema
+changes, request outcomes, witnesses and catalog transfers. The fixes were not timed one by one, and later ones were not timed.
+
+| | `7d8482e` | `4bc54e3` |
+| --- | --- | --- |
+| Median latency of `load_per_region` | 0.167 to 0.170 s | 0.168 to 0.171 s |
+| Median latency of `readings_of_meter` | 0.136 to 0.138 s | 0.137 to 0.139 s |
+| Write acknowledgements, median | 15 ms | 15 ms |
+| Write acknowledgements, slowest | 155 to 156 ms | 155 to 157 ms |
+| CPU time of all nodes | 33.5, 34.3, 37.6 s | 35.9, 36.7, 40.9 s |
+| Memory of all nodes | 438 to 442 MiB | 444 to 450 MiB |
+| The whole script, including the cluster's start | 32.1 to 32.7 s | 33.4 to 35.0 s |
+
+Latencies are level. Each pair of runs shows 7 to 9% more CPU time, although the ranges overlap. Every run passed its check of the answers.
