@@ -34,3 +34,15 @@ A node that confirms a lock and is then cut off cannot tell a commit from an abo
 statements on those names until it reconnects. No protocol avoids that window, because the last message can always be lost.
 
 This replaces the second key check of control-room.md, and narrows the choice for dropped tables in stale-catalogs.md.
+
+## A definition that changes before a local read
+
+The first version failed such a statement with `40001`. The simulation reported that for 34 of 750 seeds, and for 7 once the check
+ignored added nodes. In a block, nothing retried the statement. It has had no effect at that point, so it is now bound again. The key
+check that follows an update's deletions reads only key columns, and compares no definition.
+
+## The model test
+
+`ddl_histories` keeps the set of states that some serial order of each round's requests can reach, and filters it by reading every
+column. A statement in a block resolves its names at once, and takes effect at the commit. An error needs a concurrent commit or a
+model that rejects the request, so refusing everything does not pass.

@@ -209,3 +209,26 @@ async fn node_that_is_cut_off_during_a_commit_does_not_use_the_old_definition() 
     }
     assert_eq!(outcomes.len(), 2);
 }
+
+/// Runs `change` while the nodes 8 and 9 are cut off, and then `check`.
+async fn check_cut_off_node_after(change: &str, check: &str) {
+    let cluster =
+        start_grid_with_leaf("CREATE TABLE events (id INTEGER) WITH (nodes = 's009')").await;
+    check_script(&cluster, "9: INSERT INTO events VALUES (1) => INSERT 0 1").await;
+    partition_nodes(&cluster, &[8, 9]);
+    cluster.run_sql(NodeId(0), change).await.unwrap();
+    check_script(&cluster, check).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "9: TABLE events => [1|NULL]")]
+async fn known_bug_cut_off_node_omits_an_added_column() {
+    let change = "ALTER TABLE events ADD COLUMN note TEXT";
+    check_cut_off_node_after(change, "9: TABLE events => [1|NULL]").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: [1]")]
+async fn known_bug_cut_off_node_reads_a_dropped_table() {
+    check_cut_off_node_after("DROP TABLE events", "9: TABLE events => 42P01").await;
+}

@@ -415,3 +415,37 @@ async fn acceptance_file_that_precedes_a_loss_does_not_accept_it() {
     cluster.start_node(LEAF).await.unwrap();
     retry_statement(&cluster, LEAF, INSERT).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a deleted row exists")]
+async fn known_bug_returning_disk_does_not_restore_its_deletions() {
+    let cluster = start_grid().await;
+    retry_statement(&cluster, CENTRE, "INSERT INTO events VALUES (7)").await;
+    sleep(5 * SECOND).await;
+    set_partition(&cluster, &[CENTRE, FIRST]);
+    let deletion = "DELETE FROM events WHERE id = 7 AND cutwise_node = current_node()";
+    cluster.run_sql(CENTRE, deletion).await.unwrap();
+    crash_both_copies(&cluster).await;
+    check_script(&cluster, FORCE).await;
+    replace_node(&cluster, CENTRE).await;
+    retry_statement(&cluster, CENTRE, INSERT).await;
+    return_node(&cluster, FIRST).await;
+    let rows = retry_statement(&cluster, READER, "SELECT id FROM events WHERE id = 7").await;
+    assert!(rows.is_empty(), "a deleted row exists");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: 42P01")]
+async fn known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows() {
+    let triangle = cutwise_topology::Topology::from_pairs(3, &[(0, 1), (1, 2), (2, 0)]).unwrap();
+    let cluster = start_cluster(triangle).await;
+    cluster.crash_node(NodeId(2));
+    let creation = "CREATE TABLE notes (id INTEGER) WITH (nodes = 's001')";
+    cluster.run_sql(NodeId(0), creation).await.unwrap();
+    cluster.crash_node(NodeId(0));
+    replace_node(&cluster, NodeId(1)).await;
+    return_node(&cluster, NodeId(2)).await;
+    check_script(&cluster, "2: ALTER CLUSTER DECLARE LOST 's000' FORCE => ALTER CLUSTER").await;
+    return_node(&cluster, NodeId(0)).await;
+    check_script(&cluster, "0: TABLE notes => []").await;
+}

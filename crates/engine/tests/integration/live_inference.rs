@@ -95,3 +95,14 @@ async fn view_changes_the_right_rows_after_compaction_has_removed_others() {
         check_script(&cluster, script).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn marginals_read_the_writes_of_their_transaction_on_another_home() {
+    let query = "SELECT probability FROM marginals('model', ARRAY['storm']) WHERE state = 1";
+    let script = format!(
+        "0: BEGIN; UPDATE model SET weight = 1 WHERE cutwise_node = 's001' => UPDATE 2
+         0: {query} => [0.5]
+         0: ROLLBACK; {query} => [0.25]"
+    );
+    check_script(&start_with_model().await, &script).await;
+}

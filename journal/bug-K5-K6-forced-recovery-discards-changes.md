@@ -1,0 +1,10 @@
+# K5 and K6: A forced recovery discards deletions and catalog changes (open)
+
+- **Found by:** Earlier reviews by models; both were documented exceptions.
+- **Symptom:** After `--force`, a returning disk brings back its rows, but not its deletions or its catalog changes.
+- **Cause:** Every copy of those changes was absent or erased, so the cluster continued from an earlier state, and may have changed
+  the same rows and names since.
+- **Why it is open:** Nothing can restore them while that disk is absent. At its return, applying them would delete rows or replace
+  tables that later transactions have read. Listing them for the operator, as is done for diverged rows, is possible and was not attempted.
+- **Test:** `known_bug_returning_disk_does_not_restore_its_deletions` and
+  `known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows`, expected to fail.
