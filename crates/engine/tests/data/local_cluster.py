@@ -42,4 +42,8 @@ def write_directories(run_scenario, topology_kind, node_count):
             finally:
                 cluster.terminate()
         for node in nodes:
-            shutil.copytree(node["data_dir"], Path(OUTPUT_DIRECTORY, node["id"]))
+            # The identity names a certificate authority, which a test cluster lacks.
+            ignore = shutil.ignore_patterns("catalog-identity", "*.cutwise-tmp")
+            shutil.copytree(
+                node["data_dir"], Path(OUTPUT_DIRECTORY, node["id"]), ignore=ignore
+            )

@@ -129,7 +129,7 @@ async fn sealed_fragment_and_unfinished_log_of_version_0_1_0_open_whole() {
 async fn catalog_log_of_7d8482e_gives_the_same_definitions() {
     let cluster = open_data_directories("7d8482e-schema").await;
     let check_definitions = "
-        1: SELECT table_name FROM cutwise.tables WHERE table_name <> 'unused' ORDER BY 1 => [readings, staging]
+        1: SELECT table_name FROM cutwise.tables WHERE table_name <> 'unused' ORDER BY 1 => [readings, staging, totals]
         1: SELECT * FROM readings, staging WHERE readings.id = 7 => [7|14|NULL|2]
         1: TABLE staged => 42P01
         1@auditor: TABLE totals => [10100]

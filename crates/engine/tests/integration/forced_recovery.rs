@@ -435,7 +435,7 @@ async fn known_bug_returning_disk_does_not_restore_its_deletions() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "actual: 42P01")]
+#[should_panic(expected = "0: TABLE notes => []")]
 async fn known_bug_forced_recovery_discards_a_table_that_only_a_lost_voter_knows() {
     let triangle = cutwise_topology::Topology::from_pairs(3, &[(0, 1), (1, 2), (2, 0)]).unwrap();
     let cluster = start_cluster(triangle).await;
