@@ -85,6 +85,7 @@ fn extract_common_filters(
         _ => reference_count += usize::from(is_reference(operator)),
     });
     filters.resize(reference_count, Vec::new());
+    let all_filters = filters.clone();
     let mut common = filters.pop().unwrap_or_default();
     common.retain(|conjunct| {
         !conjunct.can_fail()
@@ -100,7 +101,33 @@ fn extract_common_filters(
         }
         _ => operator,
     });
-    common
+    let implied = derive_column_filters(all_filters, &common, value_ids);
+    [common, implied].concat()
+}
+
+/// Returns what the disjunction of the references' `filters` implies about each of `columns`, beyond
+/// `common`. A predicate over one column passes a grouping by it, and can prune fragments.
+fn derive_column_filters(
+    filters: Vec<Vec<Expr>>,
+    common: &[Expr],
+    columns: &[ColumnId],
+) -> Vec<Expr> {
+    let is_safe =
+        |conjunct: &Expr| !common.contains(conjunct) && !distinguishes_equal_values(conjunct);
+    let join_safe_conjuncts =
+        |conjuncts: Vec<Expr>| build_conjunction(conjuncts.into_iter().filter(is_safe).collect());
+    let disjuncts: Option<Vec<Expr>> = filters.into_iter().map(join_safe_conjuncts).collect();
+    let Some(disjuncts) = disjuncts.filter(|disjuncts| disjuncts.len() > 1) else {
+        return Vec::new();
+    };
+    let disjunction = Expr::join_disjuncts(disjuncts);
+    let derive_filter = |&id| derive_implied_predicate(&disjunction, &ColumnSet::from([id]));
+    columns
+        .iter()
+        .filter_map(derive_filter)
+        .map(simplify_predicate)
+        .flat_map(Expr::split_conjuncts)
+        .collect()
 }
 
 fn extract_predicates(predicates: &mut Vec<Expr>, columns: &ColumnSet) -> Vec<Expr> {

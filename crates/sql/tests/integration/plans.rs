@@ -5,6 +5,26 @@ use cutwise_sql::Statement;
 use crate::catalog::Catalog;
 
 #[test]
+fn a_shared_cte_reads_only_the_homes_that_some_use_selects() {
+    let catalog = Catalog::new();
+    for (filter, home_count) in [
+        ("a.node = 's0' AND b.node = 's1'", 2),
+        ("a.node = 's0' AND a.peak > 1 AND b.node IN ('s0', 's1') AND b.meter < 5", 2),
+        ("a.node = 's0' AND (b.node = 's1' OR b.peak > 1)", 3),
+        ("a.node = 's0'", 3),
+    ] {
+        let sql = format!(
+            "WITH peaks AS (SELECT cutwise_node AS node, meter, max(load) AS peak FROM readings GROUP BY 1, 2)
+             SELECT b.peak - a.peak FROM peaks a JOIN peaks b USING (meter) WHERE {filter}"
+        );
+        let Statement::Query(query) = catalog.bind_text(&sql).unwrap() else { unreachable!() };
+        let scans = query.plan.list_scans();
+        let home_counts = Vec::from_iter(scans.iter().map(|scan| scan.homes.len()));
+        assert_eq!(home_counts, [home_count], "{}", query.plan);
+    }
+}
+
+#[test]
 fn normalized_plans_match_the_golden_file() {
     let catalog = Catalog::new();
     let records = include_str!("plans.txt").split("\n\n").map(|record| {
