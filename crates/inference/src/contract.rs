@@ -2,23 +2,31 @@
 
 use std::sync::Arc;
 
+use cutwise_runtime::{MemoryBudget, check_cancellation};
 use cutwise_types::Result;
 use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::{SmallVec, smallvec};
 
+use crate::allocation::{Allocation, GROWTH_FACTOR};
 use crate::plan::{MAX_TABLE_ENTRIES, create_width_error};
 use crate::table::{Axes, Axis, Table, advance_states, count_cells};
 use crate::weight::Weight;
 
+const TERMS_PER_CANCELLATION_CHECK: usize = 1 << 16;
+/// The allocator's header and rounding, or the least capacity of a vector.
+const VECTOR_OVERHEAD_BYTES: usize = 24;
+
 /// Returns the product of `tables`, of which there is at least one, summed onto the variables that
-/// satisfy `is_kept`.
+/// satisfy `is_kept`. The result and all intermediate tables are charged to `memory`.
 pub fn contract_tables<W: Weight>(
     tables: &[Arc<Table<W>>],
     is_kept: impl Fn(u32) -> bool,
+    memory: &MemoryBudget,
 ) -> Result<Table<W>> {
     if tables.iter().any(|table| table.is_sparse()) {
-        return Ok(sum_sparse(&multiply_sparse(tables)?, is_kept));
+        let product = multiply_sparse(tables, memory)?;
+        return sum_sparse(product.as_ref().unwrap_or(&tables[0]), is_kept, memory);
     }
     let mut axes: SmallVec<[Axis; 16]> =
         tables.iter().flat_map(|table| &table.axes).copied().collect();
@@ -26,8 +34,7 @@ pub fn contract_tables<W: Weight>(
     axes.dedup();
     let kept_count = axes.partition_point(|axis| is_kept(axis.variable));
     check_entry_count(count_cells(&axes[..kept_count]))?;
-    let weights = contract_dense(tables, &axes, kept_count);
-    Ok(Table { axes: Axes::from_slice(&axes[..kept_count]), sparse_states: None, weights })
+    contract_dense(tables, &axes, kept_count, memory)
 }
 
 fn check_entry_count(entry_count: usize) -> Result<()> {
@@ -42,14 +49,26 @@ fn check_entry_count(entry_count: usize) -> Result<()> {
 }
 
 /// Enumerates the joint states of `axes` without storing their products.
-fn contract_dense<W: Weight>(tables: &[Arc<Table<W>>], axes: &[Axis], kept_count: usize) -> Vec<W> {
+fn contract_dense<W: Weight>(
+    tables: &[Arc<Table<W>>],
+    axes: &[Axis],
+    kept_count: usize,
+    memory: &MemoryBudget,
+) -> Result<Table<W>> {
     let steps = &compute_steps(tables, axes)[..];
     let term_count = count_cells(&axes[kept_count..]);
     let states = &mut SmallVec::<[u32; 16]>::from_elem(0, axes.len())[..];
     let offsets = &mut SmallVec::<[usize; 8]>::from_elem(0, tables.len())[..];
-    let compute_cell = |_| {
+    let (cell_count, mut allocation) = (count_cells(&axes[..kept_count]), Allocation::new(memory));
+    allocation.reserve_bytes(cell_count * size_of::<W>())?;
+    let (mut weights, mut visited_count) = (Vec::with_capacity(cell_count), 0usize);
+    for _ in 0..cell_count {
         let mut sum = W::default();
         for _ in 0..term_count {
+            visited_count += 1;
+            if visited_count.is_multiple_of(TERMS_PER_CANCELLATION_CHECK) {
+                check_cancellation()?;
+            }
             let mut product = tables[0].weights[offsets[0]].clone();
             for (table, &offset) in tables[1..].iter().zip(&offsets[1..]) {
                 product = product.multiply(&table.weights[offset]);
@@ -61,9 +80,11 @@ fn contract_dense<W: Weight>(tables: &[Arc<Table<W>>], axes: &[Axis], kept_count
                 }
             }
         }
-        sum
-    };
-    (0..count_cells(&axes[..kept_count])).map(compute_cell).collect()
+        allocation.reserve_bytes(sum.estimate_heap_bytes())?;
+        weights.push(sum);
+    }
+    let axes = Axes::from_slice(&axes[..kept_count]);
+    Ok(Table { axes, sparse_states: None, weights, reservation: allocation.into_reservation() })
 }
 
 /// For each axis and table, the change of the table's offset when that axis is incremented and all
@@ -84,7 +105,11 @@ fn compute_steps<W>(tables: &[Arc<Table<W>>], axes: &[Axis]) -> SmallVec<[isize;
 }
 
 /// Starts from the sparsest table, and always joins the table with the least expected fan-out.
-fn multiply_sparse<W: Weight>(tables: &[Arc<Table<W>>]) -> Result<Table<W>> {
+/// Returns `None` if there is only one table.
+fn multiply_sparse<W: Weight>(
+    tables: &[Arc<Table<W>>],
+    memory: &MemoryBudget,
+) -> Result<Option<Table<W>>> {
     let mut remaining: Vec<&Table<W>> = tables.iter().map(Arc::as_ref).collect();
     let mut take_next = |is_bound: &dyn Fn(&Axis) -> bool| {
         let estimate_fan_out = |table: &Table<W>| {
@@ -98,26 +123,37 @@ fn multiply_sparse<W: Weight>(tables: &[Arc<Table<W>>]) -> Result<Table<W>> {
             .position_min_by(f64::total_cmp)?;
         Some(remaining.remove(index))
     };
-    let mut product = take_next(&|_| true).expect("there is at least one table").clone();
-    while let Some(table) = take_next(&|axis| product.axes.contains(axis)) {
-        product = join_tables(&product, table)?;
+    let first = take_next(&|_| true).expect("there is at least one table");
+    let mut product = None;
+    loop {
+        let left = product.as_ref().unwrap_or(first);
+        let Some(right) = take_next(&|axis| left.axes.contains(axis)) else { return Ok(product) };
+        product = Some(join_tables(left, right, memory)?);
     }
-    Ok(product)
 }
 
 /// A hash join that counts its output before it allocates it.
-fn join_tables<W: Weight>(left: &Table<W>, right: &Table<W>) -> Result<Table<W>> {
+fn join_tables<W: Weight>(
+    left: &Table<W>,
+    right: &Table<W>,
+    memory: &MemoryBudget,
+) -> Result<Table<W>> {
     let find_in_left = |axis: &Axis| left.axes.iter().position(|left_axis| left_axis == axis);
     let left_key_positions: Vec<usize> = right.axes.iter().filter_map(find_in_left).collect();
     let (key_positions, new_positions): (Vec<usize>, Vec<usize>) =
         (0..right.axes.len()).partition(|&position| left.axes.contains(&right.axes[position]));
     let mut groups: HashMap<Vec<u32>, (Vec<u32>, Vec<&W>)> = HashMap::default();
-    right.visit_entries(|states, weight| {
+    let mut scratch = Allocation::new(memory);
+    let group_bytes =
+        estimate_key_bytes::<[Vec<u32>; 2]>(key_positions.len()) + 2 * VECTOR_OVERHEAD_BYTES;
+    let entry_bytes = GROWTH_FACTOR * (size_of::<u32>() * new_positions.len() + size_of::<&W>());
+    right.try_visit_entries(|states, weight| {
         let (new_states, weights) =
             groups.entry(select_items(states, &key_positions).collect()).or_default();
         new_states.extend(select_items(states, &new_positions));
         weights.push(weight);
-    });
+        scratch.reserve_bytes(entry_bytes + if weights.len() == 1 { group_bytes } else { 0 })
+    })?;
     let mut key = Vec::new();
     let mut find_group = |states: &[u32]| {
         key.clear();
@@ -132,38 +168,87 @@ fn join_tables<W: Weight>(left: &Table<W>, right: &Table<W>) -> Result<Table<W>>
 
     let axes: Axes =
         left.axes.iter().copied().chain(select_items(&right.axes, &new_positions)).collect();
+    let mut allocation = Allocation::new(memory);
+    allocation.reserve_bytes(entry_count * (size_of::<u32>() * axes.len() + size_of::<W>()))?;
     let mut joint_states = Vec::with_capacity(entry_count * axes.len());
     let mut products = Vec::with_capacity(entry_count);
-    left.visit_entries(|states, left_weight| {
-        let Some((new_states, weights)) = find_group(states) else { return };
+    left.try_visit_entries(|states, left_weight| -> Result<()> {
+        let Some((new_states, weights)) = find_group(states) else { return Ok(()) };
         for (index, weight) in weights.iter().enumerate() {
             joint_states.extend_from_slice(states);
             joint_states.extend_from_slice(
                 &new_states[index * new_positions.len()..][..new_positions.len()],
             );
-            products.push(left_weight.multiply(weight));
+            let product = left_weight.multiply(weight);
+            allocation.reserve_bytes(product.estimate_heap_bytes())?;
+            products.push(product);
         }
-    });
-    Ok(Table { axes, sparse_states: Some(joint_states), weights: products })
+        check_cancellation()
+    })?;
+    let reservation = allocation.into_reservation();
+    Ok(Table { axes, sparse_states: Some(joint_states), weights: products, reservation })
 }
 
-fn sum_sparse<W: Weight>(table: &Table<W>, is_kept: impl Fn(u32) -> bool) -> Table<W> {
+fn sum_sparse<W: Weight>(
+    table: &Table<W>,
+    is_kept: impl Fn(u32) -> bool,
+    memory: &MemoryBudget,
+) -> Result<Table<W>> {
     let kept_positions: Vec<usize> =
         table.axes.iter().positions(|axis| is_kept(axis.variable)).collect();
     let mut entry_indexes: HashMap<Vec<u32>, usize> = HashMap::default();
     let (mut kept_states, mut sums) = (Vec::new(), Vec::new());
-    table.visit_entries(|states, weight| {
+    let (mut scratch, mut allocation) = (Allocation::new(memory), Allocation::new(memory));
+    let entry_bytes = estimate_key_bytes::<usize>(kept_positions.len())
+        + GROWTH_FACTOR * (size_of::<u32>() * kept_positions.len() + size_of::<W>());
+    table.try_visit_entries(|states, weight| {
         let key = select_items(states, &kept_positions).collect();
         let index = *entry_indexes.entry(key).or_insert_with_key(|key| {
             kept_states.extend_from_slice(key);
             sums.push(W::default());
             sums.len() - 1
         });
+        scratch.reserve_bytes(if sums[index].is_zero() { entry_bytes } else { 0 })?;
+        let previous_bytes = sums[index].estimate_heap_bytes();
         sums[index] = sums[index].add(weight);
-    });
-    Table::from_entries(select_items(&table.axes, &kept_positions).collect(), &kept_states, sums)
+        allocation.reserve_bytes(sums[index].estimate_heap_bytes().saturating_sub(previous_bytes))
+    })?;
+    let axes = select_items(&table.axes, &kept_positions).collect();
+    Table::allocate_from_entries(axes, &kept_states, sums, allocation)
+}
+
+/// The bytes of one entry of a hash table from `state_count` states to a `V`.
+fn estimate_key_bytes<V>(state_count: usize) -> usize {
+    GROWTH_FACTOR * size_of::<(Vec<u32>, V)>()
+        + size_of::<u32>() * state_count
+        + VECTOR_OVERHEAD_BYTES
 }
 
 fn select_items<T: Copy>(items: &[T], positions: &[usize]) -> impl Iterator<Item = T> {
     positions.iter().map(|&position| items[position])
+}
+
+#[cfg(test)]
+mod tests {
+    use cutwise_types::SqlState;
+
+    use super::*;
+    use crate::weight::WideWeight;
+
+    #[test]
+    fn a_dense_product_reserves_its_weights_and_their_mantissas_until_it_is_dropped() {
+        let third = WideWeight::from_double(1.0 / 3.0, 8192);
+        let weight = (0..100).fold(third.clone(), |product, _| product.multiply(&third));
+        let tables = [0, 1].map(|variable| {
+            let axes = Axes::from_slice(&[Axis { variable, state_count: 32 }]);
+            Arc::new(Table::from_entries(axes, &Vec::from_iter(0..32), vec![weight.clone(); 32]))
+        });
+        let error = contract_tables(&tables, |_| true, &MemoryBudget::new(512 << 10)).unwrap_err();
+        assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
+        let memory = MemoryBudget::new(2 << 20);
+        let product = contract_tables(&tables, |_| true, &memory).unwrap();
+        assert!(memory.get_used_bytes() > 1 << 20);
+        drop(product);
+        assert_eq!(memory.get_used_bytes(), 0);
+    }
 }

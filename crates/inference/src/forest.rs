@@ -32,11 +32,20 @@ pub struct Forest<W> {
 }
 
 /// What one query's evidence changes in a forest, by cluster.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Overlay<W> {
     pub messages: foldhash::HashMap<u32, Arc<Table<W>>>,
     /// For an observed variable, a table that is one at its state and zero elsewhere.
     pub indicators: foldhash::HashMap<u32, Arc<Table<W>>>,
+    /// The account of the messages that are computed under this overlay.
+    pub memory: MemoryBudget,
+}
+
+impl<W> Overlay<W> {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        let (messages, indicators) = Default::default();
+        Self { messages, indicators, memory: memory.clone() }
+    }
 }
 
 impl<W: Weight> Forest<W> {
@@ -67,15 +76,15 @@ impl<W: Weight> Forest<W> {
             messages: model.factors.into_iter().map(Some).collect(),
             reservation,
         };
-        forest.store_messages()?;
-        forest.residual = Arc::new(forest.build_residual()?);
+        forest.store_messages(memory)?;
+        forest.residual = Arc::new(forest.build_residual(memory)?);
         forest.reservation.grow(forest.residual.estimate_bytes())?;
         Ok(forest)
     }
 
     /// Counts the entries again, because the plan only estimates those of sparse messages.
-    fn store_messages(&mut self) -> Result<()> {
-        let (overlay, mut entry_count, mut unreserved_bytes) = (Overlay::default(), 0.0, 0);
+    fn store_messages(&mut self, memory: &MemoryBudget) -> Result<()> {
+        let (overlay, mut entry_count, mut unreserved_bytes) = (Overlay::new(memory), 0.0, 0);
         for index in self.messages.len()..self.clusters.len() {
             if self.clusters[index].is_transient {
                 self.messages.push(None);
@@ -93,7 +102,7 @@ impl<W: Weight> Forest<W> {
                     MAX_STORED_ENTRIES,
                 ));
             }
-            unreserved_bytes += message.estimate_bytes();
+            unreserved_bytes += message.estimate_unreserved_bytes();
             if unreserved_bytes >= RESERVATION_STEP_BYTES {
                 self.reservation.grow(std::mem::take(&mut unreserved_bytes))?;
                 check_cancellation()?;
@@ -103,7 +112,7 @@ impl<W: Weight> Forest<W> {
         self.reservation.grow(unreserved_bytes)
     }
 
-    fn build_residual(&self) -> Result<Model<W>> {
+    fn build_residual(&self, memory: &MemoryBudget) -> Result<Model<W>> {
         let scopes =
             self.residual_clusters.iter().flat_map(|&index| &self.get_cluster(index).scope);
         let variables: Variables = scopes
@@ -112,7 +121,8 @@ impl<W: Weight> Forest<W> {
             .sorted_by(|left, right| left.name.cmp(&right.name))
             .collect();
         let export_factor = |&index: &u32| {
-            variables.import_table(&*self.get_message(index, &Overlay::default())?, &self.variables)
+            let message = self.get_message(index, &Overlay::new(memory))?;
+            variables.import_table(&message, &self.variables, memory)
         };
         Ok(Model {
             factors: self.residual_clusters.iter().map(export_factor).collect::<Result<_>>()?,
@@ -160,7 +170,8 @@ impl<W: Weight> Forest<W> {
     pub fn compute_message(&self, index: u32, overlay: &Overlay<W>) -> Result<Arc<Table<W>>> {
         let eliminated = self.get_cluster(index).eliminated;
         let operands = self.list_operands(index, None, overlay)?;
-        contract_tables(&operands, |variable| Some(variable) != eliminated).map(Arc::new)
+        contract_tables(&operands, |variable| Some(variable) != eliminated, &overlay.memory)
+            .map(Arc::new)
     }
 
     /// Returns the tables that cluster `index` multiplies, without that of `excluded_input`.

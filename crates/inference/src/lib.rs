@@ -9,6 +9,7 @@
 //! the root down to its query variables (Shafer-Shenoy propagation, which never divides).
 //! The most probable joint state uses the same passes with the weights of `max_weight`.
 
+mod allocation;
 mod cache;
 mod contract;
 mod forest;

@@ -171,7 +171,7 @@ fn compile_stage<W: Weight>(
     }
     match cache.sections.load_fragment(fragment, shared_codes, attempt, evidence) {
         Ok(sections) => compile_model(
-            Model::concatenate(sections.summaries.iter(), Clone::clone)?,
+            Model::concatenate(sections.summaries.iter(), Clone::clone, &cache.memory)?,
             Some(sections),
         ),
         Err(disk_error)

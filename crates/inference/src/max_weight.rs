@@ -41,6 +41,10 @@ impl<W: BoundedWeight> Weight for MaxWeight<W> {
         self.value.is_short()
     }
 
+    fn estimate_heap_bytes(&self) -> usize {
+        self.value.estimate_heap_bytes()
+    }
+
     fn to_wide(&self) -> WideWeight {
         self.value.to_wide()
     }

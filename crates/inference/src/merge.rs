@@ -37,9 +37,11 @@ impl<W: Weight> Merged<W> {
         context: &RankContext,
     ) -> Result<Self> {
         let (mut changed_factors, mut requested_factors, mut offset) = (Vec::new(), Vec::new(), 0);
+        let memory = &context.input.cache.query_memory;
         for input in &inputs {
             for (factor, table) in &input.changed_factors {
-                let table = forest.variables.import_table(table, &input.residual.variables)?;
+                let table =
+                    forest.variables.import_table(table, &input.residual.variables, memory)?;
                 changed_factors.push((offset + factor, table));
             }
             requested_factors.extend(input.requested_factors.iter().map(|factor| offset + factor));
@@ -62,9 +64,11 @@ impl<W: Weight> Merged<W> {
             factors = factors.end..factors.end + source.factors.len() as u32;
             std::iter::from_fn(|| messages.pop_if(|(factor, _)| factors.contains(factor)))
                 .map(|(factor, table)| {
-                    let table = source
-                        .variables
-                        .import_table(&table, &self.propagation.forest.variables)?;
+                    let table = source.variables.import_table(
+                        &table,
+                        &self.propagation.forest.variables,
+                        self.propagation.get_memory(),
+                    )?;
                     Ok((factor - factors.start, table))
                 })
                 .collect()

@@ -8,6 +8,7 @@ use cutwise_types::{Error, NodeId, Result, SqlState, Text};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+use crate::allocation::{Allocation, GROWTH_FACTOR};
 use crate::table::{Axes, Axis, Table};
 use crate::weight::Weight;
 
@@ -42,22 +43,31 @@ impl<W: Weight> Model<W> {
     pub fn concatenate<'a>(
         models: impl Iterator<Item = &'a Arc<Self>> + Clone,
         import_variable: impl Fn(&Variable) -> Variable,
+        memory: &MemoryBudget,
     ) -> Result<Self> {
         let variables: Variables =
             models.clone().flat_map(|model| &model.variables.list).map(import_variable).collect();
         let factors = models.flat_map(|model| {
-            model.factors.iter().map(|factor| variables.import_table(factor, &model.variables))
+            model
+                .factors
+                .iter()
+                .map(|factor| variables.import_table(factor, &model.variables, memory))
         });
         Ok(Self { factors: factors.collect::<Result<_>>()?, variables })
     }
 
+    /// Omits the bytes that the factors have reserved themselves.
     pub fn estimate_bytes(&self) -> usize {
         /// A variable's record, its index entry and the headers of its allocations.
         const VARIABLE_BYTES: usize = 160;
         let variable_bytes = (self.variables.list.iter()).map(|variable| {
             VARIABLE_BYTES + variable.name.len() + size_of_val(&variable.states[..])
         });
-        self.factors.iter().map(|factor| factor.estimate_bytes()).chain(variable_bytes).sum()
+        self.factors
+            .iter()
+            .map(|factor| factor.estimate_unreserved_bytes())
+            .chain(variable_bytes)
+            .sum()
     }
 }
 
@@ -130,6 +140,7 @@ impl Variables {
         &self,
         table: &Table<W>,
         source: &Self,
+        memory: &MemoryBudget,
     ) -> Result<Arc<Table<W>>> {
         let import_axis = |axis: &Axis| {
             let name = &source.get_variable(axis.variable).name;
@@ -147,10 +158,12 @@ impl Variables {
         };
         if (0..axes.len()).map(get_states).all(|(old_states, new_states)| old_states == new_states)
         {
-            return Ok(Arc::new(Table { axes, ..table.clone() }));
+            return Ok(Arc::new(Table { axes, ..table.copy_table(memory)? }));
         }
         let (mut joint_states, mut weights) = (Vec::new(), Vec::new());
-        table.visit_entries(|states, weight| {
+        let (mut scratch, mut allocation) = (Allocation::new(memory), Allocation::new(memory));
+        let entry_bytes = GROWTH_FACTOR * (size_of::<u32>() * axes.len() + size_of::<W>());
+        table.try_visit_entries::<Error>(|states, weight| {
             let import_state = |(position, &state): (usize, &u32)| {
                 let (old_states, new_states) = get_states(position);
                 new_states.binary_search(&old_states[state as usize]).ok().map(|index| index as u32)
@@ -158,10 +171,13 @@ impl Variables {
             if let Some(states) =
                 states.iter().enumerate().map(import_state).collect::<Option<Vec<_>>>()
             {
+                scratch.reserve_bytes(entry_bytes)?;
+                allocation.reserve_bytes(weight.estimate_heap_bytes())?;
                 joint_states.extend(states);
                 weights.push(weight.clone());
             }
-        });
-        Ok(Arc::new(Table::from_entries(axes, &joint_states, weights)))
+            Ok(())
+        })?;
+        Table::allocate_from_entries(axes, &joint_states, weights, allocation).map(Arc::new)
     }
 }

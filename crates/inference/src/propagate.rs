@@ -65,7 +65,7 @@ impl<W: Weight> Propagation<W> {
             requested: forest.collect_ancestors(targets.iter().copied().chain(requested_factors)),
             overlay: Overlay {
                 messages: changed_factors.into_iter().collect(),
-                indicators: HashMap::default(),
+                ..Overlay::new(&context.input.cache.query_memory)
             },
             one: W::from_double(1.0, context.attempt.precision),
             reservation: context.input.cache.query_memory.create_reservation(),
@@ -105,11 +105,15 @@ impl<W: Weight> Propagation<W> {
             if message.is_zero() {
                 return Err(create_evidence_error(evidence));
             }
-            self.reservation.grow(message.estimate_bytes())?;
+            self.reservation.grow(message.estimate_unreserved_bytes())?;
             overlay.messages.insert(index, message);
             check_cancellation()?;
         }
         Ok(())
+    }
+
+    pub fn get_memory(&self) -> &MemoryBudget {
+        &self.overlay.memory
     }
 
     /// Whether the downward pass has any work.
@@ -126,7 +130,11 @@ impl<W: Weight> Propagation<W> {
             let message = &self.overlay.messages[&self.forest.residual_clusters[factor as usize]];
             Ok((
                 factor,
-                self.forest.residual.variables.import_table(message, &self.forest.variables)?,
+                self.forest.residual.variables.import_table(
+                    message,
+                    &self.forest.variables,
+                    self.get_memory(),
+                )?,
             ))
         };
         let changed_factors = self.find_residual_factors(self.overlay.messages.keys());
@@ -156,7 +164,11 @@ impl<W: Weight> Propagation<W> {
         let forest = &*self.forest;
         let mut outside_messages = HashMap::default();
         for (factor, message) in residual_messages {
-            let message = forest.variables.import_table(message, &forest.residual.variables)?;
+            let message = forest.variables.import_table(
+                message,
+                &forest.residual.variables,
+                self.get_memory(),
+            )?;
             outside_messages.insert(forest.residual_clusters[*factor as usize], message);
         }
         let (mut input_messages, mut overlay) = (Vec::new(), self.overlay.clone());
@@ -180,7 +192,7 @@ impl<W: Weight> Propagation<W> {
                 let mut operands = forest.list_operands(index, None, &overlay)?;
                 operands.extend(outside);
                 self.append_marginal(
-                    &contract_tables(&operands, |other| other == variable)?,
+                    &contract_tables(&operands, |other| other == variable, self.get_memory())?,
                     rows,
                 )?;
             }
@@ -228,12 +240,12 @@ impl<W: Weight> Propagation<W> {
             && let message = self.forest.get_message(input, overlay)?
             && message.is_sparse()
         {
-            operands.push(Arc::new(Table {
-                weights: vec![self.one.clone(); message.weights.len()],
-                ..Table::clone(&message)
-            }));
+            let mut support = message.copy_table(self.get_memory())?;
+            support.weights.fill(self.one.clone());
+            operands.push(Arc::new(support));
         }
-        contract_tables(&operands, |variable| cluster.scope.contains(&variable)).map(Some)
+        contract_tables(&operands, |variable| cluster.scope.contains(&variable), self.get_memory())
+            .map(Some)
     }
 
     fn append_marginal(&self, belief: &Table<W>, rows: &mut ResultRows) -> Result<()> {

@@ -139,8 +139,11 @@ impl RankContext {
                 .or(Some(self.rank));
             Variable { meeting_rank, ..variable.clone() }
         };
-        let model =
-            Model::concatenate(inputs.iter().map(|input| &input.residual), assign_meeting_rank)?;
+        let model = Model::concatenate(
+            inputs.iter().map(|input| &input.residual),
+            assign_meeting_rank,
+            &self.input.cache.memory,
+        )?;
         let tree = &self.input.model_tree;
         let have_holders_met = |variable: &Variable| {
             successors(variable.meeting_rank, |&rank| tree.get_parent(rank)).contains(&self.rank)

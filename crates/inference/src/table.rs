@@ -1,7 +1,12 @@
 //! A function from the joint states of some variables to weights.
 
+use std::convert::Infallible;
+
+use cutwise_runtime::{MemoryBudget, Reservation};
+use cutwise_types::Result;
 use smallvec::SmallVec;
 
+use crate::allocation::Allocation;
 use crate::weight::Weight;
 
 /// A table is dense if it has at most this many cells for each nonzero weight.
@@ -21,13 +26,26 @@ pub struct Axis {
 pub type Axes = SmallVec<[Axis; 4]>;
 pub type Indexes = SmallVec<[u32; 5]>;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug)]
 pub struct Table<W> {
     pub axes: Axes,
     /// For a sparse table, the distinct joint state of each weight, concatenated. A dense table has
     /// a weight for every joint state, with the last axis varying fastest.
     pub sparse_states: Option<Vec<u32>>,
     pub weights: Vec<W>,
+    /// Covers most of a large table that inference has computed or copied.
+    pub reservation: Option<Box<Reservation>>,
+}
+
+impl<W: PartialEq> PartialEq for Table<W> {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.axes, &self.sparse_states, &self.weights)
+            == (&other.axes, &other.sparse_states, &other.weights)
+    }
+}
+
+fn is_sparse_shape(cell_count: usize, entry_count: usize) -> bool {
+    cell_count > SMALL_CELL_COUNT.max(MAX_CELLS_PER_ENTRY * entry_count)
 }
 
 /// The number of joint states, or `usize::MAX` on overflow.
@@ -43,8 +61,9 @@ impl<W: Weight> Table<W> {
         weights: impl IntoIterator<Item = W, IntoIter: ExactSizeIterator>,
     ) -> Self {
         let (cell_count, weights) = (count_cells(&axes), weights.into_iter());
-        if cell_count > SMALL_CELL_COUNT.max(MAX_CELLS_PER_ENTRY * weights.len()) {
-            return Self { axes, sparse_states: Some(states.to_vec()), weights: weights.collect() };
+        if is_sparse_shape(cell_count, weights.len()) {
+            let sparse_states = Some(states.to_vec());
+            return Self { axes, sparse_states, weights: weights.collect(), reservation: None };
         }
         let mut cells = vec![W::default(); cell_count];
         for (entry, weight) in weights.enumerate() {
@@ -53,7 +72,34 @@ impl<W: Weight> Table<W> {
                 cell * axis.state_count as usize + state as usize
             })] = weight;
         }
-        Self { axes, sparse_states: None, weights: cells }
+        Self { axes, sparse_states: None, weights: cells, reservation: None }
+    }
+
+    /// As [`Self::from_entries`]. `allocation` covers the heap bytes of `weights`.
+    pub fn allocate_from_entries(
+        axes: Axes,
+        states: &[u32],
+        weights: Vec<W>,
+        mut allocation: Allocation,
+    ) -> Result<Self> {
+        let cell_count = count_cells(&axes);
+        allocation.reserve_bytes(match is_sparse_shape(cell_count, weights.len()) {
+            true => size_of_val(states) + weights.capacity() * size_of::<W>(),
+            false => cell_count * size_of::<W>(),
+        })?;
+        let reservation = allocation.into_reservation();
+        Ok(Self { reservation, ..Self::from_entries(axes, states, weights) })
+    }
+
+    pub fn copy_table(&self, memory: &MemoryBudget) -> Result<Self> {
+        let mut allocation = Allocation::new(memory);
+        allocation.reserve_bytes(self.estimate_bytes())?;
+        Ok(Self {
+            axes: self.axes.clone(),
+            sparse_states: self.sparse_states.clone(),
+            weights: self.weights.clone(),
+            reservation: allocation.into_reservation(),
+        })
     }
 
     pub fn is_sparse(&self) -> bool {
@@ -66,25 +112,43 @@ impl<W: Weight> Table<W> {
 
     /// Visits each nonzero weight with its joint state.
     pub fn visit_entries<'a>(&'a self, mut visit: impl FnMut(&[u32], &'a W)) {
+        let Ok(()) = self.try_visit_entries::<Infallible>(|states, weight| {
+            visit(states, weight);
+            Ok(())
+        });
+    }
+
+    pub fn try_visit_entries<'a, E>(
+        &'a self,
+        mut visit: impl FnMut(&[u32], &'a W) -> Result<(), E>,
+    ) -> Result<(), E> {
         let mut dense_states = vec![0; self.axes.len()];
         for (entry, weight) in self.weights.iter().enumerate() {
             match &self.sparse_states {
                 _ if weight.is_zero() => {}
                 Some(states) => {
-                    visit(&states[entry * self.axes.len()..][..self.axes.len()], weight)
+                    visit(&states[entry * self.axes.len()..][..self.axes.len()], weight)?
                 }
-                None => visit(&dense_states, weight),
+                None => visit(&dense_states, weight)?,
             }
             advance_states(&mut dense_states, &self.axes);
         }
+        Ok(())
     }
 
-    pub fn estimate_bytes(&self) -> usize {
+    /// The bytes that the owner of the table must reserve.
+    pub fn estimate_unreserved_bytes(&self) -> usize {
+        let reserved_bytes = self.reservation.as_deref().map_or(0, Reservation::get_byte_count);
+        self.estimate_bytes().saturating_sub(reserved_bytes)
+    }
+
+    fn estimate_bytes(&self) -> usize {
         let state_count = self.sparse_states.as_ref().map_or(0, Vec::len);
         size_of::<Self>()
             + size_of_val(&self.axes[..])
             + 4 * state_count
             + size_of_val(&self.weights[..])
+            + self.weights.iter().map(W::estimate_heap_bytes).sum::<usize>()
     }
 }
 

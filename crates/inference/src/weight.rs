@@ -22,6 +22,10 @@ pub trait Weight: Clone + Default + PartialEq + Send + Sync + 'static {
     fn multiply(&self, other: &Self) -> Self;
     fn add(&self, other: &Self) -> Self;
 
+    fn estimate_heap_bytes(&self) -> usize {
+        0
+    }
+
     /// Marks the weight of a stored row with the names and states of its `variables`.
     fn assign_states<'a>(self, _variables: impl Iterator<Item = (&'a str, i32)>) -> Self {
         self
@@ -233,6 +237,14 @@ impl Weight for WideWeight {
 
     fn is_short(&self) -> bool {
         self.mantissa.bit_len() <= 64
+    }
+
+    fn estimate_heap_bytes(&self) -> usize {
+        // A `UBig` stores two words inline, and otherwise has a header and spare capacity.
+        match self.mantissa.bit_len() {
+            ..=128 => 0,
+            bit_count => 32 + bit_count / 7,
+        }
     }
 
     fn to_wide(&self) -> Self {

@@ -83,7 +83,7 @@ impl WireTable {
         };
         let weights = self.weights.iter().map(decode_weight).collect::<Option<_>>();
         let weights = weights.ok_or_else(|| create_decoding_error("weight"))?;
-        Ok(Arc::new(Table { axes, sparse_states: self.sparse_states, weights }))
+        Ok(Arc::new(Table { axes, sparse_states: self.sparse_states, weights, reservation: None }))
     }
 
     fn has_shape(&self, axes: &[Axis]) -> bool {

@@ -139,3 +139,23 @@ fn compiled_stages_are_charged_to_the_budget_and_give_way_to_other_work() {
     assert_eq!(cluster.run_query(Some(&["v0"]), &[]).unwrap(), expected);
     assert_eq!(memory.get_used_bytes(), 0);
 }
+
+#[test]
+fn intermediate_products_are_charged_to_the_budget() {
+    // The factors and messages take 3 MB, and the product of two factors takes 14 MB.
+    let weights = (0..200 * 200).map(|cell| f64::from((cell / 200 + cell) % 5 == 0));
+    let factors = [(0, 1), (1, 2), (2, 0)]
+        .map(|(first, second)| Factor::from_dense(&[(first, 200), (second, 200)], weights.clone()));
+    let mut cluster = Cluster::from_model(&factors, 1, &mut create_rng(1));
+    let expected = cluster.run_query(Some(&["v0"]), &[]).unwrap();
+    for (limit_bytes, expected) in
+        [(12 << 20, Err(SqlState::OUT_OF_MEMORY)), (32 << 20, Ok(expected))]
+    {
+        let memory = MemoryBudget::new(limit_bytes);
+        cluster.caches = vec![create_limited_cache(memory.clone())];
+        assert_eq!(cluster.run_query(Some(&["v0"]), &[]).map_err(|error| error.state), expected);
+        assert_eq!(memory.get_used_bytes(), 0);
+        cluster.caches.clear();
+        assert!(memory.reserve(limit_bytes).is_ok());
+    }
+}
