@@ -65,7 +65,7 @@ impl Session {
         let rows = match modification.home {
             Some(home) if self.select_home(&modification.table, home)? => {
                 let Modification { table, plan, returning, .. } = modification;
-                let plan = self.inline_provisional_tables(plan)?;
+                let plan = self.inline_provisional_tables(plan).await?;
                 let operation = Operation::Modify { table: table.id, is_update, plan, returning };
                 return self.forward_statement(home, operation).await;
             }

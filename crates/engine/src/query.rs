@@ -14,7 +14,7 @@ use cutwise_operators::{LocalContext, execute_local};
 use cutwise_runtime::run_compute;
 use cutwise_segment::TableSnapshot;
 use cutwise_sql::Query;
-use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, TableId};
+use cutwise_types::{Batch, Error, NodeId, NodeSet, Result, SqlState, TableId};
 
 use crate::ddl::FIRST_PROVISIONAL_TABLE_ID;
 use crate::loss_warnings::list_scanned_homes;
@@ -25,6 +25,8 @@ use crate::{Node, ResultSet, Session, StatementResult};
 
 /// Converting fewer constant rows costs less than the switch to another thread.
 const MAX_INLINE_ROW_COUNT: usize = 1000;
+/// Bounds the rows times the columns of the temporary and uncommitted tables in one plan.
+const MAX_INLINED_VALUE_COUNT: usize = 1 << 22;
 /// Stands for no limit, and still leaves room for arithmetic on instants.
 const UNLIMITED_TIME: Duration = Duration::from_secs(365 * 86_400);
 
@@ -52,7 +54,7 @@ impl Session {
     ) -> Result<StatementResult> {
         self.authorize_estimates(&query.plan)?;
         let _permit = reserve_query_slot(&self.node)?;
-        let request = self.build_request(query.plan)?;
+        let request = self.build_request(query.plan).await?;
         let lines = self.node.executor.explain_query(request, is_analyze).await?;
         let rows = ResultSet::from_text_rows(["QUERY PLAN"], lines.into_iter().map(|line| [line]));
         Ok(StatementResult { tag: "EXPLAIN".into(), rows: Some(rows) })
@@ -84,7 +86,7 @@ impl Session {
     /// If `records_reads`, later DDL of the transaction can rely on the rows that `plan` has read.
     async fn evaluate_in_mesh(&mut self, plan: Plan, records_reads: bool) -> Result<Batch> {
         if let Some(home) = self.find_query_home(&plan) {
-            let plan = self.inline_provisional_tables(plan)?;
+            let plan = self.inline_provisional_tables(plan).await?;
             return Box::pin(self.forward_query(home, plan)).await;
         }
         let scans =
@@ -93,7 +95,7 @@ impl Session {
         let _permit = reserve_query_slot(&self.node)?;
         let homes = list_scanned_homes(&plan);
         self.add_loss_warning(&homes);
-        let mut request = self.build_request(plan)?;
+        let mut request = self.build_request(plan).await?;
         request.options.summarizes_rows = records_reads;
         let outage = self.node_selection.clone().wait_for_outage(&self.node, &request);
         let query = Box::pin(self.node.executor.run_query(request));
@@ -234,9 +236,9 @@ impl Session {
         Ok(context)
     }
 
-    fn build_request(&self, plan: Plan) -> Result<QueryRequest> {
+    async fn build_request(&self, plan: Plan) -> Result<QueryRequest> {
+        let plan = self.inline_provisional_tables(plan).await?;
         let writes = &self.transaction.writes;
-        let plan = self.inline_provisional_tables(plan)?;
         let reads_own_writes =
             plan.list_scans().iter().any(|scan| writes.tables.contains_key(&scan.table));
         let overlay = reads_own_writes.then(|| {
@@ -273,24 +275,41 @@ impl Session {
     }
 
     /// Replaces the scans of tables that no other node knows yet with their rows.
-    pub(crate) fn inline_provisional_tables(&self, plan: Plan) -> Result<Plan> {
-        match &plan {
-            Plan::Scan(scan) if scan.table >= FIRST_PROVISIONAL_TABLE_ID => {
-                let relation = execute_local(
-                    &plan,
-                    &self.build_local_context(&[scan.table], &BTreeMap::new())?,
-                )?;
-                Ok(Plan::Values { fields: relation.fields, rows: relation.batch.to_rows() })
-            }
-            Plan::Marginals(marginals)
-                if marginals
-                    .get_scan()
-                    .is_some_and(|scan| scan.table >= FIRST_PROVISIONAL_TABLE_ID) =>
-            {
-                Err(Error::unsupported("marginals over a temporary or uncommitted table"))
-            }
-            _ => plan.try_map_children(|child| self.inline_provisional_tables(child)),
+    pub(crate) async fn inline_provisional_tables(&self, plan: Plan) -> Result<Plan> {
+        let mut tables: Vec<TableId> = plan.list_scans().iter().map(|scan| scan.table).collect();
+        tables.retain(|&table| table >= FIRST_PROVISIONAL_TABLE_ID);
+        if tables.is_empty() {
+            return Ok(plan);
         }
+        let context = self.build_local_context(&tables, &BTreeMap::new())?;
+        let _cancellation = CancelOnDrop(context.is_cancelled.clone());
+        run_compute(move || inline_scans(plan, &context, &mut 0)).await
+    }
+}
+
+/// Replaces the scans of the tables of `context` with their rows, and adds to `value_count`.
+fn inline_scans(plan: Plan, context: &LocalContext, value_count: &mut usize) -> Result<Plan> {
+    match &plan {
+        Plan::Scan(scan) if context.tables.contains_key(&scan.table) => {
+            let relation = execute_local(&plan, context)?;
+            *value_count += relation.row_count() * relation.fields.len().max(1);
+            if *value_count > MAX_INLINED_VALUE_COUNT {
+                let message = format!(
+                    "the query reads {value_count} values of temporary or uncommitted tables, and \
+                     the limit is {MAX_INLINED_VALUE_COUNT}; store the rows in a permanent table"
+                );
+                return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+            }
+            Ok(Plan::Values { fields: relation.fields, rows: relation.batch.to_rows() })
+        }
+        Plan::Marginals(marginals)
+            if marginals
+                .get_scan()
+                .is_some_and(|scan| context.tables.contains_key(&scan.table)) =>
+        {
+            Err(Error::unsupported("marginals over a temporary or uncommitted table"))
+        }
+        _ => plan.try_map_children(|child| inline_scans(child, context, value_count)),
     }
 }
 

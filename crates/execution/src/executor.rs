@@ -48,7 +48,7 @@ impl ProgramRunner for ExecutorState {
     ) -> BoxFuture<'a, JobResult<()>> {
         match program.kind {
             ProgramKind::Query => Box::pin(async move {
-                decode_message::<QueryProgram>(&program.bytes)?.run(self, rank, channel).await
+                QueryProgram::decode(program.bytes).await?.run(self, rank, channel).await
             }),
             ProgramKind::Sizing => Box::pin(async move {
                 decode_message::<SizingProgram>(&program.bytes)?.run(self, rank, channel).await

@@ -101,7 +101,7 @@ pub(crate) async fn run_job(
         // A host became unreachable between its choice and the planning.
         return Err(Failure::DISCONNECTED);
     }
-    let payload = node.programs.compress_program(&job.program, job.shape, &ranks)?;
+    let payload = node.programs.compress_program(&job.program, job.shape, &ranks).await?;
     let (program_sender, program) = oneshot::channel();
     let mut unsent_program = Some((program_sender, payload));
     let (events, mut root_events) = mpsc::unbounded_channel();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cutwise_runtime::{decode_message, encode_message};
-use cutwise_types::{Error, NodeSet, Result};
+use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
+use cutwise_types::{Error, NodeSet, Result, SqlState};
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use crate::{ContentCache, Digest, JobResult, Program, ProgramKind, Stale, comput
 const CAPACITY: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 const MAX_DICTIONARY_BYTES: usize = 16 << 10;
 const MAX_PROGRAM_BYTES: usize = 64 << 20;
+/// Compressing a larger program would stall the links.
+const MAX_INLINE_PROGRAM_BYTES: usize = 32 << 10;
 const COMPRESSION_LEVEL: i32 = 9;
 /// A program could overtake a younger dictionary on its way to the other ranks.
 const MIN_DICTIONARY_AGE: Duration = Duration::from_secs(2);
@@ -51,7 +53,7 @@ pub(crate) struct ProgramCache {
     dictionaries: Arc<ContentCache>,
     shapes: Mutex<LruCache<u32, SharedDictionary>>,
     /// Creating one takes longer than decompressing a program.
-    decompressor: Mutex<DCtx<'static>>,
+    decompressor: Arc<Mutex<DCtx<'static>>>,
 }
 
 impl ProgramCache {
@@ -59,35 +61,48 @@ impl ProgramCache {
         Self {
             dictionaries,
             shapes: LruCache::new(CAPACITY).into(),
-            decompressor: Mutex::new(DCtx::create()),
+            decompressor: Arc::new(Mutex::new(DCtx::create())),
         }
     }
 
     /// Uses a dictionary only if all of `ranks` were sent it.
-    pub(crate) fn compress_program(
+    pub(crate) async fn compress_program(
         &self,
         program: &Program,
         shape: u32,
         ranks: &NodeSet,
     ) -> Result<Bytes> {
+        let (kind, program) = (program.kind, program.bytes.clone());
+        if program.len() > MAX_PROGRAM_BYTES {
+            let message = format!(
+                "the plan has {} bytes with its constants and temporary tables, and the limit is \
+                 {MAX_PROGRAM_BYTES}; store the rows in a permanent table",
+                program.len()
+            );
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
+        }
         let is_shared = |shared: &&SharedDictionary| {
             ranks.is_subset(&shared.receivers)
                 && shared.receive_time.elapsed() >= MIN_DICTIONARY_AGE
         };
         let digest = self.shapes.lock().get(&shape).filter(is_shared).map(|shared| shared.digest);
         let dictionary = digest.and_then(|digest| self.find_dictionary(digest));
-        let (kind, program) = (program.kind, &program.bytes);
-        let bytes =
-            Compressor::with_dictionary(COMPRESSION_LEVEL, dictionary.as_deref().unwrap_or(&[]))
-                .and_then(|mut compressor| compressor.compress(program))
-                .map_err(|error| Error::internal(format!("cannot compress a program: {error}")))?;
-        Ok(encode_message(&CompressedProgram {
-            kind,
-            shape,
-            dictionary: dictionary.and(digest),
-            byte_count: program.len(),
-            bytes: bytes.into(),
-        }))
+        run_compute_unless(program.len() <= MAX_INLINE_PROGRAM_BYTES, move || {
+            let bytes = Compressor::with_dictionary(
+                COMPRESSION_LEVEL,
+                dictionary.as_deref().unwrap_or(&[]),
+            )
+            .and_then(|mut compressor| compressor.compress(&program))
+            .map_err(|error| Error::internal(format!("cannot compress a program: {error}")))?;
+            Ok(encode_message(&CompressedProgram {
+                kind,
+                shape,
+                dictionary: dictionary.and(digest),
+                byte_count: program.len(),
+                bytes: bytes.into(),
+            }))
+        })
+        .await
     }
 
     pub fn find_dictionary(&self, digest: Digest) -> Option<Bytes> {
@@ -115,16 +130,26 @@ impl ProgramCache {
                 dictionary
             }
         };
-        let mut bytes: Vec<u8> = Vec::with_capacity(compressed.byte_count.min(MAX_PROGRAM_BYTES));
-        let result = self.decompressor.lock().decompress_using_dict(
-            &mut bytes,
-            &compressed.bytes,
-            &dictionary,
-        );
-        result.map_err(|code| {
-            Error::corrupted(format!("cannot decompress a program: {}", get_error_name(code)))
-        })?;
-        let bytes = Bytes::from(bytes);
+        let byte_count = compressed.byte_count.min(MAX_PROGRAM_BYTES);
+        let is_short = byte_count <= MAX_INLINE_PROGRAM_BYTES;
+        // The thread of the links must not wait for the lock.
+        let decompressor = match is_short {
+            true => self.decompressor.clone(),
+            false => Arc::new(Mutex::new(DCtx::create())),
+        };
+        let decompress_bytes = move || {
+            let mut bytes: Vec<u8> = Vec::with_capacity(byte_count);
+            let result = decompressor.lock().decompress_using_dict(
+                &mut bytes,
+                &compressed.bytes,
+                &dictionary,
+            );
+            result.map_err(|code| {
+                Error::corrupted(format!("cannot decompress a program: {}", get_error_name(code)))
+            })?;
+            Ok(Bytes::from(bytes))
+        };
+        let bytes = run_compute_unless(is_short, decompress_bytes).await?;
         let program = Program { kind: compressed.kind, bytes: bytes.clone() };
         if compressed.dictionary.is_some() || bytes.len() > MAX_DICTIONARY_BYTES {
             return Ok((program, None));
@@ -149,5 +174,45 @@ impl ProgramCache {
     /// Call this when a rank and its neighbours lack a dictionary, and so probably the others too.
     pub(crate) fn forget_shapes(&self) {
         self.shapes.lock().clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use cutwise_runtime::MemoryBudget;
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn create_cache() -> ProgramCache {
+        ProgramCache::new(ContentCache::new(&MemoryBudget::unlimited()))
+    }
+
+    fn create_program(byte_count: usize) -> Program {
+        Program { kind: ProgramKind::Query, bytes: vec![7; byte_count].into() }
+    }
+
+    #[tokio::test]
+    async fn only_a_short_program_is_compressed_and_decompressed_on_the_calling_thread() {
+        let (cache, ranks) = (create_cache(), NodeSet::new());
+        for (byte_count, is_inline) in [(1000, true), (1 << 20, false)] {
+            let program = create_program(byte_count);
+            let compress_program = || cache.compress_program(&program, 0, &ranks);
+            assert_eq!(compress_program().now_or_never().is_some(), is_inline);
+            let payload = compress_program().await.unwrap();
+            let decompress_program = || cache.decompress_program(&payload, |_| ready(None));
+            assert_eq!(decompress_program().now_or_never().is_some(), is_inline);
+            assert_eq!(decompress_program().await.unwrap().0.bytes, program.bytes);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_sender_refuses_a_program_that_no_rank_would_decompress() {
+        let program = create_program(MAX_PROGRAM_BYTES + 1);
+        let error =
+            create_cache().compress_program(&program, 0, &NodeSet::new()).await.unwrap_err();
+        assert_eq!(error.state, SqlState::LIMIT_EXCEEDED);
     }
 }

@@ -11,7 +11,7 @@ use cutwise_job::{
 };
 use cutwise_metadata::{Metadata, NamedIndex, Subject, Version};
 use cutwise_planner::PlannedQuery;
-use cutwise_runtime::{decode_message, encode_message};
+use cutwise_runtime::decode_message;
 use cutwise_topology::{Route, Tree};
 use cutwise_types::{Error, NodeSet, Result, SqlState, TableId};
 use futures::FutureExt;
@@ -270,7 +270,7 @@ impl<'a> QueryRun<'a> {
         self.attempt_count += 1;
         let planning_time = start_time.elapsed();
         self.named_indexes.clone_from(&attempt.indexes);
-        let job = self.build_job(&attempt, mode, cost)?;
+        let job = self.build_job(&attempt, mode, cost).await?;
         let corrections = self.known_sizes.lock().as_ref().map(|sizes| sizes.corrections.clone());
         let started = StartedAttempt {
             id: self.get_attempt_id(),
@@ -337,7 +337,7 @@ impl<'a> QueryRun<'a> {
         (self.route_seed as u32).wrapping_add(self.attempt_count)
     }
 
-    fn build_job<'b>(
+    async fn build_job<'b>(
         &self,
         attempt: &'b PlannedAttempt,
         mode: Mode,
@@ -407,7 +407,7 @@ impl<'a> QueryRun<'a> {
             summarizes_rows: options.summarizes_rows,
             cost,
             shape: compute_shape(&plan.root),
-            program: Program { kind: ProgramKind::Query, bytes: encode_message(&program) },
+            program: Program { kind: ProgramKind::Query, bytes: program.encode().await? },
             overlay: self.request.overlay.clone(),
             timeout: self.get_time_limit(),
             waits_for_completion: mode == Mode::ExplainAnalyze,

@@ -14,7 +14,7 @@ use cutwise_algebra::Plan;
 use cutwise_collective::Communicator;
 use cutwise_job::{JobResult, Rank};
 use cutwise_metadata::{IndexDefinition, IndexUse, NamedIndex};
-use cutwise_runtime::encode_message;
+use cutwise_runtime::{decode_message, encode_message, run_compute_unless};
 use cutwise_topology::{Route, Tree};
 use cutwise_types::Result;
 use futures::FutureExt;
@@ -26,12 +26,14 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::warming::warm_replicas;
 use crate::executor::ExecutorState;
 use crate::interpreter::{HolderViewFuture, Interpreter, ProgramContext};
-use crate::stage::{CacheMode, Profiler, StageGraph};
+use crate::stage::{CacheMode, Pipeline, Profiler, StageGraph};
 
 const FIRST_RUN_CHANNEL: usize = 0;
 const SECOND_RUN_CHANNEL: usize = 1;
 const PROFILE_CHANNEL: usize = 2;
 const FIRST_INDEX_CHANNEL: usize = 3;
+/// Decoding a larger program would stall the links.
+const MAX_INLINE_DECODED_BYTES: usize = 32 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct QueryProgram {
@@ -69,6 +71,18 @@ pub(crate) enum SizeCheck {
 }
 
 impl QueryProgram {
+    pub async fn encode(self) -> Result<Bytes> {
+        let has_many_rows = self.root.contains_operator(&|operator| {
+            matches!(operator, Plan::Values { rows, .. } if !Pipeline::is_short_work(rows.len()))
+        });
+        run_compute_unless(!has_many_rows, move || Ok(encode_message(&self))).await
+    }
+
+    pub async fn decode(bytes: Bytes) -> Result<Self> {
+        run_compute_unless(bytes.len() <= MAX_INLINE_DECODED_BYTES, move || decode_message(&bytes))
+            .await
+    }
+
     pub async fn run(
         &self,
         executor: &ExecutorState,
