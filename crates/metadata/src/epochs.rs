@@ -15,8 +15,10 @@ use crate::{SubjectId, Version};
 /// A query names the epoch that was current when it was planned, so a few are enough. The least
 /// recently used one is evicted: a refresh that fails may install an epoch that nothing ever names.
 pub(crate) const RETAINED_EPOCH_COUNT: usize = 3;
-/// Evicting fewer keys would cost more than it frees.
+/// Evicting fewer keys would cost more than it frees, unless all indexes together take more than
+/// the memory limit divided by `RETAINED_MEMORY_DIVISOR`.
 const MIN_EVICTED_KEY_COUNT: usize = 100_000;
+const RETAINED_MEMORY_DIVISOR: usize = 32;
 
 #[derive(Default)]
 struct EpochHistory {
@@ -27,6 +29,7 @@ struct EpochHistory {
 pub(crate) struct EpochStore {
     histories: Mutex<BTreeMap<(SubjectId, NodeId), EpochHistory>>,
     pub memory: IndexMemory,
+    max_retained_bytes: usize,
 }
 
 /// Known keys can be read again from their files.
@@ -38,10 +41,11 @@ impl EvictableCache for EpochStore {
         };
         let count_keys =
             |history: &&EpochHistory| history.epochs.iter().filter_map(count_saved_keys).max();
+        let is_large = self.memory.get_used_bytes() > self.max_retained_bytes;
+        let min_key_count = if is_large { 1 } else { MIN_EVICTED_KEY_COUNT };
         let histories = self.histories.lock();
         let largest = histories.values().max_by_key(count_keys);
-        let Some(history) =
-            largest.filter(|history| count_keys(history) >= Some(MIN_EVICTED_KEY_COUNT))
+        let Some(history) = largest.filter(|history| count_keys(history) >= Some(min_key_count))
         else {
             return false;
         };
@@ -57,8 +61,11 @@ impl EvictableCache for EpochStore {
 
 impl EpochStore {
     pub fn new(budget: &MemoryBudget) -> Arc<Self> {
-        let store =
-            Arc::new(Self { histories: Mutex::default(), memory: IndexMemory::new(budget) });
+        let store = Arc::new(Self {
+            histories: Mutex::default(),
+            memory: IndexMemory::new(budget),
+            max_retained_bytes: budget.get_limit_bytes() / RETAINED_MEMORY_DIVISOR,
+        });
         budget.register_cache(Arc::<Self>::downgrade(&store));
         store
     }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use cutwise_engine::TestCluster;
+use cutwise_engine::{NodeConfig, TestCluster};
 use cutwise_storage::{Disk, DiskImage, MemoryDisk};
 use cutwise_topology::Topology;
 use cutwise_types::NodeId;
 use tokio::time::sleep;
+
+use crate::harness::build_ring;
 
 const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
 const KEYS_PER_NODE: u32 = 6000;
@@ -263,4 +265,34 @@ async fn deleted_value_leaves_the_statistics_of_other_nodes_within_a_minute() {
         };
         assert_eq!(list_metadata_files(&disk).iter().any(has_value), is_expected, "{statement}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_indexes_are_evicted_if_they_fill_the_memory() {
+    const TABLE_COUNT: u32 = 12;
+    let configure = |config: &mut NodeConfig| config.memory_limit_bytes = 8 << 20;
+    let cluster = TestCluster::start_with(build_ring(), "", 1, configure).await.unwrap();
+    for index in 0..TABLE_COUNT {
+        let table = format!("keys_{index}");
+        cluster.run_sql(NODES[0], &format!("CREATE TABLE {table} (key BIGINT)")).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        for node in NODES {
+            for _ in 0..2 {
+                let first = u32::from(node.0) * KEYS_PER_NODE;
+                insert_keys(&cluster, node, &table, first, KEYS_PER_NODE).await;
+            }
+        }
+    }
+    cluster.run_sql(NODES[0], "ANALYZE").await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    let node = cluster.get_node(NODES[0]).unwrap();
+    let index_bytes = node.executor.get_holder_index_bytes();
+    let memory = &node.resources.memory;
+    assert!(index_bytes > memory.get_limit_bytes() / 20, "{index_bytes}");
+    drop(memory.reserve(memory.get_limit_bytes()));
+    let retained_bytes = node.executor.get_holder_index_bytes();
+    assert!(retained_bytes <= memory.get_limit_bytes() / 32, "{retained_bytes} of {index_bytes}");
+    let query = "SELECT count(DISTINCT key) FROM keys_0";
+    let rows = cluster.run_sql(NODES[0], query).await.unwrap().format_rows();
+    assert_eq!(rows, [(4 * KEYS_PER_NODE).to_string()]);
 }
