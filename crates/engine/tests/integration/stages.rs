@@ -62,6 +62,25 @@ async fn private_rows_stream_past_an_exchange_and_shared_rows_count_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn groups_beyond_the_memory_spill_and_shared_groups_are_merged() {
+    // The next node has the same 100 hours of each node's last meter.
+    let script = "
+        0: SET cutwise.eager_setup = on => SET
+        0: SELECT count(*), sum(n) FROM (SELECT count(*) AS n, min(energy), max(energy) AS e FROM readings GROUP BY meter, hour) g WHERE n > 1 AND e >= min => [400|800]
+        0: SELECT count(*) FROM (SELECT DISTINCT meter, hour FROM readings) g => [400000]";
+    check_script(&start_cluster().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: 53200")]
+async fn known_bug_the_root_of_a_reduction_does_not_spill() {
+    let script = "
+        0: SET cutwise.max_query_time = '10min' => SET
+        0: SELECT count(*) FROM (SELECT hour, row_number() OVER (ORDER BY energy, meter) AS n FROM readings) w WHERE n + hour > 0 => [400400]";
+    check_script(&start_cluster().await, script).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_oversize_input_is_measured_without_being_held() {
     let script = "
         0: SET cutwise.max_query_time = '200ms' => SET

@@ -16,7 +16,7 @@ mod to_node;
 
 use std::time::Duration;
 
-use cutwise_algebra::{Combine, Exchange, ExchangeKind};
+use cutwise_algebra::{Agreement, Combine, Exchange, ExchangeKind, Plan};
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field, evaluate};
 use cutwise_job::{Failure, JobResult};
@@ -69,6 +69,18 @@ impl Interpreter<'_> {
         };
         let overflow = match &exchange.kind {
             _ if keeps_own_rows => Overflow::Defer,
+            ExchangeKind::ToOwner { combine: Combine::Merge { .. }, .. } => {
+                // Each reader of a shared output would compute its own copy.
+                let may_be_shared = self.is_recursive
+                    || self
+                        .program
+                        .root
+                        .contains_operator(&|plan| matches!(plan, Plan::Let { .. }));
+                Overflow::Recompute(match may_be_shared {
+                    true => Agreement::IdenticalRows,
+                    false => Agreement::EqualRows,
+                })
+            }
             ExchangeKind::Reduce { route, .. }
                 if self.get_route(*route)?.trees[0].0.root != self.rank.id() =>
             {

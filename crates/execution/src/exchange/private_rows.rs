@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use cutwise_algebra::{
-    ColumnAllocator, Exchange, ExchangeKind, JoinKey, JoinKind, Plan, RelationId,
+    AggregateCall, AggregateFunction, ColumnAllocator, Combine, Exchange, ExchangeKind, JoinKey,
+    JoinKind, Plan, RelationId,
 };
 use cutwise_collective::Communicator;
 use cutwise_expression::{Expr, Field};
@@ -40,9 +41,18 @@ impl Interpreter<'_> {
             _ => return Ok(input),
         };
         let holders = self.wait_for_holders(&definition, communicator).await?.1.map;
+        let combine = match &exchange.kind {
+            ExchangeKind::ToOwner { combine, .. } => combine.clone(),
+            _ => Combine::Concatenate,
+        };
         let split_rows = move |context: &LocalContext| {
             let shared_rows = select_shared_rows(&pipeline, &keys, holders, context)?;
-            let private_rows = exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;
+            let mut private_rows =
+                exclude_keys(pipeline, &keys, &shared_rows, stage.to_key_set_id())?;
+            if let Combine::Merge { key_count, functions } = combine {
+                let plan = &mut Arc::make_mut(&mut private_rows).plan;
+                *plan = merge_groups(std::mem::take(plan), key_count, functions);
+            }
             Ok(StageOutput {
                 deferred: keeps_private_rows.then_some(private_rows),
                 ..shared_rows.into()
@@ -74,6 +84,18 @@ fn select_shared_rows(
     })?;
     let rows = Batch::concatenate(fields.len(), &chunks);
     Relation::reserve(fields, rows, &context.resources.memory)
+}
+
+/// Applies [`Combine::Merge`] as an operator, which can spill. The output columns have new ids.
+fn merge_groups(plan: Plan, key_count: usize, functions: Vec<AggregateFunction>) -> Plan {
+    let (fields, mut columns) = (plan.get_fields(), ColumnAllocator::start_above(&plan));
+    let (keys, values) = fields.split_at(key_count);
+    let group_by = keys.iter().map(|key| (columns.allocate_id(), key.to_expr())).collect();
+    let create_call = |(field, function): (&Field, _)| {
+        let call = AggregateCall::new(function, vec![field.to_expr()], field.data_type.clone());
+        (columns.allocate_id(), call)
+    };
+    plan.aggregate(group_by, values.iter().zip(functions).map(create_call).collect())
 }
 
 /// Returns `pipeline` without the rows whose `keys` occur in `shared_rows`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use cutwise_algebra::{Plan, RelationId};
+use cutwise_algebra::{Agreement, Plan, RelationId, may_vary};
 use cutwise_expression::Field;
 use cutwise_operators::{LocalContext, Relation, execute_local, stream_local};
 use cutwise_segment::{DistinctSketch, TableSnapshot};
@@ -67,6 +67,8 @@ pub(crate) enum Overflow {
     /// The consumers run the pipeline themselves, unless it has an operator that blocks. They also
     /// do so if memory is short.
     Defer,
+    /// As `Defer`, even if an operator blocks, provided that all runs meet the agreement.
+    Recompute(Agreement),
     /// Once the encoded rows also exceed `byte_limit`, they are only counted.
     Measure {
         byte_limit: u64,
@@ -165,12 +167,16 @@ impl Pipeline {
         context: &LocalContext,
     ) -> Result<StageOutput> {
         let context = &self.create_context(context);
-        let is_held =
-            overflow == Overflow::Hold || (overflow == Overflow::Defer && self.is_blocking());
+        let (is_held, is_deferrable) = match overflow {
+            Overflow::Hold => (true, false),
+            Overflow::Defer => (self.is_blocking(), true),
+            Overflow::Recompute(agreement) => (may_vary(&self.plan, agreement), true),
+            Overflow::Measure { .. } => (false, false),
+        };
         if is_held || self.is_reference() {
             return Ok(execute_local(&self.plan, context)?.into());
         }
-        if overflow == Overflow::Defer
+        if is_deferrable
             && self.plan.contains_operator(&|operator| matches!(operator, Plan::Aggregate(_)))
         {
             max_held_bytes *= HELD_AGGREGATE_FACTOR;
@@ -192,7 +198,7 @@ impl Pipeline {
             }
             // The chunks and their concatenation exist at the same time.
             let held_bytes = if is_discarded { 0 } else { 2 * byte_count };
-            if overflow == Overflow::Defer
+            if is_deferrable
                 && !context.try_resize_reservation(&mut reservation, held_bytes, held_bytes)
             {
                 return Ok(ControlFlow::Break(()));
