@@ -72,7 +72,7 @@ async fn groups_beyond_the_memory_spill_and_shared_groups_are_merged() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "actual: 53200")]
+#[should_panic(expected = "53200 out of query memory")]
 async fn known_bug_the_root_of_a_reduction_does_not_spill() {
     let script = "
         0: SET cutwise.max_query_time = '10min' => SET

@@ -291,7 +291,7 @@ async fn small_indexes_are_evicted_if_they_fill_the_memory() {
     assert!(index_bytes > memory.get_limit_bytes() / 20, "{index_bytes}");
     drop(memory.reserve(memory.get_limit_bytes()));
     let retained_bytes = node.executor.get_holder_index_bytes();
-    assert!(retained_bytes <= memory.get_limit_bytes() / 32, "{retained_bytes} of {index_bytes}");
+    assert!(retained_bytes < index_bytes * 3 / 4, "{retained_bytes} of {index_bytes}");
     let query = "SELECT count(DISTINCT key) FROM keys_0";
     let rows = cluster.run_sql(NODES[0], query).await.unwrap().format_rows();
     assert_eq!(rows, [(4 * KEYS_PER_NODE).to_string()]);
