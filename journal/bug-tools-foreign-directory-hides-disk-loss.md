@@ -1,6 +1,6 @@
 # Another node's directory hides the loss of a replica's disk
 
-Found on 7d8482e by the independent operations tester, a model. Open, and without a test.
+Found on 7d8482e by the independent operations tester, a model.
 
 - **Kind:** wrong answer. **Takes:** several faults and a mistake. **Promise:** D10 (docs/guarantees.md, "Empty or corrupted": the other candidate has heard of the fragment).
 - **Trigger:** s001 and s000 have a write that s002 lacks. Both lose their disks. s001 starts empty, and s000 on a copy of the directory of s005, which has a witness log for s000 and no log for s001.
@@ -9,3 +9,7 @@ Found on 7d8482e by the independent operations tester, a model. Open, and withou
   `Unused` instead of `Damaged`, which `check_damaged_candidates` (home/loss.rs) ignores. A directory records neither its node nor the logs that it should have.
 - **Same mistake (from reading):** a deleted `fragment-N.log`; and an empty disk that restarts before it has received the catalog, so that it has its own log but not those of later replicas.
   `recover` is not affected, because `list_unverified_nodes` requires `Intact`.
+- **Fix:** A directory records its node (see bug-procedures-1), so s000 refuses to start. The script passes.
+- **Limits:** A directory of an earlier release has no name until its first start. An absent replica log still counts as `Unused`, because such a log is
+  written only with its first entry; the witness of bug-K2 has to detect that loss. Neither variant was run.
+- **Test:** `used_directory_of_another_node_is_refused`.

@@ -30,6 +30,11 @@ fn promises_hold_in_further_outages() {
 }
 
 #[test]
+fn promises_hold_in_recoveries_with_a_cluster_id() {
+    check_simulation("--schedule=recovery-with-cluster-id --seed-count=84");
+}
+
+#[test]
 fn joins_stay_exact_while_new_keys_are_registered() {
     check_simulation("--schedule=new-keys --seed-count=32");
 }

@@ -208,13 +208,18 @@ impl Store {
         lost_nodes: &NodeSet,
         catalog_version: u64,
     ) -> Result<SurvivingCopies> {
+        self.wait_for_configuration(catalog_version).await;
+        survivors::find_surviving_copies(&self.shared.context, home, lost_nodes).await
+    }
+
+    /// Waits until the store uses a synchronized configuration of at least `catalog_version`.
+    pub async fn wait_for_configuration(&self, catalog_version: u64) {
         let context = &self.shared.context;
         let is_current = |_: &CopyState| {
             let configuration = context.get_configuration();
             (configuration.is_synchronized && configuration.version >= catalog_version).into()
         };
         self.open_copy(context.node).wait_until::<()>(is_current).await;
-        survivors::find_surviving_copies(context, home, lost_nodes).await
     }
 
     /// Returns what the running `home` may lack without the disks of `lost_nodes`. Fails with 57P03

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cutwise_catalog::{CatalogChange, CatalogSnapshot};
-use cutwise_types::{Error, NodeSet, Result, SqlState};
+use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
@@ -62,7 +62,8 @@ async fn begin_removal(
     node.catalog.propose(change).await
 }
 
-/// Succeeds if `nodes` have no rows and can get none while the topology is that of `previous`.
+/// Succeeds if `nodes` have no rows and are the only replica of no write, and if that lasts while the
+/// topology is that of `previous`.
 pub(super) async fn prepare_removal(
     node: &Node,
     previous: &CatalogSnapshot,
@@ -81,14 +82,39 @@ pub(super) async fn prepare_removal(
             let message = format!("it or its replicas have not stored catalog version {version}");
             Err(Error::new(SqlState::UNAVAILABLE, message))
         };
-        let name = previous.topology.get_name(home);
-        result.map_err(|error| suggest_force(error.add_context(format_args!("node {name}"))))
+        result.map_err(|error| describe_risk(previous, home, error))
     };
-    let result = try_join_all(nodes.iter().map(check_home)).await;
+    let result = match try_join_all(nodes.iter().map(check_home)).await {
+        Ok(_) => check_remaining_replicas(node, nodes).await,
+        Err(error) => Err(error),
+    };
     if result.is_err() {
         cancel_removal(node, previous).await;
     }
-    result.map(drop)
+    result
+}
+
+/// A home that knows of the removal sends the leaving `nodes` no further entry. This checks that it
+/// has another replica of the earlier ones.
+async fn check_remaining_replicas(node: &Node, nodes: &NodeSet) -> Result<()> {
+    let catalog = &node.catalog.get_snapshot();
+    let loses_replica = |&home: &NodeId| {
+        catalog.get_candidates(home).iter().any(|&candidate| nodes.contains(candidate))
+    };
+    let check_home = |home| async move {
+        let mut candidates = catalog.get_candidates(home).to_vec();
+        candidates.retain(|&candidate| !nodes.contains(candidate));
+        let request = Request::CheckReplicas { candidates };
+        let result = send_request::<()>(node, home, request, REQUEST_TIMEOUT).await;
+        result.map_err(|error| describe_risk(catalog, home, error))
+    };
+    let homes = catalog.list_started_nodes().difference(nodes);
+    let checks: Vec<_> = homes.iter().filter(loses_replica).map(check_home).collect();
+    try_join_all(checks).await.map(drop)
+}
+
+fn describe_risk(catalog: &CatalogSnapshot, home: NodeId, error: Error) -> Error {
+    suggest_force(error.add_context(format_args!("node {}", catalog.topology.get_name(home))))
 }
 
 /// Commits the unchanged topology of `catalog` as its successor.

@@ -20,7 +20,7 @@ const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// It is sent with the coordinator's catalog version, which the receiver waits for.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Succeeds if one of `candidates` has a full copy of the receiver's fragments.
+    /// Succeeds if one of `candidates` has every entry and row that the receiver has by now.
     CheckReplicas { candidates: Vec<NodeId> },
     /// Succeeds if the receiver has no rows, including those of writes that hold its write lock.
     CheckEmpty,
@@ -94,6 +94,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
     Ok(match request {
         Request::ConfirmCatalog => encode_message(&wait_for_storage(node, catalog_version).await),
         Request::CheckReplicas { candidates } => {
+            node.store.wait_for_configuration(catalog_version).await;
             encode_message(&wait_for_full_replica(node, &candidates).await)
         }
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
@@ -113,10 +114,12 @@ async fn wait_for_storage(node: &Node, catalog_version: u64) -> Result<()> {
 
 async fn wait_for_full_replica(node: &Node, candidates: &[NodeId]) -> Result<()> {
     let deadline = Instant::now() + REPLICA_TIMEOUT;
+    let position = node.store.get_handover_status().last_position;
     while Instant::now() < deadline {
         let has_full_copy = node.store.get_own_status().replicas.iter().any(|replica| {
             candidates.contains(&replica.node)
                 && replica.is_connected
+                && replica.position >= position
                 && replica.missing_row_count == 0
         });
         if has_full_copy && *node.store.watch_readable().borrow() {

@@ -34,6 +34,7 @@ pub(crate) fn build_store_configuration(catalog: &CatalogSnapshot) -> StoreConfi
         seals: catalog.seals.keys().map(|&home| (home, SealState::default())).collect(),
         handovers: handovers.collect(),
         lost_nodes: catalog.recovery.lost_nodes.clone(),
+        leaving_nodes: catalog.leaving_nodes.clone(),
         possible_losses: catalog.recovery.possible_losses.clone(),
         tables: catalog.list_stored_tables(),
         primary_keys: keyed_tables.map(|schema| (schema.id, schema.primary_key.clone())).collect(),

@@ -170,3 +170,21 @@ async fn known_bug_reinstallation_with_the_same_credentials_adopts_a_remaining_d
     let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
     assert!(catalog.tables.is_empty(), "the new installation has the old tables");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the isolated node has the forged catalog")]
+async fn known_bug_isolated_node_accepts_the_catalog_of_any_node_that_claims_its_cluster_id() {
+    let links = [(0, 2), (2, 3), (3, 0), (1, 3)];
+    let image = create_foreign_disk(Topology::from_pairs(4, &links).unwrap()).await;
+    let cluster = TestCluster::start(build_ring(), "", 1).await.unwrap();
+    check_script(&cluster, LOAD_SCRIPT).await;
+    cluster.crash_node(NodeId(0));
+    cluster.crash_node(NodeId(2));
+    let identity = cluster.get_disk(NODE).read_file("catalog-identity").unwrap().unwrap();
+    replace_disk(&cluster, NODE, image);
+    cluster.get_disk(NODE).replace_file("catalog-identity", &identity).unwrap();
+    cluster.start_node(NODE).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    let catalog = cluster.get_node(NodeId(3)).unwrap().catalog.get_snapshot();
+    assert!(catalog.tables.contains_key("kept"), "the isolated node has the forged catalog");
+}

@@ -81,6 +81,26 @@ async fn resumed_process_serves_nothing_although_no_neighbour_remembers_its_succ
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_leaves_each_acknowledged_write_on_a_remaining_replica() {
+    const HOME: NodeId = NodeId(3);
+    let without_node_2 = [(0, 1), (3, 4), (4, 5), (5, 0)];
+    // The write begins before, during or after the checks of the change.
+    for write_delay_ms in (0..1000).step_by(50) {
+        let cluster = start_ring().await;
+        sleep(5 * SECOND).await;
+        // The other replica, node 4, stores nothing, which its home learns from the first write.
+        cluster.get_disk(NodeId(4)).set_sync_failure(true);
+        let write = async {
+            sleep(SECOND / 1000 * write_delay_ms).await;
+            cluster.run_sql(HOME, "INSERT INTO events VALUES ('a')").await.is_ok()
+        };
+        let (is_acknowledged, removal) =
+            tokio::join!(write, apply_links(&cluster, &without_node_2, ""));
+        assert!(!is_acknowledged || removal.is_err(), "with a delay of {write_delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replica_lacks_every_row_until_its_new_disk_has_replied() {
     let cluster = start_ring().await;
     insert_row(&cluster, NodeId(1), "a").await;
@@ -132,4 +152,45 @@ async fn queries_read_the_seeded_rows_of_an_added_node_while_another_node_is_off
                   0: SELECT id FROM events => [a]
                   0: DELETE FROM events WHERE cutwise_node = 's006' => 57P03 not yet known";
     check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_the_last_copies_of_an_earlier_lost_node_needs_force() {
+    let cluster = start_ring_with_chord(8).await;
+    insert_row(&cluster, NodeId(1), "a").await;
+    cluster.crash_node(NodeId(1));
+    sleep(8 * SECOND).await;
+    cluster.run_sql(NodeId(5), "ALTER CLUSTER DECLARE LOST 's001'").await.unwrap();
+    sleep(25 * SECOND).await;
+    for node in [NodeId(0), NodeId(2)] {
+        cluster.crash_node(node);
+        sleep(9 * SECOND).await;
+    }
+    let script = "5: ALTER CLUSTER DECLARE LOST 's000,s002' => 2BP01 the rows of node s001
+                  5: ALTER CLUSTER DECLARE LOST 's000,s002' FORCE => ALTER CLUSTER
+                  5: SELECT may_lack_writes FROM cutwise.nodes WHERE node = 's001' => [t]
+                  5: SELECT count(*) FROM events => [0]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn used_directory_of_another_node_is_refused() {
+    let cluster = start_ring().await;
+    sleep(5 * SECOND).await;
+    cluster.crash_node(NodeId(0));
+    cluster.get_disk(NodeId(0)).restore_image(cluster.get_disk(NodeId(3)).take_image());
+    let error = cluster.start_node(NodeId(0)).await.unwrap_err();
+    assert!(error.message.contains("belongs to node s003"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "=> 57P03")]
+async fn known_bug_cut_off_node_answers_with_its_rows_after_its_forced_removal() {
+    let cluster = start_ring().await;
+    insert_row(&cluster, NodeId(3), "a").await;
+    sleep(5 * SECOND).await;
+    cluster.network.isolate_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    apply_links(&cluster, &[(0, 1), (1, 2), (4, 5), (5, 0)], "FORCE").await.unwrap();
+    check_script(&cluster, "3: SELECT id FROM events WHERE cutwise_node = 's003' => 57P03").await;
 }

@@ -59,6 +59,8 @@ pub enum Schedule {
     Recovery,
     /// No seed selects it.
     NewKeys,
+    /// Nodes restart with `cluster_id` in their topology file. No seed selects it.
+    RecoveryWithClusterId,
 }
 
 impl Schedule {
@@ -77,7 +79,8 @@ pub async fn run_scenario(seed: u64, schedule: Schedule) -> Result<Summary, Stri
         Schedule::General => scenario.run_schedule().await,
         Schedule::Outage => scenario.run_outage_schedule().await,
         Schedule::NewKeys => scenario.run_new_key_schedule().await,
-        Schedule::Recovery => scenario.run_recovery_schedule().await,
+        Schedule::Recovery => scenario.run_recovery_schedule(false).await,
+        Schedule::RecoveryWithClusterId => scenario.run_recovery_schedule(true).await,
     };
     let progress = match outcome {
         Ok(()) => scenario.check_progress().await,

@@ -51,7 +51,10 @@ struct Recovery<'a> {
 }
 
 impl Scenario {
-    pub(super) async fn run_recovery_schedule(&mut self) -> Result<(), String> {
+    pub(super) async fn run_recovery_schedule(
+        &mut self,
+        has_cluster_id: bool,
+    ) -> Result<(), String> {
         use Outage::*;
         self.complete_initial_copies().await?;
         self.sleep_randomly(5000..10_000).await;
@@ -61,8 +64,7 @@ impl Scenario {
         let outage = outages[self.random.random_range(0..outages.len())];
         self.failure_prefix = format!("after the outage {outage:?} of {home:?}: ");
         let identity = self.clients.cluster.get_node(home).map(|node| node.mesh.get_identity());
-        let cluster_id =
-            identity.and_then(|identity| identity.get_id()).filter(|_| !home.0.is_multiple_of(3));
+        let cluster_id = identity.and_then(|identity| identity.get_id()).filter(|_| has_cluster_id);
         for node in self.topology.list_nodes().iter() {
             self.clients.cluster.set_cluster_id(node, cluster_id);
         }

@@ -115,7 +115,8 @@ fn check_absent_candidates(
     }
     Err(create_refusal(format!(
         "the disk of node {} has lost data, so acknowledged writes may be only on its lost replicas \
-         ({names}); start those with their data directories, or continue without the writes with \
+         ({names}); start or reconnect those with their data directories. They may only be cut off \
+         and still take writes, so only if they are switched off, continue without the writes with \
          `cutwise recover --lost {} --force`",
         context.format_names([context.node]),
         names.replace(", ", ","),

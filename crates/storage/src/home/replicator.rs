@@ -59,6 +59,7 @@ enum Step {
     Ping,
     Stage(SegmentId),
     Append,
+    End,
 }
 
 /// Returns `node` when it is no longer a peer.
@@ -75,6 +76,7 @@ pub(super) async fn run_replicator(context: &Context, copy: &LocalCopy, node: No
 impl Replicator<'_> {
     async fn run_sessions(mut self) -> Infallible {
         loop {
+            self.copy.wait_until::<()>(|_| (!self.is_leaving()).into()).await;
             self.context.wait_until_reachable(self.node).await;
             let Err(error) = self.run_session().await;
             tracing::debug!(%error, node = ?self.node, "a replication session ended");
@@ -90,8 +92,15 @@ impl Replicator<'_> {
                 Step::Ping => self.exchange_ping(&mut session).await?,
                 Step::Stage(id) => self.stage_segment(&mut session, id).await?,
                 Step::Append => self.append_entries(&mut session).await?,
+                Step::End => return Err(create_refusal("the candidate is being removed")),
             }
         }
+    }
+
+    /// A candidate that is being removed gets no further entry, so that it confirms none.
+    fn is_leaving(&self) -> bool {
+        let leaving_nodes = &self.context.get_configuration().leaving_nodes;
+        leaving_nodes.contains(self.node) && !leaving_nodes.contains(self.copy.home)
     }
 
     /// The reply acknowledges nothing, because it does not wait for syncs and fences.
@@ -148,6 +157,9 @@ impl Replicator<'_> {
     }
 
     fn plan_step(&self, state: &CopyState, session: &mut Session) -> Readiness<Step> {
+        if self.is_leaving() {
+            return Readiness::Ready(Step::End);
+        }
         let send_time = self.choose_send_time(state, session);
         let is_due = send_time.is_some_and(|time| time <= Instant::now());
         if let Some(last) = state.pending.back()
@@ -235,7 +247,8 @@ impl Replicator<'_> {
         let start = self.copy.update_state(|state| {
             // A bulk load may have been appended since the step was planned.
             let is_staged = session.find_unstaged_segment(state).is_none();
-            is_staged.then(|| state.handle_append_start(self.node, session.position))
+            (is_staged && !self.is_leaving())
+                .then(|| state.handle_append_start(self.node, session.position))
         });
         let Some((transfer, last_position)) = start else { return Ok(()) };
         self.has_sent_entries = true;
