@@ -41,6 +41,9 @@ impl Session {
         let catalog = node.catalog.refresh().await?;
         let reachable_nodes = node.mesh.get_link_state().get_reachable_nodes().clone();
         let lost_nodes = &nodes.union(&catalog.recovery.lost_nodes.difference(&reachable_nodes));
+        // The named nodes may store the last copies of a node that was declared lost earlier.
+        let needs_check = |&home: &NodeId| may_hold_replica(&catalog, &nodes, home);
+        let nodes = nodes.union(&lost_nodes.iter().filter(needs_check).collect());
         let fragments = list_endangered_fragments(node, &catalog, &nodes, lost_nodes).await?;
         let mut changes = self.accept_risks(&catalog, fragments, is_forced)?;
         changes.splice(..0, plan_lost_joining_nodes(node, &catalog, &nodes).await?);
@@ -87,7 +90,8 @@ impl Session {
         if !is_forced && !risks.is_empty() {
             let message = format!(
                 "{}; start or reconnect the nodes that have those writes, with their latest data \
-                 directories, or continue without them with FORCE (--force)",
+                 directories. They may only be cut off and still take writes, so only if they are \
+                 switched off, continue without them with FORCE (--force)",
                 risks.join("; ")
             );
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
@@ -162,6 +166,15 @@ fn find_unreachable_nodes(node: &Node, names: &str) -> Result<NodeSet> {
     Err(Error::new(SqlState::INVALID_PARAMETER, message))
 }
 
+/// Whether one of `nodes` is a current or former candidate of `home`, or could have been one.
+fn may_hold_replica(catalog: &CatalogSnapshot, nodes: &NodeSet, home: NodeId) -> bool {
+    let mut holders = catalog.list_dropped_candidates(home);
+    holders.extend(
+        catalog.topology.get_neighbours(home).iter().chain(catalog.get_candidates(home)).copied(),
+    );
+    catalog.topology.contains(home) && !holders.intersection(nodes).is_empty()
+}
+
 /// Checks the fragments that `nodes` own, and those of the running homes that they may replicate.
 async fn list_endangered_fragments(
     node: &Node,
@@ -170,10 +183,8 @@ async fn list_endangered_fragments(
     lost_nodes: &NodeSet,
 ) -> Result<Vec<EndangeredFragment>> {
     let is_affected = |&home: &NodeId| {
-        let mut replicas =
-            catalog.topology.get_neighbours(home).iter().chain(catalog.get_candidates(home));
         nodes.contains(home)
-            || node.mesh.is_reachable(home) && replicas.any(|&id| nodes.contains(id))
+            || node.mesh.is_reachable(home) && may_hold_replica(catalog, nodes, home)
     };
     let assess_home = |home| async move {
         let risk = match nodes.contains(home) {
