@@ -12,3 +12,6 @@
   cannot hear of the change, so only the change could wait. Locking these names in `Redefinitions::find` would do that, but one dead
   node would then block `ADD COLUMN` and `DROP TABLE` of every unpinned table. That was not built. The fault tests of dropped tables
   rely on that `DROP`. See `known_bug_cut_off_node_omits_an_added_column` and `known_bug_cut_off_node_reads_a_dropped_table`.
+- **Also open:** The independent tester of the fix, a model, found that a cut-off node which is no home or candidate of a table prunes
+  it by its old homes after a rebuild has moved it. Such a statement contacts nobody. Requiring every node for a name that gains
+  a home would fix it, and was not built. See `known_bug_cut_off_node_prunes_a_rebuilt_table_by_its_old_homes`.

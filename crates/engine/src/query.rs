@@ -137,9 +137,12 @@ impl Session {
         home: NodeId,
         summarize: impl FnOnce() -> Option<RowSummary>,
     ) {
-        let fragments = &mut self.transaction.writes.read_fragments;
-        if !fragments.contains_key(&(table, home)) {
-            Arc::make_mut(fragments).insert((table, home), summarize().unwrap_or_default());
+        let (base, transaction) = (self.get_base_catalog(), &mut self.transaction);
+        let summary = transaction.read_fragments.entry((table, home));
+        summary.or_insert_with(|| summarize().unwrap_or_default());
+        let table_name = base.get_table_by_id(table).map(|table| &table.name);
+        for name in self.bound_views.lock().iter().chain(table_name) {
+            transaction.read_definitions.expect_relation(&base, name);
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::Session;
 use crate::catalog_barrier::run_draining_barrier;
 use crate::settings::UNAVAILABLE_TIMEOUT;
-use crate::write_set::WriteSet;
+use crate::transaction::Transaction;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -32,12 +32,17 @@ pub fn keeps_names(old: &TableSchema, new: &TableSchema) -> bool {
 }
 
 impl Redefinitions {
-    /// `changed` is the committed catalog `base` after the DDL of `writes`.
-    pub fn find(base: &CatalogSnapshot, changed: &CatalogSnapshot, writes: &WriteSet) -> Self {
-        let (mut result, names) = (Self::default(), writes.ddl.expected_relations.keys());
+    /// `changed` is the committed catalog `base` after the DDL of `transaction`.
+    pub fn find(
+        base: &CatalogSnapshot,
+        changed: &CatalogSnapshot,
+        transaction: &Transaction,
+    ) -> Self {
+        let (mut result, names) =
+            (Self::default(), transaction.writes.ddl.expected_relations.keys());
         let mut cascaded_views = Vec::new();
         for old in names.clone().filter_map(|name| base.get_table(name)) {
-            let is_read = writes.read_fragments.keys().any(|&(table, _)| table == old.id);
+            let is_read = transaction.read_fragments.keys().any(|&(table, _)| table == old.id);
             let new = changed.get_table_by_id(old.id);
             let changes_names = match new {
                 Some(new) => !keeps_names(old, new),
@@ -62,6 +67,20 @@ impl Redefinitions {
 }
 
 impl Session {
+    /// Fails with 40001 if a relation changed between the transaction's read of it and its DDL on it.
+    pub(crate) fn check_read_definitions(&self) -> Result<()> {
+        let expected = &self.transaction.writes.ddl.expected_relations;
+        for (name, read) in &self.transaction.read_definitions.expected_relations {
+            if expected.get(name).is_some_and(|fingerprint| fingerprint != read) {
+                let message = format!(
+                    "a concurrent transaction changed \"{name}\" after this one had read it"
+                );
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Waits until the nodes that use `names` are reachable, so that DDL which must be refused
     /// takes no lock.
     pub(crate) async fn wait_for_name_users(&mut self, names: &BTreeSet<String>) -> Result<()> {
@@ -87,7 +106,7 @@ impl Session {
     ) -> Result<()> {
         let (drained_nodes, summaries) = self.confirm_locks(redefinitions, version).await?;
         let catalog = self.node.catalog.get_snapshot();
-        for (&(table, home), expected) in self.transaction.writes.read_fragments.iter() {
+        for (&(table, home), expected) in self.transaction.read_fragments.iter() {
             if redefinitions.copied_tables.contains(&table)
                 && drained_nodes.contains(home)
                 && summaries.get(&(table, home)).copied().unwrap_or_default() != *expected

@@ -24,6 +24,7 @@ use crate::settings::UNAVAILABLE_TIMEOUT;
 
 impl Session {
     pub(crate) async fn commit_schema_changes(&mut self, progress: &mut Progress) -> Result<()> {
+        self.check_read_definitions()?;
         let registration = CommitRegistration::new(&self.node);
         let id = registration.id;
         let buffered_writes = self.transaction.writes.tables.clone();
@@ -31,7 +32,7 @@ impl Session {
         self.replay_ddl()?;
         let writes = &self.transaction.writes;
         let redefinitions =
-            Redefinitions::find(&self.get_base_catalog(), &self.get_catalog(), writes);
+            Redefinitions::find(&self.get_base_catalog(), &self.get_catalog(), &self.transaction);
         let (transaction, has_rows) = (writes.ddl.clone(), !writes.tables.is_empty());
         if redefinitions.names.is_empty() && !has_rows {
             progress.is_in_flight = true;
@@ -79,17 +80,19 @@ impl Session {
         }
     }
 
-    /// The rows of a delegated transaction are visible before its DDL. Until then, its new names
-    /// must not be reported as unknown, and its home must not update a row without its new columns.
+    /// The rows of a delegated transaction are visible before its DDL. Until then, a node that has
+    /// read them must not use a definition that it changes, or report a new name as unknown.
     fn choose_locks(&self, redefined_names: &BTreeSet<String>, is_delegated: bool) -> NameLocks {
         let mut locks =
             NameLocks { redefined_names: redefined_names.clone(), ..NameLocks::default() };
         let (base, writes) = (self.get_base_catalog(), &self.transaction.writes);
+        let changed = self.get_catalog();
         for name in writes.ddl.expected_relations.keys().filter(|_| is_delegated) {
-            if base.get_table(name).is_some_and(|table| writes.tables.contains_key(&table.id)) {
-                locks.local_names.insert(name.clone());
-            } else if !base.has_relation(name) && !base.dropped_names.contains_key(name) {
+            let table = base.get_table(name);
+            if table != changed.get_table(name) || base.views.get(name) != changed.views.get(name) {
                 locks.new_names.insert(name.clone());
+            } else if table.is_some_and(|table| writes.tables.contains_key(&table.id)) {
+                locks.local_names.insert(name.clone());
             }
         }
         locks

@@ -43,6 +43,11 @@ pub struct Transaction {
     pub routed: Option<RoutedTransaction>,
     pub bulk_loads: BTreeMap<TableId, BulkLoad>,
     pub retry_locks: Option<RetryLocks>,
+    /// The first read of each fragment by a write, or by any statement after DDL. A rollback to a
+    /// savepoint keeps it, because the client may have the rows.
+    pub read_fragments: cutwise_execution::RowSummaries,
+    /// Expects the definitions that those tables and their views had at that read. It has no changes.
+    pub read_definitions: cutwise_catalog::SchemaTransaction,
     /// Set once the commit has prepared the transaction in the catalog.
     pub prepared_id: Option<u64>,
     /// The commit fails with 40001 unless the table still has this definition.

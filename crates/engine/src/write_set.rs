@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cutwise_catalog::{CatalogSnapshot, SchemaTransaction};
-use cutwise_execution::RowSummaries;
 use cutwise_segment::{FIRST_PROVISIONAL_ROW_ID, Part, PartRows, TableSnapshot};
 use cutwise_storage::find_rows_by_key;
 use cutwise_types::{
@@ -24,8 +23,6 @@ pub struct WriteSet {
     /// `base_catalog` with `ddl` applied and with the same version, if there is any DDL.
     pub catalog: Option<Arc<CatalogSnapshot>>,
     pub base_catalog: Option<Arc<CatalogSnapshot>>,
-    /// The first read of each fragment by a write, or by any statement after DDL.
-    pub read_fragments: Arc<RowSummaries>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
     /// The tables that have writes on another home. Then no permanent table has any here.
     pub routed_tables: BTreeSet<TableId>,

@@ -232,3 +232,54 @@ async fn known_bug_cut_off_node_omits_an_added_column() {
 async fn known_bug_cut_off_node_reads_a_dropped_table() {
     check_cut_off_node_after("DROP TABLE events", "9: TABLE events => 42P01").await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "actual: []")]
+async fn known_bug_cut_off_node_prunes_a_rebuilt_table_by_its_old_homes() {
+    let cluster =
+        start_grid_with_leaf("CREATE TABLE rates (id INTEGER) WITH (nodes = 's000')").await;
+    sleep(3 * SECOND).await;
+    partition_nodes(&cluster, &[8, 9]);
+    let script = "
+        1: DROP TABLE rates; CREATE TABLE rates WITH (nodes = 's001') AS SELECT 1 AS id => SELECT 1
+        9: SELECT id FROM rates WHERE cutwise_node = 's001' => 57P03";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_fails_if_its_source_changed_after_the_copy() {
+    for (copy, change) in [
+        ("", "DROP TABLE rates; CREATE TABLE rates AS SELECT 2 AS id => SELECT 1"),
+        ("", "ALTER TABLE rates ADD PRIMARY KEY (id) => ALTER TABLE"),
+        ("SAVEPOINT s; TABLE rates; ROLLBACK TO s;", "INSERT INTO rates VALUES (2) => INSERT 0 1"),
+    ] {
+        let source = if copy.is_empty() { "SELECT id FROM rates" } else { "VALUES (1)" };
+        check_on_new_cluster(&format!(
+            "0: CREATE TABLE rates AS SELECT 1 AS id => SELECT 1
+             0: BEGIN; CREATE TABLE new_rates (id INTEGER); {copy} INSERT INTO new_rates {source} => INSERT 0 1
+             1: {change}
+             0: DROP TABLE rates; ALTER TABLE new_rates RENAME TO rates; COMMIT => 40001 had read it
+             2: TABLE new_rates => 42P01"
+        ))
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_has_read_the_rows_of_a_transaction_has_its_added_column() {
+    for (reader, delay_ms) in (0..4).flat_map(|node| [0, 7, 13].map(|ms| (NodeId(node), ms))) {
+        let cluster = start_cluster().await;
+        let migration = "ALTER TABLE regions ADD COLUMN note TEXT; INSERT INTO counters VALUES (2)";
+        let check = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let mut session = cluster.open_session(reader);
+            let query = "SELECT id FROM counters WHERE cutwise_node = 's000'";
+            while run_statement(&mut session, query).await != "[2]" {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let result = session.run_sql("SELECT * FROM regions LIMIT 0").await.unwrap();
+            assert_eq!(result.rows.unwrap().columns.len(), 2, "{reader:?}");
+        };
+        tokio::join!(async { cluster.run_sql(NodeId(0), migration).await.unwrap() }, check);
+    }
+}
