@@ -218,12 +218,12 @@ impl TableWrites {
         self.check_inserted_keys(committed)?;
         self.checked_row_id = CheckedRowId(committed.next_row_id().into());
         let keys = rows.select_columns(&self.schema.primary_key);
-        let committed_ids = find_rows_by_key(committed, &self.schema.primary_key, &keys)?;
-        let is_live = |row_id: &u64| !self.deleted_row_ids.contains(*row_id);
+        // A key that the transaction has added may also belong to committed rows that it deleted.
+        let mut live_rows = committed.clone();
+        mark_deleted_rows(&mut live_rows, &self.deleted_row_ids);
+        let committed_ids = find_rows_by_key(&live_rows, &self.schema.primary_key, &keys)?;
         let row_ids = self.find_inserted_rows(&keys)?.into_iter().zip(committed_ids);
-        Ok(row_ids
-            .map(|(inserted_id, committed_id)| inserted_id.or(committed_id.filter(is_live)))
-            .collect())
+        Ok(row_ids.map(|(inserted_id, committed_id)| inserted_id.or(committed_id)).collect())
     }
 
     /// Returns, for each of `keys`, the id of the live indexed row that has it.

@@ -283,3 +283,16 @@ async fn node_that_has_read_the_rows_of_a_transaction_has_its_added_column() {
         tokio::join!(async { cluster.run_sql(NodeId(0), migration).await.unwrap() }, check);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn upsert_finds_the_row_that_remains_of_a_duplicated_key() {
+    for revision in [1, 2] {
+        check_on_new_cluster(&format!(
+            "0: CREATE TABLE meters WITH (nodes = 's000') AS SELECT 1 AS id, generate_series(1, 2) AS revision => SELECT 2
+             0: BEGIN; DELETE FROM meters WHERE revision = {revision}; ALTER TABLE meters ADD PRIMARY KEY (id) => ALTER TABLE
+             0: INSERT INTO meters VALUES (1, 3) ON CONFLICT (id) DO UPDATE SET revision = 4; COMMIT => COMMIT
+             1: TABLE meters => [1|4]"
+        ))
+        .await;
+    }
+}
