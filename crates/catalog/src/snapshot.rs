@@ -47,7 +47,7 @@ pub struct CatalogSnapshot {
     pub access: AccessControl,
     #[serde(deserialize_with = "crate::file::decode_since_version_2")]
     pub recovery: crate::RecoveryState,
-    /// The joining nodes that have not yet been readable. They have no rows, so queries leave them out.
+    /// The joining nodes that have not yet been readable. They serve no table, so queries leave them out.
     #[serde(deserialize_with = "crate::file::decode_since_version_3")]
     pub unstarted_nodes: NodeSet,
     /// The hops that a new voter keeps from the others, if it can.

@@ -34,6 +34,8 @@ pub struct SessionContext {
     pub catalog: Arc<CatalogSnapshot>,
     /// Whether the catalog's voters confirmed `catalog` during this statement.
     pub is_catalog_current: bool,
+    /// Whether no node can have joined without this node's knowledge.
+    pub knows_all_nodes: bool,
     /// The names of the views that the binder has resolved.
     pub bound_views: Arc<Mutex<BTreeSet<String>>>,
     /// The names of the schema `public` that the binder has looked up.
@@ -59,6 +61,7 @@ impl SessionContext {
             node: None,
             catalog,
             is_catalog_current: true,
+            knows_all_nodes: true,
             bound_views: Arc::default(),
             resolved_names: Arc::default(),
             node_selection: Arc::default(),
@@ -95,6 +98,7 @@ impl BindContext for SessionContext {
             && self.catalog.tables.contains_key(name)
         {
             node.check_membership()?;
+            node.check_started(&self.catalog)?;
         }
         Ok(match schema {
             None => {
@@ -147,6 +151,10 @@ impl BindContext for SessionContext {
         }
         let message = format!("{description} is unknown, and the catalog's voters are unreachable");
         Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
+    fn knows_all_nodes(&self) -> bool {
+        self.knows_all_nodes
     }
 
     fn record_pruned_homes(&self, table: TableId, homes: &NodeSet) {

@@ -52,7 +52,7 @@ impl Session {
         }
         self.node.catalog.refresh_after_pause().await;
         let bind = Arc::new(bind);
-        let mut is_catalog_current = false;
+        let (mut is_catalog_current, mut knows_all_nodes) = (false, self.node.knows_all_nodes());
         loop {
             self.check_login()?;
             if !command.ends_transaction() {
@@ -60,6 +60,7 @@ impl Session {
             }
             let context = SessionContext {
                 is_catalog_current,
+                knows_all_nodes,
                 activity: activity.clone(),
                 ..self.create_context()
             };
@@ -86,10 +87,19 @@ impl Session {
                 }
                 result => return result,
             };
+            let is_unavailable = error.state == SqlState::UNAVAILABLE;
+            if is_unavailable {
+                self.node.wait_until_started().await;
+            }
             let refresh =
                 tokio::time::timeout(CATALOG_REFRESH_TIMEOUT, self.node.catalog.refresh());
             is_catalog_current = matches!(refresh.await, Ok(Ok(_)));
-            if !is_catalog_current && self.get_catalog().version == self.bound_catalog.version {
+            if is_catalog_current {
+                continue;
+            }
+            if is_unavailable && !knows_all_nodes && self.node.fetch_node_list().await {
+                knows_all_nodes = true;
+            } else if self.get_catalog().version == self.bound_catalog.version {
                 return Err(error);
             }
         }
@@ -100,6 +110,7 @@ impl Session {
             node: Some(self.node.clone()),
             catalog: self.get_catalog(),
             is_catalog_current: false,
+            knows_all_nodes: false,
             bound_views: Arc::default(),
             resolved_names: Arc::default(),
             node_selection: Arc::new(NodeSelection::with_excluded_homes(

@@ -1,6 +1,7 @@
 //! Starts and connects the components of one node.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
 use cutwise_catalog::{
@@ -21,7 +22,9 @@ use crate::catalog_barrier::serve_catalog_barriers;
 use crate::diverged_tables::import_diverged_copies;
 use crate::dropped_tables::inspect_dropped_fragments;
 use crate::expiry_clock::ExpiryClock;
-use crate::membership::{cancel_abandoned_removals, serve_membership_requests};
+use crate::membership::{
+    cancel_abandoned_removals, refresh_initial_catalog, serve_membership_requests,
+};
 use crate::model_sections::maintain_model_sections;
 use crate::passwords::{create_decoy_verifier, derive_decoy_seed};
 use crate::replica_controller::{build_store_configuration, run_replica_controller};
@@ -118,6 +121,8 @@ pub struct Node {
     pub(crate) table_locks: Arc<TableLocks>,
     pub(crate) committing_transactions: CommittingTransactions,
     pub(crate) sessions: Arc<SessionRegistry>,
+    /// Whether a majority of the voters has confirmed the catalog since this process started.
+    pub(crate) has_refreshed_catalog: Arc<AtomicBool>,
 }
 
 impl Node {
@@ -194,12 +199,14 @@ impl Node {
             admission,
             table_locks: Arc::default(),
             committing_transactions: Arc::default(),
+            has_refreshed_catalog: Arc::default(),
         };
         node.spawn_task(run_replica_controller(node.clone()));
         node.spawn_task(serve_membership_requests(node.clone()));
         node.spawn_task(serve_activity_requests(node.clone()));
         node.spawn_task(serve_routed_writes(node.clone()));
         node.spawn_task(cancel_abandoned_removals(node.clone()));
+        node.spawn_task(refresh_initial_catalog(node.clone()));
         node.spawn_task(inspect_dropped_fragments(node.clone()));
         node.spawn_task(expire_rows_periodically(node.clone(), ExpiryClock::new(disk.clone())));
         node.spawn_task(import_diverged_copies(node.clone()));

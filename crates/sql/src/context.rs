@@ -28,7 +28,7 @@ pub trait BindContext {
     /// Returns every node of the topology, reachable or not.
     fn get_nodes(&self) -> NodeSet;
 
-    /// The added nodes that [`Self::get_nodes`] lacks, because they have never run.
+    /// The added nodes that [`Self::get_nodes`] lacks, because they have served no table yet.
     fn list_unstarted_nodes(&self) -> NodeSet {
         NodeSet::new()
     }
@@ -38,6 +38,11 @@ pub trait BindContext {
     /// Fails unless it is certain that the catalog has every node. `description` names a missing one.
     fn confirm_node_is_absent(&self, _description: &str) -> Result<()> {
         Ok(())
+    }
+
+    /// Whether no node can have joined without the knowledge of the current node.
+    fn knows_all_nodes(&self) -> bool {
+        true
     }
 
     /// Reports `homes`, whose fragments of `table` a predicate on `cutwise_node` excludes.

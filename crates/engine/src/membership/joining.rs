@@ -3,11 +3,35 @@
 use cutwise_catalog::{CatalogChange, CatalogSnapshot, RecoveryChange};
 use cutwise_types::{Error, NodeId, NodeSet, Result, SqlState};
 use futures::future::try_join_all;
+use tokio::time::timeout;
 
 use super::node_state::{NodeState, classify_node, describe_unreachable_nodes};
 use super::send_request;
-use super::service::Request;
+use super::service::{JOIN_TIMEOUT, Request};
 use crate::Node;
+
+impl Node {
+    /// Fails if `catalog` has this node as unstarted. Other nodes then omit its seeded rows, and
+    /// join without its knowledge, so it serves no table.
+    pub(crate) fn check_started(&self, catalog: &CatalogSnapshot) -> Result<()> {
+        if !catalog.unstarted_nodes.contains(self.get_id()) {
+            return Ok(());
+        }
+        let message = format!(
+            "new node {} serves no table until it reaches its replicas and a majority of the \
+             catalog voters; see `cutwise status`",
+            self.get_name()
+        );
+        Err(Error::new(SqlState::UNAVAILABLE, message))
+    }
+
+    /// Waits for at most [`JOIN_TIMEOUT`] while this node is unstarted.
+    pub(crate) async fn wait_until_started(&self) {
+        let mut snapshots = self.catalog.watch_snapshot();
+        let start = snapshots.wait_for(|catalog| !catalog.unstarted_nodes.contains(self.get_id()));
+        let _ = timeout(JOIN_TIMEOUT, start).await;
+    }
+}
 
 /// Ends the joining state of `new_node` once every node that may answer queries knows of it.
 pub(crate) async fn finish_joining(

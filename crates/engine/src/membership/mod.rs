@@ -1,6 +1,7 @@
 //! Changes the topology of a running cluster without losing rows.
 
 mod joining;
+mod node_list;
 mod node_state;
 mod removal;
 mod service;
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 use self::joining::list_coordinators;
 pub(crate) use self::joining::{finish_joining, plan_lost_joining_nodes};
+pub(crate) use self::node_list::refresh_initial_catalog;
 use self::node_state::{NodeState, classify_node};
 pub(crate) use self::removal::cancel_abandoned_removals;
 use self::removal::{prepare_forced_removal, prepare_removal};
@@ -125,6 +127,7 @@ fn check_transition(coordinator: NodeId, previous: &Topology, next: &Topology) -
 fn list_safety_checks(previous: &CatalogSnapshot, next: &Topology) -> Vec<(NodeId, Request)> {
     let (mut checks, mut departures) = (Vec::new(), Vec::new());
     for home in previous.topology.list_nodes().iter() {
+        // `prepare_removal` checks it. It has no write that a replica must keep.
         if classify_node(previous, home) == NodeState::Unstarted {
             continue;
         }

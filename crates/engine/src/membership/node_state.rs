@@ -7,7 +7,7 @@ const MAX_NAMED_NODE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum NodeState {
-    /// It has no rows, and queries leave it out.
+    /// It has served no table, and queries leave it out. It may run, and may have seeded rows.
     Unstarted,
     /// An operator has declared that it is switched off.
     Lost,

@@ -74,7 +74,9 @@ pub(super) async fn prepare_removal(
     let report = run_catalog_barrier(node, version).await;
     let confirmed_homes = &report.list_confirmed_homes(&node.catalog.get_snapshot());
     let check_home = |home| async move {
-        let result = if classify_node(catalog, home) == NodeState::Unstarted {
+        // An unstarted node has served no row, but one that runs may be about to serve seeded rows.
+        let is_unstarted = classify_node(catalog, home) == NodeState::Unstarted;
+        let result = if is_unstarted && !node.mesh.is_reachable(home) {
             Ok(())
         } else if confirmed_homes.contains(home) {
             send_request::<()>(node, home, Request::CheckEmpty, REQUEST_TIMEOUT).await

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::joining::list_coordinators;
+use super::node_list::confirm_node_list;
 use crate::Node;
 
-const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -30,6 +31,8 @@ pub(super) enum Request {
     ReadClock,
     /// Succeeds once the receiver uses the catalog version, even if its disk fails.
     ReceiveCatalog,
+    /// Returns the receiver's catalog version if no node can have joined without the receiver.
+    ConfirmNodeList,
 }
 
 impl Node {
@@ -99,6 +102,7 @@ async fn handle_request(node: &Node, payload: &[u8]) -> Result<Bytes> {
         }
         Request::CheckEmpty => encode_message(&check_empty_fragments(node).await),
         Request::ReceiveCatalog => encode_message(&Result::<()>::Ok(())),
+        Request::ConfirmNodeList => encode_message(&confirm_node_list(node)),
         Request::ReadClock => encode_message(&Result::<i64>::Ok((node.config.wall_clock)())),
     })
 }

@@ -31,12 +31,23 @@ impl Controller {
         // next to retired nodes only has neither a list nor a log yet.
         let can_log_change =
             status.is_reconciled && status.replicas.iter().any(|replica| replica.is_connected);
-        if !can_log_change && !current.is_empty() {
+        if !can_log_change && !current.is_empty() && !self.can_drop_lost_candidate(catalog).await? {
             return Ok(true);
         }
         let change = CatalogChange::SetCandidates { home, expected: current.to_vec(), candidates };
         self.node.catalog.propose(change).await?;
         Ok(false)
+    }
+
+    /// An unstarted home has acknowledged no write, so a lost candidate has none that it needs.
+    async fn can_drop_lost_candidate(&self, catalog: &CatalogSnapshot) -> Result<bool> {
+        let home = self.node.get_id();
+        let is_unstarted = |catalog: &CatalogSnapshot| catalog.unstarted_nodes.contains(home);
+        let mut candidates = catalog.get_candidates(home).iter();
+        // An old disk may not know that the home has started.
+        Ok(is_unstarted(catalog)
+            && candidates.any(|&node| is_lost(catalog, node))
+            && is_unstarted(&*self.node.catalog.refresh().await?))
     }
 
     /// Lists the connected neighbours that are not candidates of this node.

@@ -17,6 +17,7 @@ mod full_disks;
 mod harness;
 mod healing;
 mod join_techniques;
+mod joining_nodes;
 mod key_changes;
 mod key_checks;
 mod large_writes;

@@ -13,16 +13,16 @@ use crate::membership::{RING, apply_links, start_ring};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn extend_ring(links: &[(usize, usize)]) -> Vec<(usize, usize)> {
+pub fn extend_ring(links: &[(usize, usize)]) -> Vec<(usize, usize)> {
     [&RING[..], links].concat()
 }
 
-async fn start_extended_ring(node_count: usize, links: &[(usize, usize)]) -> TestCluster {
+pub async fn start_extended_ring(node_count: usize, links: &[(usize, usize)]) -> TestCluster {
     let topology = Topology::from_pairs(node_count, &extend_ring(links)).unwrap();
     TestCluster::start(topology, "CREATE TABLE events (id TEXT)", 1).await.unwrap()
 }
 
-fn block_link(cluster: &TestCluster, first: u16, second: u16) {
+pub fn block_link(cluster: &TestCluster, first: u16, second: u16) {
     cluster.network.set_blocked(NodeId(first), NodeId(second), true);
     cluster.network.set_blocked(NodeId(second), NodeId(first), true);
 }

@@ -25,6 +25,7 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
     let home_column = ColumnSet::from([field.id]);
     let mut scan = scan.clone();
     let mut conjuncts = predicate.clone().split_conjuncts();
+    let (home_count, mut has_name_list) = (scan.homes.len(), false);
     conjuncts.retain(|conjunct| {
         let is_exact = references_only(conjunct, &home_column);
         let implied = derive_implied_predicate(conjunct, &home_column);
@@ -36,6 +37,7 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
         };
         context.record_pruned_homes(scan.table, &scan.homes.difference(&homes));
         scan.homes = homes;
+        has_name_list |= test.is_some_and(|test| is_name_list(test, field));
         !is_exact
     });
     // Any readable fragment reports a catalog version that has every node with rows. A scan
@@ -43,7 +45,31 @@ pub fn prune_homes(plan: Plan, context: &dyn BindContext) -> Result<Plan> {
     if may_have_unknown_homes && scan.homes.is_empty() {
         context.confirm_node_is_absent("a node that matches the condition on cutwise_node")?;
     }
+    // The remaining homes and their replicas may all have been lost while a node joined.
+    if may_have_unknown_homes
+        && scan.homes.len() < home_count
+        && !has_name_list
+        && !context.knows_all_nodes()
+    {
+        context.confirm_node_is_absent(
+            "since this node's start, the list of nodes that match the condition on cutwise_node",
+        )?;
+    }
     Ok(apply_filters(Plan::Scan(scan), conjuncts))
+}
+
+/// Whether `predicate` holds only for values of `field` that it has as literals.
+fn is_name_list(predicate: &Expr, field: &Field) -> bool {
+    let is_literal = |operand: &Expr| operand.as_literal().is_some();
+    match predicate.as_call() {
+        Some((Function::And, operands)) => operands.iter().any(|term| is_name_list(term, field)),
+        Some((Function::Or, operands)) => operands.iter().all(|term| is_name_list(term, field)),
+        Some((Function::Equal, [name, column])) if is_literal(name) => *column == field.to_expr(),
+        Some((Function::Equal | Function::InList, [column, names @ ..])) => {
+            *column == field.to_expr() && names.iter().all(is_literal)
+        }
+        _ => false,
+    }
 }
 
 /// A name that `predicate` selects and that the catalog lacks may be that of a new node.

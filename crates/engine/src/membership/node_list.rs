@@ -1,0 +1,63 @@
+//! Decides whether this node's catalog has every node that takes writes.
+//!
+//! A join waits for every node except those that are lost or unstarted. A node that was off may have
+//! been declared lost, so its stored catalog proves nothing until the voters have confirmed it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cutwise_types::{Error, Result, SqlState};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use super::send_request;
+use super::service::Request;
+use crate::Node;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// Whether no node can have joined without this one.
+    pub(crate) fn knows_all_nodes(&self) -> bool {
+        // The flag is read first, so that the snapshot is at least as recent as the refresh.
+        let has_refreshed_catalog = self.has_refreshed_catalog.load(Ordering::Acquire);
+        let (catalog, id) = (self.catalog.get_snapshot(), self.get_id());
+        has_refreshed_catalog
+            && catalog.list_started_nodes().contains(id)
+            && !catalog.recovery.lost_nodes.contains(id)
+    }
+
+    /// Takes the catalog of a reachable node that knows all nodes, and returns whether there is one.
+    /// The result holds for one statement, because that node may not know that this one is lost.
+    pub(crate) async fn fetch_node_list(&self) -> bool {
+        let (nodes, timeout) =
+            (self.mesh.get_link_state().get_reachable_nodes().clone(), self.store.get_max_lease());
+        let ask_node = |other| send_request::<u64>(self, other, Request::ConfirmNodeList, timeout);
+        let mut replies: FuturesUnordered<_> = nodes.iter().map(ask_node).collect();
+        while let Some(reply) = replies.next().await {
+            if let Ok(version) = reply {
+                return self.catalog.wait_for_version(version).await.is_ok();
+            }
+        }
+        false
+    }
+}
+
+/// Returns a catalog version that has every node that takes writes.
+pub(super) fn confirm_node_list(node: &Node) -> Result<u64> {
+    if node.knows_all_nodes() {
+        return Ok(node.catalog.get_snapshot().version);
+    }
+    let message = format!("node {} may have missed the join of a node", node.get_name());
+    Err(Error::new(SqlState::UNAVAILABLE, message))
+}
+
+/// Refreshes the catalog once, so that a later partition leaves this node with a confirmed one.
+pub(crate) async fn refresh_initial_catalog(node: Node) {
+    node.catalog.wait_until_synchronized().await;
+    while node.catalog.refresh().await.is_err() {
+        sleep(RETRY_INTERVAL).await;
+    }
+    node.has_refreshed_catalog.store(true, Ordering::Release);
+}

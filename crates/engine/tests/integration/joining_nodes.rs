@@ -1,0 +1,166 @@
+//! Nodes that a join does not wait for: those that are unstarted, and those that are lost.
+
+use std::sync::Arc;
+
+use cutwise_engine::TestCluster;
+use cutwise_storage::{Disk, FragmentSeeder};
+use cutwise_types::{Batch, NodeId, Value};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::check_script;
+use crate::membership::{RING, apply_links, start_ring};
+use crate::node_states::{block_link, extend_ring, start_extended_ring};
+use crate::stale_catalogs::{SECOND, partition_nodes};
+
+const NEW_NODE: NodeId = NodeId(6);
+/// Node 7 is a replica candidate of node 6.
+const NEW_PAIR: [(usize, usize); 3] = [(0, 6), (6, 7), (1, 7)];
+const BRANCH: [(usize, usize); 2] = [(3, 6), (6, 7)];
+
+/// Adds `links` to the ring, and seeds [`NEW_NODE`] with the row `a`.
+async fn add_seeded_node(links: &[(usize, usize)]) -> TestCluster {
+    let cluster = start_ring().await;
+    apply_links(&cluster, &extend_ring(links), "").await.unwrap();
+    let disk: Arc<dyn Disk> = cluster.get_disk(NEW_NODE);
+    let mut seeder = FragmentSeeder::new(NEW_NODE, vec![disk]);
+    let rows = Batch::from_rows(1, &[[Value::Text("a".into())]]);
+    seeder.add_table(&cluster.genesis.tables["events"], [Ok(rows)]).unwrap();
+    seeder.finish().unwrap();
+    cluster
+}
+
+/// Returns a ring with [`BRANCH`], whose leaf has the row `a`.
+async fn start_ring_with_branch() -> TestCluster {
+    let cluster = start_extended_ring(8, &BRANCH).await;
+    check_script(&cluster, "7: INSERT INTO events VALUES ('a') => INSERT 0 1").await;
+    sleep(5 * SECOND).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_unstarted_node_is_removed_only_by_force() {
+    let cluster = add_seeded_node(&NEW_PAIR).await;
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(10 * SECOND).await;
+    let catalog = cluster.get_node(NodeId(0)).unwrap().catalog.get_snapshot();
+    assert!(catalog.unstarted_nodes.contains(NEW_NODE));
+    let error = apply_links(&cluster, &RING, "").await.unwrap_err();
+    assert!(error.message.contains("s006") && error.message.contains("FORCE"), "{error}");
+    apply_links(&cluster, &RING, "FORCE").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_seeded_rows_of_a_joining_node_block_its_removal() {
+    let cluster = add_seeded_node(&[(0, 6)]).await;
+    cluster.crash_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(10 * SECOND).await;
+    check_script(&cluster, "6: SELECT id FROM events => [a]").await;
+    let error = apply_links(&cluster, &RING, "").await.unwrap_err();
+    assert!(error.message.contains("discards its rows"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unstarted_node_serves_no_rows_that_other_nodes_omit() {
+    let cluster = add_seeded_node(&[(0, 6)]).await;
+    partition_nodes(&cluster, &[0, 6]);
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(10 * SECOND).await;
+    let script = "6: SELECT id FROM events WHERE cutwise_node = 's006' => 57P03 serves no table
+                  6: SELECT id FROM events WHERE cutwise_node >= 's006' => 57P03 serves no table
+                  6: SELECT count(*) FROM cutwise.nodes => [7]";
+    check_script(&cluster, script).await;
+    let heal = async {
+        sleep(SECOND).await;
+        cluster.network.heal_all();
+    };
+    tokio::join!(check_script(&cluster, "6: SELECT id FROM events => [a]"), heal);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_join_waits_for_a_cut_off_node_that_is_still_joining() {
+    let cluster = add_seeded_node(&[(0, 6), (1, 7)]).await;
+    cluster.crash_node(NodeId(3));
+    sleep(10 * SECOND).await;
+    cluster.start_joining_node(NEW_NODE).await.unwrap();
+    sleep(10 * SECOND).await;
+    cluster.network.isolate_node(NEW_NODE);
+    cluster.start_node(NodeId(3)).await.unwrap();
+    cluster.start_joining_node(NodeId(7)).await.unwrap();
+    sleep(10 * SECOND).await;
+    check_script(&cluster, "7: INSERT INTO events VALUES ('b') => 57P03 s006").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_lost_nodes_do_not_answer_without_a_node_that_joined_meanwhile() {
+    let cluster = start_ring_with_branch().await;
+    (6..8).for_each(|index| cluster.crash_node(NodeId(index)));
+    sleep(10 * SECOND).await;
+    cluster.run_sql(NodeId(0), "ALTER CLUSTER DECLARE LOST 's006,s007' FORCE").await.unwrap();
+    apply_links(&cluster, &extend_ring(&[&BRANCH[..], &[(0, 8)]].concat()), "").await.unwrap();
+    cluster.start_joining_node(NodeId(8)).await.unwrap();
+    cluster.wait_until_ready().await;
+    check_script(&cluster, "8: INSERT INTO events VALUES ('b') => INSERT 0 1").await;
+    block_link(&cluster, 3, 6);
+    for index in [6, 7] {
+        cluster.start_node(NodeId(index)).await.unwrap();
+    }
+    sleep(10 * SECOND).await;
+    let script = "
+        7: SELECT id FROM events WHERE cutwise_node >= 's007' => 57P03 list of nodes
+        7: SELECT id FROM events WHERE cutwise_node = 's007' OR cutwise_node > 's007' => 57P03 list of nodes
+        7: DELETE FROM events WHERE right(cutwise_node, 1) IN ('7', '8') => 57P03 list of nodes";
+    check_script(&cluster, script).await;
+    cluster.network.heal_all();
+    cluster.wait_until_ready().await;
+    let script = "7: SELECT id FROM events WHERE cutwise_node >= 's007' ORDER BY id => [a, b]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_off_part_answers_on_its_fragments_after_restarts() {
+    let cluster = start_ring_with_branch().await;
+    block_link(&cluster, 3, 6);
+    let range_script = "7: SELECT id FROM events WHERE cutwise_node >= 's007' => [a]";
+    sleep(10 * SECOND).await;
+    check_script(&cluster, range_script).await;
+    // Node 6 has stayed up, so no node has joined without it.
+    cluster.start_node(NodeId(7)).await.unwrap();
+    sleep(10 * SECOND).await;
+    check_script(&cluster, range_script).await;
+
+    cluster.start_node(NodeId(6)).await.unwrap();
+    sleep(10 * SECOND).await;
+    let script = "
+        7: INSERT INTO events VALUES ('b') => INSERT 0 1
+        7: DELETE FROM events WHERE 's007' = cutwise_node AND id = 'a' => DELETE 1
+        7: SELECT id FROM events WHERE cutwise_node IN ('s006', 's007') AND cutwise_node > 's006' => [b]
+        7: SELECT id FROM events WHERE cutwise_node IN (SELECT node FROM cutwise.nodes WHERE node > 's006') => [b]
+        7: SET cutwise.scope = 'local' => SET
+        7: SELECT id FROM events => [b]";
+    check_script(&cluster, script).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_added_node_starts_without_its_lost_candidate() {
+    for is_declared_first in [false, true] {
+        let cluster = start_ring().await;
+        apply_links(&cluster, &extend_ring(&NEW_PAIR), "").await.unwrap();
+        if !is_declared_first {
+            cluster.start_joining_node(NEW_NODE).await.unwrap();
+            sleep(10 * SECOND).await;
+        }
+        check_script(&cluster, "0: ALTER CLUSTER DECLARE LOST 's007' => ALTER CLUSTER").await;
+        if is_declared_first {
+            cluster.start_joining_node(NEW_NODE).await.unwrap();
+        }
+        sleep(15 * SECOND).await;
+        check_script(&cluster, "6: INSERT INTO events VALUES ('a') => INSERT 0 1").await;
+        cluster.start_joining_node(NodeId(7)).await.unwrap();
+        timeout(45 * SECOND, cluster.wait_until_ready()).await.expect("node 7 joins");
+        let script = "7: INSERT INTO events VALUES ('b') => INSERT 0 1
+                      2: SELECT id FROM events ORDER BY id => [a, b]";
+        check_script(&cluster, script).await;
+    }
+}
