@@ -97,7 +97,10 @@ impl Session {
             if is_catalog_current {
                 continue;
             }
-            if is_unavailable && !knows_all_nodes && self.node.fetch_node_list().await {
+            if is_unavailable
+                && !knows_all_nodes
+                && self.node.wait_for_node_list(CATALOG_REFRESH_TIMEOUT).await
+            {
                 knows_all_nodes = true;
             } else if self.get_catalog().version == self.bound_catalog.version {
                 return Err(error);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cutwise_types::{Error, Result, SqlState};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::send_request;
 use super::service::Request;
@@ -28,9 +28,25 @@ impl Node {
             && !catalog.recovery.lost_nodes.contains(id)
     }
 
+    /// Repeats [`Self::fetch_node_list`] for up to `timeout` while this node has never reached the
+    /// voters, because its links may still be connecting.
+    pub(crate) async fn wait_for_node_list(&self, timeout: Duration) -> bool {
+        let start_time = Instant::now();
+        loop {
+            let has_refreshed_catalog = self.has_refreshed_catalog.load(Ordering::Acquire);
+            if self.fetch_node_list().await {
+                return true;
+            }
+            if has_refreshed_catalog || start_time.elapsed() >= timeout {
+                return false;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     /// Takes the catalog of a reachable node that knows all nodes, and returns whether there is one.
     /// The result holds for one statement, because that node may not know that this one is lost.
-    pub(crate) async fn fetch_node_list(&self) -> bool {
+    async fn fetch_node_list(&self) -> bool {
         let (nodes, timeout) =
             (self.mesh.get_link_state().get_reachable_nodes().clone(), self.store.get_max_lease());
         let ask_node = |other| send_request::<u64>(self, other, Request::ConfirmNodeList, timeout);
